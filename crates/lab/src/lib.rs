@@ -1,0 +1,1 @@
+//! Simulator, fault injector, history checker and benchmarks.

@@ -1,0 +1,229 @@
+//! Calls to shard leaders, with routing, timeouts and safe retries. Gateways and executors share it.
+//!
+//! A request that is not repeatable is sent again only after a node has said that it did nothing.
+//! Each attempt has its own id, so such an answer cannot be taken for a later attempt's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::message::CallId;
+use crate::request::{Holder, Refusal, Request, Response, Selection};
+use crate::routing::{Route, Router};
+use crate::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, SpaceHash};
+
+/// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
+/// leader that is only slow.
+const ATTEMPT_TIMEOUT: Millis = 700;
+const MAX_TIMEOUTS_COUNTED: u32 = 4;
+const MAX_BACKOFF: Millis = 100;
+
+/// A call that never gives up.
+pub const FOREVER: Millis = Millis::MAX;
+
+#[derive(Debug)]
+pub enum Call {
+    Space(Name, Request),
+    ClearFaults(SpaceHash),
+    /// Ends with `Unavailable` if the holder does not answer: ask the store again.
+    Query(Name, Holder, Selection),
+}
+
+impl Call {
+    fn hash(&self) -> Option<SpaceHash> {
+        match self {
+            Self::Space(space, _) => Some(space.space_hash()),
+            Self::ClearFaults(hash) => Some(*hash),
+            Self::Query(..) => None,
+        }
+    }
+
+    fn may_resend(&self) -> bool {
+        match self {
+            Self::Space(_, request) => request.is_repeatable(),
+            Self::ClearFaults(_) => true,
+            Self::Query(..) => false,
+        }
+    }
+
+    fn message(&self, id: CallId) -> Message {
+        match self {
+            Self::Space(space, request) => {
+                Message::Call { id, space: space.clone(), request: request.clone() }
+            }
+            Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
+            Self::Query(space, holder, selection) => {
+                Message::Query { id, space: space.clone(), holder: *holder, selection: selection.clone() }
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Pending<T> {
+    call: Call,
+    token: T,
+    deadline: Millis,
+    /// `None` while it waits to be sent again.
+    sent_to: Option<NodeId>,
+    wake_at: Millis,
+    attempts: u32,
+    timeouts: u32,
+}
+
+/// `T` is the caller's own note of what a call is for.
+#[derive(Debug)]
+pub struct Caller<T> {
+    boot: BootId,
+    lane: u16,
+    next_number: u64,
+    router: Router,
+    pending: BTreeMap<u64, Pending<T>>,
+    wakes: BTreeSet<(Millis, u64)>,
+    /// Messages for the driver to send.
+    pub outgoing: Vec<(NodeId, Message)>,
+    /// Calls that have ended, for the owner to take.
+    pub finished: Vec<(T, Result<Response, ApiError>)>,
+}
+
+impl<T> Caller<T> {
+    pub fn new(boot: BootId, lane: u16) -> Self {
+        Self {
+            boot,
+            lane,
+            next_number: 0,
+            router: Router::default(),
+            pending: BTreeMap::new(),
+            wakes: BTreeSet::new(),
+            outgoing: Vec::new(),
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn learn(&mut self, route: &Route) {
+        self.router.learn(route);
+    }
+
+    /// Starts a call, which ends with `Unavailable` if no attempt has succeeded by `deadline`.
+    pub fn call(&mut self, now: Millis, call: Call, deadline: Millis, token: T) {
+        self.send(
+            now,
+            Pending { call, token, deadline, sent_to: None, wake_at: now, attempts: 0, timeouts: 0 },
+        );
+    }
+
+    /// Forgets the calls that their owner no longer wants.
+    pub fn retain(&mut self, mut wanted: impl FnMut(&T) -> bool) {
+        self.pending.retain(|&number, pending| {
+            let keep = wanted(&pending.token);
+            if !keep {
+                self.wakes.remove(&(pending.wake_at, number));
+            }
+            keep
+        });
+    }
+
+    pub fn on_reply(&mut self, now: Millis, id: CallId, result: Result<Response, Refusal>) {
+        if (id.boot, id.lane) != (self.boot, self.lane) {
+            return;
+        }
+        let Some(pending) = self.take(id.number) else { return };
+        match result {
+            Ok(response) => self.finished.push((pending.token, Ok(response))),
+            Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
+            Err(Refusal::Unsure) => self.fate_unknown(now, pending),
+            Err(Refusal::Elsewhere(_)) if pending.call.hash().is_none() => self.give_up(pending),
+            Err(Refusal::Elsewhere(route)) => {
+                if let Some(route) = &route {
+                    self.router.learn(route);
+                }
+                self.avoid_last_target(&pending);
+                self.retry(now, pending);
+            }
+        }
+    }
+
+    /// The link to a node broke, so what was sent there need not wait for its timeout.
+    pub fn on_unreachable(&mut self, now: Millis, node: NodeId) {
+        let sent_there = self.pending.iter().filter(|(_, pending)| pending.sent_to == Some(node));
+        for number in sent_there.map(|(&number, _)| number).collect::<Vec<_>>() {
+            let pending = self.take(number).expect("it was just listed");
+            self.avoid_last_target(&pending);
+            self.fate_unknown(now, pending);
+        }
+    }
+
+    pub fn tick(&mut self, now: Millis) {
+        while let Some(&(_, number)) = self.wakes.first().filter(|(wake_at, _)| *wake_at <= now) {
+            let mut pending = self.take(number).expect("every wake has its call");
+            if pending.sent_to.is_none() {
+                self.send(now, pending);
+            } else {
+                pending.timeouts += 1;
+                self.avoid_last_target(&pending);
+                self.fate_unknown(now, pending);
+            }
+        }
+    }
+
+    fn send(&mut self, now: Millis, mut pending: Pending<T>) {
+        let (target, wait) = match &pending.call {
+            Call::Space(space, request) => (self.router.target(space.space_hash()), request.wait()),
+            Call::ClearFaults(hash) => (self.router.target(*hash), 0),
+            Call::Query(_, holder, _) => (Some(holder.node), 0),
+        };
+        let Some(target) = target else {
+            pending.attempts += 2;
+            return self.retry(now, pending);
+        };
+        let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
+        let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
+        pending.wake_at = if only_chance { pending.deadline } else { now + wait + timeout };
+        pending.sent_to = Some(target);
+        pending.attempts += 1;
+        let id = CallId { boot: self.boot, lane: self.lane, number: self.next_number };
+        self.outgoing.push((target, pending.call.message(id)));
+        self.put(pending);
+    }
+
+    fn fate_unknown(&mut self, now: Millis, pending: Pending<T>) {
+        if pending.call.may_resend() { self.retry(now, pending) } else { self.give_up(pending) }
+    }
+
+    fn retry(&mut self, now: Millis, mut pending: Pending<T>) {
+        if now >= pending.deadline {
+            return self.give_up(pending);
+        }
+        if pending.attempts <= 1 {
+            return self.send(now, pending);
+        }
+        pending.sent_to = None;
+        pending.wake_at = now + MAX_BACKOFF.min(5 * Millis::from(pending.attempts));
+        self.put(pending);
+    }
+
+    fn give_up(&mut self, pending: Pending<T>) {
+        let message = "the cluster did not answer in time; the request may or may not have taken effect";
+        self.finished.push((pending.token, Err(ApiError::new(ErrorCode::Unavailable, message))));
+    }
+
+    fn avoid_last_target(&mut self, pending: &Pending<T>) {
+        if let (Some(hash), Some(node)) = (pending.call.hash(), pending.sent_to) {
+            self.router.avoid(hash, node);
+        }
+    }
+
+    fn put(&mut self, pending: Pending<T>) {
+        self.wakes.insert((pending.wake_at, self.next_number));
+        self.pending.insert(self.next_number, pending);
+        self.next_number += 1;
+    }
+
+    fn take(&mut self, number: u64) -> Option<Pending<T>> {
+        let pending = self.pending.remove(&number)?;
+        self.wakes.remove(&(pending.wake_at, number));
+        Some(pending)
+    }
+}

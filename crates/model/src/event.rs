@@ -1,0 +1,133 @@
+//! Events, from acceptance to outcome.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{ApiError, ErrorCode};
+use crate::ids::excerpt;
+use crate::{EventError, Json, Name, Seq, Text, UnixMs};
+
+/// Names an event for good, through retries.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum EventId {
+    /// A post, a trigger or an HTTP reply, by the seq of its first acceptance.
+    Local { space: Name, seq: Seq },
+    /// An effect or its reply, by its place in the outbox of `source` for `target`.
+    Effect { source: Name, target: Name, number: u64 },
+}
+
+// No name holds a '~', and it needs no escaping in a URL.
+impl fmt::Display for EventId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Local { space, seq } => write!(f, "{space}~{seq}"),
+            Self::Effect { source, target, number } => write!(f, "{source}~{target}~{number}"),
+        }
+    }
+}
+
+impl FromStr for EventId {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        let parse = || {
+            let (names, number) = text.rsplit_once('~')?;
+            let number = number.parse().ok()?;
+            Some(match names.split_once('~') {
+                None => Self::Local { space: names.parse().ok()?, seq: number },
+                Some((source, target)) => {
+                    Self::Effect { source: source.parse().ok()?, target: target.parse().ok()?, number }
+                }
+            })
+        };
+        parse().ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("no event has the id {:?}", excerpt(text)))
+        })
+    }
+}
+
+/// Who caused an event. Set by the system alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    User {
+        user: Text,
+    },
+    Effect {
+        space: Name,
+        program: Name,
+    },
+    Reply,
+    /// The event's `stream` is then the `onChange` prefix that matched.
+    Change,
+}
+
+/// The sender's stream that gets an effect's outcome, and the value to hand back with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyTo {
+    pub stream: Name,
+    pub context: Option<Json>,
+}
+
+/// An accepted event that awaits its handler.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    pub id: EventId,
+    /// Its place in the space's queue. A retry gets a new one.
+    pub seq: Seq,
+    pub program: Name,
+    pub stream: Text,
+    pub payload: Json,
+    pub source: Source,
+    /// The poster's idempotency key.
+    pub key: Option<Text>,
+    pub accepted_at: UnixMs,
+    /// 1 at first, and one more for each retry of a failure.
+    pub attempt: u32,
+    /// How many events led to this one.
+    pub hops: u8,
+    pub reply_to: Option<ReplyTo>,
+}
+
+/// What a handler returned, or why the event failed. `undefined` is returned as `null`.
+pub type Outcome = Result<Json, Box<EventError>>;
+
+/// What a client may learn about an event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventStatus {
+    pub id: EventId,
+    pub seq: Seq,
+    /// The outcome and the seq that committed it; `None` while the event is pending.
+    pub finished: Option<(Outcome, Seq)>,
+}
+
+/// A failed event or an undeliverable effect, kept until it is retried or dismissed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub id: EventId,
+    /// The space it was addressed to, for an undeliverable effect.
+    pub target: Option<Name>,
+    pub program: Name,
+    pub stream: Text,
+    pub payload: Json,
+    pub attempt: u32,
+    pub failed_at: UnixMs,
+    pub error: EventError,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Debug,
+    Info,
+    Warn,
+    Error,
+}
+
+/// One call of `console.log` or its kin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLine {
+    pub level: LogLevel,
+    pub text: String,
+}

@@ -1,0 +1,62 @@
+//! What a shard's leader pushes to the executor that holds a space's lease.
+//!
+//! The store keeps no subscription. It pushes each commit once, and the executor repairs a gap with
+//! loads. While a leased space has work and stays quiet, the leader repeats an empty feed, so that a
+//! lost last message is noticed too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::Event;
+use crate::outbox::OutboxRow;
+use crate::program::Program;
+use crate::wave::WaveFate;
+use crate::{BootId, DocId, Epoch, Json, Millis, Name, Seq};
+
+/// Everything that committed in a space in `after + 1 ..= through`, in order.
+/// The first feed of an epoch is also its grant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub space: Name,
+    /// The start of the executor that holds the lease. Any other start ignores this.
+    pub holder: BootId,
+    pub epoch: Epoch,
+    pub after: Seq,
+    pub through: Seq,
+    pub items: Vec<FeedItem>,
+    /// Asks for a [`crate::Message::Alive`], if the space is making what progress it can.
+    pub nudge: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedItem {
+    Event(Event),
+    Change(Change),
+    Wave(WaveFate),
+    /// New outbox rows, from a wave, a due timer, a reply, a bounce or a retry.
+    Outbox {
+        target: Name,
+        rows: Vec<OutboxRow>,
+    },
+}
+
+/// A client's direct write or a deploy. It is stored as a change row, until a wave consumes it,
+/// whenever the space has a lease holder or any derived value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub seq: Seq,
+    /// `None` is a deletion.
+    pub docs: Vec<(DocId, Option<Json>)>,
+    pub programs: Vec<(Name, Option<Program>)>,
+}
+
+/// An executor's answer to a store's probe, given off the handler threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub boot: BootId,
+    /// The share of its handler threads' time that was used lately, in thousandths.
+    pub busy_permille: u16,
+    /// How long runnable events have lately waited for a thread.
+    pub queue_wait: Millis,
+    /// It wants its leases moved, and no new ones.
+    pub draining: bool,
+}

@@ -1,0 +1,42 @@
+//! The limits that users meet. Each refusal names the one it rests on.
+
+const KIB: usize = 1024;
+const MIB: usize = 1024 * KIB;
+
+pub const NAME_BYTES: usize = 128;
+pub const DOC_ID_BYTES: usize = 512;
+/// Idempotency keys, the keys of delayed sends, and user names.
+pub const KEY_BYTES: usize = 256;
+
+/// Documents and derived values.
+pub const DOC_BYTES: usize = MIB;
+/// Payloads, results, reply contexts and a program's config.
+pub const PAYLOAD_BYTES: usize = 256 * KIB;
+pub const VALUE_NESTING: usize = 64;
+pub const SOURCE_BYTES: usize = MIB;
+pub const SOURCE_NESTING: usize = 256;
+
+pub const RUN_CPU_MS: u64 = 1_000;
+pub const RUN_MEMORY_BYTES: usize = 64 * MIB;
+pub const RUN_READS: usize = 100_000;
+pub const RUN_WRITES: usize = 10_000;
+pub const RUN_EFFECTS: usize = 10_000;
+pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;
+
+pub const COMMIT_DOCS: usize = 10_000;
+pub const COMMIT_BYTES: usize = 8 * MIB;
+
+pub const HOPS: u8 = 64;
+/// A delay of this length or more starts a new count of hops.
+pub const HOP_RESET_DELAY_MS: u64 = 1_000;
+
+/// Posts are refused at or above these two.
+pub const PENDING_EVENTS_FOR_POSTS: u64 = 100_000;
+pub const OUTBOX_ROWS_FOR_POSTS: u64 = 500_000;
+/// Effects wait at their source above this.
+pub const PENDING_EVENTS_FOR_EFFECTS: u64 = 1_000_000;
+/// A run that would take the outbox past this fails.
+pub const OUTBOX_ROWS: u64 = 1_000_000;
+
+/// The largest encoded message between nodes.
+pub const MESSAGE_BYTES: usize = 64 * MIB;

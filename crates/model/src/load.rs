@@ -1,0 +1,103 @@
+//! What an executor loads from the store. One batch is answered from one committed snapshot.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::Event;
+use crate::feed::Change;
+use crate::outbox::{OutboxRow, OutboxSpan};
+use crate::program::{Code, Program};
+use crate::wave::{DerivedValue, GraphNode, IdRange, WaveFate};
+use crate::{CodeHash, DocId, Epoch, Json, Name, Seq};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadBatch {
+    /// Answered only from a snapshot in which this is the lease's epoch.
+    pub epoch: Epoch,
+    /// Answered only from a snapshot at this seq or later.
+    pub min_seq: Seq,
+    pub loads: Vec<Load>,
+}
+
+/// Those that give a [`Page`] stop at a size that the store chooses, after at least one item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Load {
+    /// A document or a stored derived value.
+    Doc(DocId),
+    /// Documents only.
+    Range {
+        range: IdRange,
+        reverse: bool,
+        limit: u32,
+    },
+    Code(CodeHash),
+    Programs {
+        after: Option<Name>,
+    },
+    Graph {
+        after: Option<DocId>,
+    },
+    /// Change rows that no wave has consumed.
+    Changes {
+        after: Seq,
+    },
+    /// Pending events, in seq order.
+    Events {
+        after: Seq,
+        limit: u32,
+    },
+    /// Targets with undelivered rows.
+    OutboxSpans {
+        after: Option<Name>,
+    },
+    OutboxRows {
+        target: Name,
+        after: u64,
+        limit: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReply {
+    /// The space's seq in the snapshot.
+    pub seq: Seq,
+    /// The fate of this epoch's last wave in the snapshot.
+    pub last_wave: Option<WaveFate>,
+    /// Outbox rows and delayed sends in the snapshot.
+    pub outbox_rows: u64,
+    /// Answers to the first loads, in order: at least one, and fewer than all if the reply grew large.
+    pub loaded: Vec<Loaded>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The page stopped at its limit or size, so more may follow its last item.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loaded {
+    Doc(Option<Versioned>),
+    Range(Page<(DocId, Seq, Json)>),
+    /// `None` if no program uses it any more.
+    Code(Option<Arc<Code>>),
+    Programs(Page<(Name, Program)>),
+    Graph(Page<(DocId, GraphNode)>),
+    Changes(Page<Change>),
+    Events(Page<Event>),
+    OutboxSpans(Page<OutboxSpan>),
+    OutboxRows(Page<OutboxRow>),
+    /// No copy can read it.
+    Unreadable,
+    /// An outage: ask again later.
+    Unavailable,
+}
+
+/// A document, or a derived value, which alone may hold an error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versioned {
+    pub version: Seq,
+    pub value: DerivedValue,
+}

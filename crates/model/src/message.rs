@@ -1,0 +1,77 @@
+//! Everything that one node sends to another. Any message may be lost, delayed or doubled.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ClusterMessage;
+use crate::feed::{Beat, Feed};
+use crate::request::{Holder, Refusal, Request, Response, Selection};
+use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To the leader of the space's shard.
+    Call {
+        id: CallId,
+        space: Name,
+        request: Request,
+    },
+    /// To the leader of the shard that holds `hash`: ends its injected faults.
+    ClearFaults {
+        id: CallId,
+        hash: SpaceHash,
+    },
+    /// To a lease holder: a read that involves derived values. It answers with `Docs` at or after the
+    /// holder's seq, once what it saw has committed.
+    Query {
+        id: CallId,
+        space: Name,
+        holder: Holder,
+        selection: Selection,
+    },
+    /// The answer to any of the three above. It may come from another node than was asked.
+    Reply {
+        id: CallId,
+        result: Result<Response, Refusal>,
+    },
+    /// To another copy of the shard: a read that this copy's disk failed.
+    Reread(Box<ReadJob>),
+
+    Feed(Feed),
+    /// An executor's answer to a nudge.
+    Alive {
+        space: Name,
+        epoch: Epoch,
+    },
+    /// From a store to an executor that holds, or might hold, its leases.
+    Probe,
+    Beat(Beat),
+
+    /// Consensus, snapshots and recovery, in the replica crate's own encoding.
+    Replica(Bytes),
+    Cluster(ClusterMessage),
+}
+
+/// Matches a reply to its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId {
+    /// Keeps a late reply to an earlier start of the process from being taken for this one's.
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: BootId,
+    /// Which caller of the process: an executor thread, or one of the gateway's.
+    pub lane: u16,
+    pub number: u64,
+}
+
+/// A request that only reads, to be answered off the leader's thread from a committed snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadJob {
+    pub asker: NodeId,
+    pub id: CallId,
+    pub space: Name,
+    pub request: Request,
+    /// A snapshot older than this must not answer.
+    pub min_seq: Seq,
+    /// The copies to try next, should this one be unable to read.
+    pub other_copies: Vec<NodeId>,
+}

@@ -1,0 +1,49 @@
+//! Programs and their code.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CodeHash, Json, Name, Text};
+
+/// What a module exports, found once, at deploy time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The keys of `on`.
+    pub streams: Vec<Name>,
+    /// The keys of `derive`.
+    pub derived: Vec<Name>,
+    /// The keys of `onChange`: prefixes of ids.
+    pub triggers: Vec<Text>,
+}
+
+/// A compiled source, stored once for each space that uses it. It holds no engine bytecode, so
+/// that stored data outlives an upgrade of the engine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Code {
+    pub hash: CodeHash,
+    pub source: String,
+    /// The source without its types.
+    pub javascript: String,
+    /// Takes positions in `javascript` back to `source`. Only the sandbox reads it.
+    pub source_map: String,
+    pub manifest: Manifest,
+}
+
+/// A named instance of some code in a space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    pub code: CodeHash,
+    /// A copy of the code's, so that a program can be scheduled without loading its code.
+    pub manifest: Manifest,
+    pub config: Json,
+    /// `*`, `space` or `space/program`.
+    pub accept_from: Vec<Text>,
+}
+
+impl Program {
+    pub fn accepts_effects_from(&self, space: &Name, program: &Name) -> bool {
+        self.accept_from.iter().any(|entry| match entry.split_once('/') {
+            Some(pair) => pair == (space.as_str(), program.as_str()),
+            None => entry == "*" || entry == space.as_str(),
+        })
+    }
+}

@@ -1,0 +1,221 @@
+//! Requests about one space, and their answers.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::{EventId, EventStatus, Failure, LogLine};
+use crate::load::{LoadBatch, LoadReply, Page, Versioned};
+use crate::outbox::OutboxRow;
+use crate::program::{Code, Program};
+use crate::routing::Route;
+use crate::wave::{IdRange, Wave};
+use crate::{ApiError, BootId, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
+
+/// A request to the leader of a space's shard. Each says which [`Response`] it gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// `Event`: once accepted, or with `wait`, once finished or after that long.
+    Post { program: Name, stream: Name, payload: Json, user: Text, key: Option<Text>, wait: Millis },
+    /// `Event`. With `only_for`, another's event is not found.
+    Event { id: EventId, only_for: Option<Text>, wait: Millis },
+    /// `Committed`.
+    Commit(Commit),
+    /// `Docs`, or `AskExecutor` if it involves derived values that may be out of date.
+    Read(Selection),
+    /// `Deployed`.
+    Deploy { program: Name, code: Option<CodeRef>, config: Option<Json>, accept_from: Option<Vec<Text>> },
+    /// `Deployed`.
+    Upgrade { from: CodeHash, to: Arc<Code> },
+    /// `Committed`.
+    RemoveProgram(Name),
+    /// `Program`.
+    Program(Name),
+    /// `Programs`.
+    Programs { after: Option<Name>, limit: u32 },
+    /// `Failures`, oldest first.
+    Failures { after: Seq, limit: u32 },
+    /// `Event`.
+    RetryFailure(EventId),
+    /// `Committed`.
+    DismissFailure(EventId),
+    /// `Logs`, oldest first.
+    Logs { after: u64, limit: u32 },
+    /// `Status`.
+    Status,
+    /// `Done`.
+    InjectFault(InjectedFault),
+
+    /// `Done`, once the wave has a fate, which the feed carries; or `Superseded`.
+    Wave(Arc<Wave>),
+    /// `Loaded` or `Superseded`.
+    Load(LoadBatch),
+    /// `Turn` or `Superseded`. Direct writes then queue until a wave that has seen the turn's seq
+    /// commits, or the lease ends.
+    TakeTurn { epoch: Epoch },
+    /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
+    Release { epoch: Epoch, seen: Seq },
+    /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
+    Deliver { source: Name, rows: Vec<OutboxRow> },
+    /// `Done`. Deletes outbox rows up to each target's mark. Needs no lease.
+    Trim { marks: Vec<(Name, u64)> },
+}
+
+impl Request {
+    /// Whether carrying it out twice equals carrying it out once, so that it may be resent.
+    pub fn is_repeatable(&self) -> bool {
+        match self {
+            Self::Post { key, .. } => key.is_some(),
+            Self::Commit(commit) => commit.key.is_some(),
+            Self::Deploy { .. }
+            | Self::Upgrade { .. }
+            | Self::RemoveProgram(_)
+            | Self::RetryFailure(_)
+            | Self::DismissFailure(_) => false,
+            _ => true,
+        }
+    }
+
+    /// How long the store may hold it on purpose.
+    pub fn wait(&self) -> Millis {
+        match self {
+            Self::Post { wait, .. } | Self::Event { wait, .. } => *wait,
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub expect: Vec<(DocId, Expect)>,
+    /// Each id once. `None` deletes.
+    pub writes: Vec<(DocId, Option<Json>)>,
+    pub user: Text,
+    pub key: Option<Text>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expect {
+    /// 0 expects absence.
+    Version(Seq),
+    Present,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selection {
+    /// Answered in this order, absent ones included.
+    Ids(Vec<DocId>),
+    List {
+        range: IdRange,
+        limit: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CodeRef {
+    New(Arc<Code>),
+    Stored(CodeHash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InjectedFault {
+    Load { prefix: Text, mode: LoadFault },
+    Evict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoadFault {
+    Delay(Millis),
+    /// An outage of this length.
+    Flaky(Millis),
+    Fail,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Event(EventStatus),
+    Committed(Seq),
+    Docs(Docs),
+    /// Send the holder a [`crate::Message::Query`] with these.
+    AskExecutor(Holder),
+    Deployed {
+        code: CodeHash,
+        seq: Seq,
+    },
+    Program {
+        program: Program,
+        source: String,
+    },
+    Programs(Page<(Name, Program)>),
+    /// Each with the cursor that `after` takes.
+    Failures(Page<(Seq, Failure)>),
+    Logs(Page<LogEntry>),
+    Status(SpaceStatus),
+    Loaded(LoadReply),
+    /// The epoch's lease has ended.
+    Superseded,
+    Turn(Seq),
+    Released,
+    /// The target's mark. Short of the rows sent, it is full or lacks earlier ones.
+    Delivered(u64),
+    /// The last hash of the shard that answered.
+    FaultsCleared(crate::SpaceHash),
+}
+
+/// Why a request got no [`Response`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    Error(ApiError),
+    /// Nothing was done: this node does not lead the shard, or does not hold the lease.
+    Elsewhere(Option<Route>),
+    /// It may or may not take effect, as when the leader stepped down.
+    Unsure,
+}
+
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self::Error(error)
+    }
+}
+
+/// Documents as they all were at one seq.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Docs {
+    pub seq: Seq,
+    pub docs: Vec<(DocId, Option<Versioned>)>,
+    /// A list stopped at its limit or size.
+    pub more: bool,
+}
+
+/// A space's lease, and a seq that the store has confirmed as current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub boot: BootId,
+    pub epoch: Epoch,
+    pub seq: Seq,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// Rises by one with each line of the space.
+    pub number: u64,
+    pub at: UnixMs,
+    pub program: Name,
+    /// The event's id, or the derived value's.
+    pub origin: Text,
+    pub line: LogLine,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceStatus {
+    pub seq: Seq,
+    pub executor: Option<NodeId>,
+    pub epoch: Epoch,
+    pub leader: NodeId,
+    pub replicas: Vec<NodeId>,
+    pub pending_events: u64,
+    pub pending_effects: u64,
+    pub oldest_pending_ms: Millis,
+}

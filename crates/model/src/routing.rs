@@ -1,0 +1,66 @@
+//! Finding the leader of a space's shard, from the cached map and from redirects.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::storage::HashRange;
+use crate::{NodeId, ShardId, SpaceHash};
+
+/// Where a shard was when someone last looked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub shard: ShardId,
+    pub range: HashRange,
+    /// Rises with each split and each change of members. Both halves of a split exceed the whole's.
+    pub generation: u64,
+    pub replicas: Vec<NodeId>,
+    /// The Raft term that `leader` was seen in.
+    pub term: u64,
+    pub leader: Option<NodeId>,
+}
+
+#[derive(Debug)]
+struct Known {
+    route: Route,
+    /// Where requests go: the leader, or the next copy to ask for it.
+    target: NodeId,
+}
+
+#[derive(Debug, Default)]
+pub struct Router {
+    by_first_hash: BTreeMap<SpaceHash, Known>,
+}
+
+impl Router {
+    /// The node to ask about a hash. Where a split has left a gap, the shard before it knows more.
+    pub fn target(&self, hash: SpaceHash) -> Option<NodeId> {
+        self.by_first_hash.range(..=hash).next_back().map(|(_, known)| known.target)
+    }
+
+    /// Takes in a route, unless a newer one is known.
+    pub fn learn(&mut self, route: &Route) {
+        let Some(&first_copy) = route.replicas.first() else { return };
+        let mut target = route.leader.unwrap_or(first_copy);
+        // A shard keeps its first hash for life: a split gives away the upper part.
+        if let Some(known) = self.by_first_hash.get(&route.range.first) {
+            if (route.generation, route.term) < (known.route.generation, known.route.term) {
+                return;
+            }
+            if route.leader.is_none() && route.replicas.contains(&known.target) {
+                target = known.target;
+            }
+        }
+        self.by_first_hash.insert(route.range.first, Known { route: route.clone(), target });
+    }
+
+    /// Moves on to the shard's next copy, if requests for the hash still go to `node`.
+    pub fn avoid(&mut self, hash: SpaceHash, node: NodeId) {
+        let Some((_, known)) = self.by_first_hash.range_mut(..=hash).next_back() else { return };
+        if known.target == node {
+            let copies = &known.route.replicas;
+            let next = copies.iter().position(|&copy| copy == node).map_or(0, |at| at + 1);
+            known.target = copies[next % copies.len()];
+        }
+    }
+}

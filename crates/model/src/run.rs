@@ -1,0 +1,82 @@
+//! Where the executor meets the sandbox.
+//!
+//! A run that cannot go on is handed back as a value. The executor may resume it later or drop it,
+//! and program code can observe neither.
+
+use std::sync::Arc;
+
+use crate::event::{Event, LogLine, Outcome};
+
+use crate::outbox::Effect;
+use crate::program::Code;
+use crate::wave::DerivedValue;
+use crate::{DocId, Json, Name, Text};
+
+/// What to run, and where.
+#[derive(Clone, Copy, Debug)]
+pub struct RunSpec<'a> {
+    pub space: &'a Name,
+    pub program: &'a Name,
+    pub config: &'a Json,
+    pub code: &'a Arc<Code>,
+    pub entry: Entry<'a>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Entry<'a> {
+    /// The handler of the event's stream, or of its `onChange` prefix.
+    Handler(&'a Event),
+    Derived(&'a Name),
+}
+
+/// The host cannot answer now. The run pauses, and makes the same call again if it is resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blocked;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListQuery {
+    pub prefix: Text,
+    /// Exclusive, in the direction of the listing.
+    pub after: Option<Text>,
+    pub limit: Option<u32>,
+    pub reverse: bool,
+}
+
+/// A run's view of its space. The runner has checked ids, values and the limits of a run.
+pub trait Host {
+    /// `None` is absence. A derived value's error is raised in the program.
+    fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked>;
+    /// Starts all missing loads before it blocks.
+    fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Option<DerivedValue>>, Blocked>;
+    fn list(&mut self, query: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked>;
+    /// `None` deletes. Called by handlers only.
+    fn write(&mut self, id: DocId, value: Option<Json>);
+}
+
+/// How a run ended. If it failed, the executor drops its writes, and `effects` is empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunOutput {
+    pub outcome: Outcome,
+    pub effects: Vec<Effect>,
+    pub logs: Vec<LogLine>,
+}
+
+#[derive(Debug)]
+pub enum Step<Paused> {
+    Finished(RunOutput),
+    /// The host returned [`Blocked`].
+    Blocked(Paused),
+    /// It used up its time slice, and can go on at once.
+    Preempted(Paused),
+}
+
+/// Runs programs, each from a clean state, on the calling thread.
+pub trait Runner {
+    /// Dropping it ends the run, and no `catch` or `finally` runs.
+    type Paused;
+
+    /// Whether another run can start beside those that are paused. It is true while none is.
+    fn has_room(&self) -> bool;
+    fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Self::Paused>;
+    fn resume(&mut self, paused: Self::Paused, host: &mut dyn Host) -> Step<Self::Paused>;
+}

@@ -1,0 +1,104 @@
+//! How a core reads and writes replicated state. The replica crate implements these traits.
+
+use bytes::Bytes;
+
+use crate::SpaceHash;
+
+/// Each table is ordered by key. Every key of a shard's tables starts with a space's hash, big-endian,
+/// so that a shard is one key range of each and a split moves no data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Table {
+    /// One small, often rewritten row for each space. A new leader scans them all.
+    Spaces,
+    /// Large and long-lived: documents, programs, code, edges, marks.
+    Data,
+    /// Rows that are mostly deleted within milliseconds: events, changes, outbox rows.
+    Queues,
+    /// Written once, rarely read, and expired in the end: outcomes, keys, logs.
+    History,
+    /// The control group's state, which belongs to no shard.
+    Control,
+}
+
+impl Table {
+    pub const OF_SHARDS: [Table; 4] = [Table::Spaces, Table::Data, Table::Queues, Table::History];
+}
+
+/// The hashes `first ..= last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct HashRange {
+    pub first: SpaceHash,
+    pub last: SpaceHash,
+}
+
+impl HashRange {
+    pub const ALL: HashRange = HashRange { first: 0, last: SpaceHash::MAX };
+
+    pub fn contains(self, hash: SpaceHash) -> bool {
+        self.first <= hash && hash <= self.last
+    }
+
+    pub fn overlaps(self, other: HashRange) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+}
+
+/// This copy cannot read a row. Never to be taken for absence.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot read stored data: {0}")]
+pub struct ReadError(pub String);
+
+/// The keys from `start`, inclusive, up to `end`, exclusive, or to the end of the table.
+#[derive(Clone, Copy, Debug)]
+pub struct Scan<'a> {
+    pub table: Table,
+    pub start: &'a [u8],
+    pub end: Option<&'a [u8]>,
+    pub reverse: bool,
+}
+
+pub trait View {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
+
+    /// Visits keys and values in order, for as long as `visit` returns true.
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError>;
+}
+
+/// A leader's view: applied state under its own pending writes. All that is written between two
+/// flushes of the replica goes into one log entry, so it commits whole or not at all.
+pub trait Txn: View {
+    fn put(&mut self, table: Table, key: Bytes, value: Bytes);
+    fn delete(&mut self, table: Table, key: Bytes);
+}
+
+/// Tables in memory, for tests of the cores.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryTables(pub std::collections::BTreeMap<(Table, Bytes), Bytes>);
+
+impl View for MemoryTables {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        Ok(self.0.get(&(table, Bytes::copy_from_slice(key))).cloned())
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        let mut rows = self.0.range((scan.table, Bytes::copy_from_slice(scan.start))..).take_while(
+            |((table, key), _)| *table == scan.table && scan.end.is_none_or(|end| &key[..] < end),
+        );
+        if scan.reverse {
+            rows.collect::<Vec<_>>().into_iter().rev().all(|((_, key), value)| visit(key, value));
+        } else {
+            rows.all(|((_, key), value)| visit(key, value));
+        }
+        Ok(())
+    }
+}
+
+impl Txn for MemoryTables {
+    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
+        self.0.insert((table, key), value);
+    }
+
+    fn delete(&mut self, table: Table, key: Bytes) {
+        self.0.remove(&(table, key));
+    }
+}

@@ -1,0 +1,128 @@
+//! A wave: one atomic commit of many runs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::{LogLine, Outcome};
+use crate::outbox::Effect;
+use crate::{DocId, Epoch, EventError, Json, Name, Seq, Text};
+
+/// The ids that a listing depends on: those under `prefix` that lie between the two bounds.
+/// Derived values are in it only if the prefix starts with `@`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IdRange {
+    pub prefix: Text,
+    /// Exclusive.
+    pub above: Option<Text>,
+    /// Exclusive.
+    pub below: Option<Text>,
+}
+
+impl IdRange {
+    pub fn under(prefix: impl Into<Text>) -> Self {
+        Self { prefix: prefix.into(), above: None, below: None }
+    }
+
+    pub fn contains(&self, id: &str) -> bool {
+        is_under(id, &self.prefix)
+            && self.above.as_ref().is_none_or(|above| id > above.as_str())
+            && self.below.as_ref().is_none_or(|below| id < below.as_str())
+    }
+}
+
+/// Whether a prefix selects an id. The empty prefix selects all documents and no derived value.
+pub fn is_under(id: &str, prefix: &str) -> bool {
+    id.starts_with(prefix) && id.starts_with('@') == prefix.starts_with('@')
+}
+
+/// One thing that a derived value read: an edge of the graph.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Input {
+    /// A document, present or absent, or another derived value.
+    Doc(DocId),
+    Range(Box<IdRange>),
+}
+
+/// Everything that a wave's runs rest on, what they read through derived values included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSet {
+    pub docs: Vec<DocId>,
+    pub ranges: Vec<IdRange>,
+    pub programs: Vec<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub id: DocId,
+    /// `None` deletes.
+    pub value: Option<Json>,
+    /// The hop count of the event that wrote it, for the triggers that it fires.
+    pub hops: u8,
+}
+
+/// What a derived value holds.
+pub type DerivedValue = Result<Json, Box<EventError>>;
+
+/// A change to one stored derived value. What is `None` stays as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DerivedUpdate {
+    Set { id: DocId, value: Option<DerivedValue>, node: Option<GraphNode>, hops: u8 },
+    Remove { id: DocId },
+}
+
+/// What a cold executor needs to know about a derived value without running it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GraphNode {
+    /// In the order in which they were read.
+    pub inputs: Vec<Input>,
+    /// The stored value is missing or may be out of date, and must be recomputed before it is read.
+    pub stale: bool,
+}
+
+/// One event, handled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handled {
+    pub seq: Seq,
+    pub outcome: Outcome,
+    pub effects: Vec<Effect>,
+    pub logs: Vec<LogLine>,
+}
+
+/// Only clients' direct writes and deploys can come between what a wave read and its commit, and
+/// each leaves a change row. So the store checks `reads` against the change rows after `seen`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wave {
+    pub epoch: Epoch,
+    /// From 1 in each epoch. The next is sent only once the feed has shown this one's fate.
+    pub number: u64,
+    /// Every change up to this seq is reflected in the wave's reads, and in the stored derived values
+    /// and stale marks as the wave leaves them. Committing consumes those change rows.
+    pub seen: Seq,
+    pub reads: ReadSet,
+    /// Each document once, with its last value.
+    pub writes: Vec<Write>,
+    pub derived: Vec<DerivedUpdate>,
+    /// How many derived values are marked stale once this wave has committed.
+    pub stale_count: u64,
+    /// In the order in which they ran.
+    pub handled: Vec<Handled>,
+    /// Logs of derived values that this wave recomputed.
+    pub derived_logs: Vec<(DocId, Vec<LogLine>)>,
+}
+
+/// What became of a wave. It takes a seq of its own and is final: a resend changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaveFate {
+    pub number: u64,
+    pub seq: Seq,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Its documents and derived values have the fate's seq as their version.
+    Committed,
+    /// A change that the feed shows before this fate touched what it read.
+    Conflict,
+    /// It named an event that is not pending. The executor must start the space afresh.
+    Invalid,
+}

@@ -1,0 +1,1 @@
+//! Authenticated, batched transport between nodes.

@@ -1,0 +1,1 @@
+//! Raft groups, their log, state engine, snapshots and recovery.
