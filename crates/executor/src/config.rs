@@ -1,0 +1,22 @@
+//! What the driver decides for one executor thread.
+
+use tidewell_model::{BootId, Millis};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub boot: BootId,
+    /// Tells this executor's calls from those of the process's other callers.
+    pub lane: u16,
+    /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
+    pub memory_budget: usize,
+    /// Documents, ranges and pages that may be on their way from the store at once.
+    pub loads_in_flight: usize,
+    /// How long a space has nothing to do before its lease is given back.
+    pub idle_after: Millis,
+}
+
+impl Config {
+    pub fn new(boot: BootId, lane: u16) -> Self {
+        Self { boot, lane, memory_budget: 256 << 20, loads_in_flight: 4096, idle_after: 30_000 }
+    }
+}
