@@ -66,4 +66,10 @@ pub struct NodeStatus {
 }
 
 /// Membership and placement, in the control crate's own encoding.
-pub type ClusterMessage = bytes::Bytes;
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClusterMessage {
+    /// For the part of every node that keeps it in the cluster.
+    ToMember(bytes::Bytes),
+    /// For the leader of the control group.
+    ToController(bytes::Bytes),
+}

@@ -28,6 +28,7 @@ pub struct Feed {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most items are events")]
 pub enum FeedItem {
     Event(Event),
     Change(Change),

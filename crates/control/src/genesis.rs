@@ -1,0 +1,67 @@
+//! The first map of a cluster. Every founder works it out alone, and all arrive at the same one.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::cluster::{ClusterMap, NodeInfo};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{NodeId, SpaceHash};
+
+use crate::atlas::{Atlas, Entry};
+
+pub(crate) const GENESIS_VERSION: u64 = 1;
+pub(crate) const COPIES: usize = 3;
+/// Enough that a dead store's leaders spread over the others, and few enough to batch well.
+const SHARDS_PER_STORE: usize = 2;
+
+/// Whether the control group has yet to publish anything. While a founder holds such a map, it
+/// creates its copies of the first groups.
+pub fn is_genesis(map: &ClusterMap) -> bool {
+    map.version == GENESIS_VERSION
+}
+
+pub(crate) fn lay_out(founders: &[NodeInfo]) -> Atlas {
+    let mut founders = founders.to_vec();
+    founders.sort_by(|a, b| a.name.cmp(&b.name));
+    founders.dedup();
+    let mut atlas = Atlas::default();
+    atlas.insert(GENESIS_VERSION, Entry::Control(copies_from(&founders, 0, false)));
+    let count = founders.len() * SHARDS_PER_STORE;
+    let first_hash = |index: usize| ((index as u128) << SpaceHash::BITS) / count as u128;
+    for index in 0..count {
+        // Successive shards of one leader list its followers in opposite orders, to vary who takes over.
+        let replicas = copies_from(&founders, index % founders.len(), index / founders.len() % 2 == 1);
+        let route = Route {
+            shard: index as u64 + 1,
+            range: HashRange { first: first_hash(index) as u64, last: (first_hash(index + 1) - 1) as u64 },
+            generation: 0,
+            term: 0,
+            leader: replicas.first().copied(),
+            replicas,
+        };
+        atlas.insert(GENESIS_VERSION, Entry::Shard(route));
+    }
+    for info in founders {
+        atlas.insert(GENESIS_VERSION, Entry::Node(info));
+    }
+    atlas
+}
+
+/// Up to three stores, going round from `start`: never two on a machine, and in new zones first.
+fn copies_from(stores: &[NodeInfo], start: usize, backwards: bool) -> Vec<NodeId> {
+    let count = stores.len();
+    let ring = (0..count).map(|step| &stores[(start + if backwards { count - step } else { step }) % count]);
+    let (mut machines, mut zones) = (BTreeSet::new(), BTreeSet::new());
+    let mut chosen = Vec::new();
+    for needs_new_zone in [true, false] {
+        for store in ring.clone() {
+            let fits = !(machines.contains(&store.machine) || needs_new_zone && zones.contains(&store.zone));
+            if fits && chosen.len() < COPIES {
+                machines.insert(&store.machine);
+                zones.insert(&store.zone);
+                chosen.push(store.id());
+            }
+        }
+    }
+    chosen
+}
