@@ -1,1 +1,3 @@
 //! Simulator, fault injector, history checker and benchmarks.
+
+pub mod client;

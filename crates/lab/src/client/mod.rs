@@ -1,0 +1,118 @@
+//! An HTTP client for a cluster's public interface.
+//!
+//! [`Client::send`] makes exactly one attempt at one node, and its error says whether the request
+//! may have arrived. [`Client::send_retrying`] and the typed helpers go from node to node until
+//! one answers for good, so they take only requests that are safe to repeat.
+
+mod api;
+mod pool;
+mod request;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use http_body_util::Full;
+use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
+use tokio::time::Instant;
+
+pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
+pub use hyper::Method;
+use pool::Pool;
+pub use request::{Request, Response, TransportError, escape};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Further requests to that node wait for a free connection.
+    pub connections_per_node: usize,
+    /// For one attempt, on top of the request's own `wait`.
+    pub attempt_timeout: Duration,
+    /// How long the retrying methods go on.
+    pub retry_for: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections_per_node: 256,
+            attempt_timeout: Duration::from_secs(20),
+            retry_for: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Clones share their connections, which belong to the runtime that first used them.
+#[derive(Clone)]
+pub struct Client {
+    pools: Arc<[Pool]>,
+    next_node: Arc<AtomicUsize>,
+    authorization: HeaderValue,
+    limits: Limits,
+}
+
+impl Client {
+    pub fn new(urls: &[impl AsRef<str>], token: &str) -> anyhow::Result<Self> {
+        Self::with_limits(urls, token, Limits::default())
+    }
+
+    pub fn with_limits(urls: &[impl AsRef<str>], token: &str, limits: Limits) -> anyhow::Result<Self> {
+        ensure!(!urls.is_empty(), "a client needs the URL of at least one node");
+        let pools = urls.iter().map(|url| Pool::new(url.as_ref(), limits.connections_per_node));
+        Ok(Self {
+            pools: pools.collect::<anyhow::Result<_>>()?,
+            next_node: Arc::default(),
+            authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
+            limits,
+        })
+    }
+
+    /// Nodes are numbered from 0, in the order of their URLs.
+    pub fn node_count(&self) -> usize {
+        self.pools.len()
+    }
+
+    /// Each node in turn.
+    pub fn next_node(&self) -> usize {
+        self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len()
+    }
+
+    /// One attempt at one node. Any status is a `Response`.
+    pub async fn send(&self, node: usize, request: &Request) -> Result<Response, TransportError> {
+        let pool = &self.pools[node];
+        let mut message = hyper::Request::new(Full::new(request.body.clone()));
+        *message.method_mut() = request.method.clone();
+        *message.uri_mut() = request.uri().map_err(TransportError::unsent)?;
+        let headers = message.headers_mut();
+        headers.insert(HOST, pool.host().clone());
+        headers.insert(AUTHORIZATION, self.authorization.clone());
+        for (name, value) in &request.headers {
+            headers.insert(*name, HeaderValue::from_str(value).map_err(TransportError::unsent)?);
+        }
+        pool.exchange(message, Instant::now() + self.limits.attempt_timeout + request.wait).await
+    }
+
+    /// Repeats `request` on each node in turn until the answer is neither a transport error nor
+    /// retryable. Carrying it out twice must equal carrying it out once.
+    pub async fn send_retrying(&self, request: &Request) -> anyhow::Result<Response> {
+        let give_up = Instant::now() + self.limits.retry_for;
+        let mut node = self.next_node();
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let last = match self.send(node, request).await {
+                Ok(response) if !response.is_retryable() => return Ok(response),
+                Ok(response) => response.to_string(),
+                Err(error) => error.to_string(),
+            };
+            if Instant::now() >= give_up {
+                bail!("{request}: no node answered in {:?}; the last said: {last}", self.limits.retry_for);
+            }
+            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+            backoff = LONGEST_BACKOFF.min(backoff * 2);
+            node = (node + 1) % self.pools.len();
+        }
+    }
+}

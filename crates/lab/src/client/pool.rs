@@ -1,0 +1,86 @@
+//! Keep-alive connections to one node.
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Uri;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::header::HeaderValue;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Response, TransportError};
+
+type Connection = SendRequest<Full<Bytes>>;
+
+pub(super) struct Pool {
+    address: String,
+    host: HeaderValue,
+    /// One for each connection in use. A new one is opened only when none is idle.
+    permits: Semaphore,
+    /// The most recently used is last, and is taken first.
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Pool {
+    pub(super) fn new(url: &str, connections: usize) -> anyhow::Result<Self> {
+        let expected = || format!("{url:?} is not a node's URL: expected http://HOST:PORT");
+        let uri: Uri = url.parse().with_context(expected)?;
+        ensure!(uri.scheme_str() == Some("http") && uri.path() == "/", expected());
+        let address = format!("{}:{}", uri.host().with_context(expected)?, uri.port_u16().unwrap_or(80));
+        Ok(Self {
+            host: address.parse().with_context(expected)?,
+            address,
+            permits: Semaphore::new(connections),
+            idle: Mutex::default(),
+        })
+    }
+
+    pub(super) fn host(&self) -> &HeaderValue {
+        &self.host
+    }
+
+    pub(super) async fn exchange(
+        &self,
+        request: hyper::Request<Full<Bytes>>,
+        deadline: Instant,
+    ) -> Result<Response, TransportError> {
+        let mut may_have_been_sent = false;
+        let attempt = async {
+            let _permit = self.permits.acquire().await?;
+            let mut connection = self.connection().await?;
+            may_have_been_sent = true;
+            let response = connection.try_send_request(request).await.map_err(|mut error| {
+                may_have_been_sent = error.take_message().is_none();
+                error.into_error()
+            })?;
+            let (head, body) = response.into_parts();
+            let body = body.collect().await?.to_bytes();
+            self.idle.lock().push(connection);
+            anyhow::Ok(Response { status: head.status.as_u16(), headers: head.headers, body })
+        };
+        let problem = match timeout_at(deadline, attempt).await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => format!("{error:#}"),
+            Err(_) => "timed out".to_owned(),
+        };
+        Err(TransportError { may_have_been_sent, message: format!("{}: {problem}", self.address) })
+    }
+
+    async fn connection(&self) -> anyhow::Result<Connection> {
+        loop {
+            let Some(mut connection) = self.idle.lock().pop() else { break };
+            if connection.ready().await.is_ok() {
+                return Ok(connection);
+            }
+        }
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(driver);
+        Ok(connection)
+    }
+}
