@@ -1,3 +1,4 @@
 //! Simulator, fault injector, history checker and benchmarks.
 
 pub mod client;
+pub mod local;
