@@ -1,0 +1,71 @@
+//! What the node hands a shard, and what it gets back.
+
+use tidewell_model::message::{CallId, ReadJob};
+use tidewell_model::request::{Refusal, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{ReadError, Txn};
+use tidewell_model::{Message, Millis, NodeId, Now};
+
+use crate::Executors;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The node that leads the shard.
+    pub node: NodeId,
+    /// How long idempotency keys and outcomes are kept, at least.
+    pub retention: Millis,
+    /// The bound on the rows that this one shard keeps in memory.
+    pub cache_bytes: usize,
+}
+
+pub struct Context<'a> {
+    pub now: Now,
+    pub txn: &'a mut dyn Txn,
+    pub executors: &'a Executors,
+    pub route: &'a Route,
+    pub out: &'a mut Output,
+}
+
+/// Drain it once for each batch of messages: a space's feeds are merged while they lie here.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// To be carried out in order, once all that has been written so far is committed and applied,
+    /// and leadership is confirmed.
+    pub held: Vec<Action>,
+    /// May be carried out at once.
+    pub immediate: Vec<Action>,
+    /// This copy's disk failed these reads. The requests that met them changed nothing.
+    pub read_errors: Vec<ReadError>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    Send(NodeId, Message),
+    /// To be passed to [`crate::serve`], with a snapshot taken no earlier than its release.
+    Read(ReadJob),
+}
+
+impl Action {
+    /// What to send in place of a held action when leadership is lost.
+    pub fn abandon(self) -> Option<(NodeId, Message)> {
+        match self {
+            Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
+                Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
+            }
+            Self::Send(..) => None,
+        }
+    }
+}
+
+/// Where the answer to a call goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub node: NodeId,
+    pub id: CallId,
+}
+
+impl Asker {
+    pub fn reply(self, result: Result<Response, Refusal>) -> Action {
+        Action::Send(self.node, Message::Reply { id: self.id, result })
+    }
+}

@@ -1,0 +1,217 @@
+//! A store process's opinion of the executors: who is alive, and who should get the next lease.
+//!
+//! The opinion may be wrong at no cost but time, because only epochs keep a space safe. A store
+//! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, a
+//! few more in an order of its own, and those that hold its leases.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use tidewell_model::cluster::{ClusterMap, Role};
+use tidewell_model::feed::Beat;
+use tidewell_model::{BootId, Millis, NodeId, Text};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const PROBE_EVERY: Millis = 200;
+/// An executor that has been silent this long loses its leases.
+pub(crate) const SILENCE: Millis = 1_000;
+/// One that has been silent this long gets new leases only if no other can.
+const DOUBTFUL_SILENCE: Millis = 500;
+/// A longer gap between ticks means that this process was paused, and has not been listening.
+const OWN_PAUSE: Millis = 400;
+/// How many answering executors on other machines are kept as candidates.
+const REMOTE_CANDIDATES: usize = 4;
+/// How many are probed to find those, when many are silent.
+const MAX_REMOTE_PROBES: usize = 32;
+/// Posts are refused once runnable events wait this long for a thread.
+const OVERLOADED_WAIT: Millis = 2_000;
+
+// The cost of a candidate, in thousandths of its capacity.
+const REMOTE_COST: u32 = 100;
+const GRANT_COST: u32 = 5;
+const DOUBT_COST: u32 = 100_000;
+/// A holder this busy hands leases to an executor that is less busy by the margin.
+const SHEDDING_BUSY: u32 = 850;
+const SHEDDING_MARGIN: u32 = 300;
+
+/// The start of an executor that holds a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Lessee {
+    pub node: NodeId,
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: BootId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    Well,
+    /// Alive, but much busier than another that could take some of its leases.
+    Crowded,
+    /// Silent, restarted or draining.
+    Gone,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    local: bool,
+    beat: Option<Beat>,
+    heard_at: Millis,
+    previous_boot: Option<BootId>,
+    /// Since when it has been probed without a break.
+    probed_since: Option<Millis>,
+    /// A shard has asked about it since the last round of probes.
+    holds_leases: AtomicBool,
+    /// Recent grants, which its beats do not reflect yet.
+    grants: AtomicU32,
+}
+
+impl Peer {
+    /// Its last beat, if it may be given leases.
+    fn offer(&self, now: Millis) -> Option<Beat> {
+        self.beat.filter(|beat| !beat.draining && now.saturating_sub(self.heard_at) < SILENCE)
+    }
+
+    fn cost(&self, beat: Beat, now: Millis) -> u32 {
+        let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
+        u32::from(beat.busy_permille)
+            + beat.queue_wait.min(OVERLOADED_WAIT) as u32
+            + self.grants.load(Relaxed) * GRANT_COST
+            + if self.local { 0 } else { REMOTE_COST }
+            + if doubtful { DOUBT_COST } else { 0 }
+    }
+}
+
+/// One for each store process, shared by the shards that it leads.
+#[derive(Debug)]
+pub struct Executors {
+    node: NodeId,
+    machine: Text,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Own machine first, then by rendezvous hash.
+    preference: Vec<NodeId>,
+    candidates: Vec<NodeId>,
+    ticked_at: Millis,
+    next_round: Millis,
+}
+
+impl Executors {
+    pub fn new(node: NodeId, machine: Text) -> Self {
+        let (peers, preference, candidates) = Default::default();
+        Self { node, machine, peers, preference, candidates, ticked_at: 0, next_round: 0 }
+    }
+
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        let mut known = std::mem::take(&mut self.peers);
+        for (&id, info) in map.nodes.iter().filter(|(_, info)| info.role == Role::Executor) {
+            let peer = known.remove(&id).unwrap_or_else(|| {
+                self.next_round = 0;
+                Peer::default()
+            });
+            self.peers.insert(id, Peer { local: info.machine == self.machine, ..peer });
+        }
+        self.candidates.retain(|id| self.peers.contains_key(id));
+        self.preference = self.peers.keys().copied().collect();
+        self.preference.sort_by_cached_key(|id| {
+            (!self.peers[id].local, xxh3_64_with_seed(&id.0.to_le_bytes(), self.node.0))
+        });
+    }
+
+    /// Returns the nodes to send a [`tidewell_model::Message::Probe`]. Call it before the shards' ticks.
+    pub fn tick(&mut self, now: Millis) -> Vec<NodeId> {
+        let was_paused = now.saturating_sub(self.ticked_at) > OWN_PAUSE;
+        self.ticked_at = now;
+        if now < self.next_round && !was_paused {
+            return Vec::new();
+        }
+        self.next_round = now + PROBE_EVERY;
+        self.choose_candidates(now);
+        let mut probes = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            *peer.grants.get_mut() /= 2;
+            let wanted = std::mem::take(peer.holds_leases.get_mut()) || self.candidates.contains(&id);
+            peer.probed_since = wanted.then(|| peer.probed_since.filter(|_| !was_paused).unwrap_or(now));
+            probes.extend(wanted.then_some(id));
+        }
+        probes
+    }
+
+    fn choose_candidates(&mut self, now: Millis) {
+        self.candidates.clear();
+        let (mut probed, mut hopeful) = (0, 0);
+        for id in &self.preference {
+            let peer = &self.peers[id];
+            if !peer.local {
+                if hopeful == REMOTE_CANDIDATES || probed == MAX_REMOTE_PROBES {
+                    break;
+                }
+                let untried = peer.probed_since.is_none_or(|since| now < since + SILENCE);
+                probed += 1;
+                hopeful += usize::from(untried || peer.offer(now).is_some());
+            }
+            self.candidates.push(*id);
+        }
+    }
+
+    pub fn on_beat(&mut self, now: Millis, from: NodeId, mut beat: Beat) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        // Beats may arrive out of order: a late one must undo neither a restart nor a drain.
+        if peer.previous_boot == Some(beat.boot) && now < peer.heard_at + SILENCE {
+            return;
+        }
+        match peer.beat {
+            Some(last) if last.boot == beat.boot => beat.draining |= last.draining,
+            last => peer.previous_boot = last.map(|last| last.boot),
+        }
+        peer.beat = Some(beat);
+        peer.heard_at = now;
+    }
+
+    /// Judges a holder for a shard that has been led since `led_since`, and keeps it probed.
+    pub(crate) fn health(&self, holder: Lessee, now: Millis, led_since: Millis) -> Health {
+        let Some(peer) = self.peers.get(&holder.node) else {
+            return if now < led_since + SILENCE { Health::Well } else { Health::Gone };
+        };
+        peer.holds_leases.store(true, Relaxed);
+        let listening_since = peer.probed_since.unwrap_or(now).max(led_since);
+        if now >= peer.heard_at.max(listening_since) + SILENCE {
+            return Health::Gone;
+        }
+        // An earlier leader may have known a newer start than an earlier beat shows.
+        match peer.beat.filter(|_| peer.heard_at >= led_since) {
+            Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
+            Some(beat) if self.is_crowded(holder.node, beat, now) => Health::Crowded,
+            _ => Health::Well,
+        }
+    }
+
+    fn is_crowded(&self, node: NodeId, beat: Beat, now: Millis) -> bool {
+        let busy = u32::from(beat.busy_permille);
+        busy >= SHEDDING_BUSY
+            && self.cheapest(now, Some(node)).is_some_and(|(_, cost)| cost + SHEDDING_MARGIN <= busy)
+    }
+
+    pub(crate) fn is_overloaded(&self, holder: Lessee, now: Millis) -> bool {
+        let beat = self.peers.get(&holder.node).and_then(|peer| peer.offer(now));
+        beat.is_some_and(|beat| beat.boot == holder.boot && beat.queue_wait >= OVERLOADED_WAIT)
+    }
+
+    pub(crate) fn can_grant(&self, now: Millis) -> bool {
+        self.cheapest(now, None).is_some()
+    }
+
+    /// Picks the holder of a new lease: another node than `avoid`, if there is one.
+    pub(crate) fn choose(&self, now: Millis, avoid: Option<NodeId>) -> Option<Lessee> {
+        let (chosen, _) = self.cheapest(now, avoid).or_else(|| self.cheapest(now, None))?;
+        self.peers[&chosen.node].grants.fetch_add(1, Relaxed);
+        Some(chosen)
+    }
+
+    fn cheapest(&self, now: Millis, except: Option<NodeId>) -> Option<(Lessee, u32)> {
+        let offers = self.candidates.iter().filter(|&&node| Some(node) != except).filter_map(|&node| {
+            let peer = &self.peers[&node];
+            peer.offer(now).map(|beat| (Lessee { node, boot: beat.boot }, peer.cost(beat, now)))
+        });
+        offers.min_by_key(|&(_, cost)| cost)
+    }
+}
