@@ -1,1 +1,83 @@
 //! Authenticated, batched transport between nodes.
+//!
+//! Peers are ids and messages are bytes. A message arrives whole, at most once, and in order with the
+//! others on its connection. It may be lost: when a queue is full or a peer cannot be reached, dropping
+//! is better than blocking the sender or delivering much later.
+
+mod accept;
+mod connection;
+mod counters;
+mod dial;
+mod frame;
+mod handshake;
+mod peer;
+mod pulse;
+mod tls;
+mod transport;
+
+use std::net::SocketAddr;
+
+pub use counters::{Counter, Counters};
+pub use transport::Transport;
+
+pub type PeerId = u64;
+
+/// Whoever connects sees a public key made from the secret, and can test guesses against it at leisure.
+pub const MIN_SECRET_BYTES: usize = 16;
+
+#[derive(Clone)]
+pub struct Config {
+    pub id: PeerId,
+    /// Differs for each start of the process.
+    pub boot: u64,
+    /// If this names one IP address, outgoing connections come from it too.
+    pub listen: SocketAddr,
+    /// The `host:port` at which peers reach this node. By default, the address that was bound.
+    pub advertise: Option<String>,
+    /// Random, and the same on all nodes of a cluster.
+    pub secret: Vec<u8>,
+    /// Peers with another version are refused.
+    pub wire_version: u16,
+    /// The most that one [`Transport::send`] may append. The same on all nodes.
+    pub max_message_bytes: usize,
+}
+
+/// Called on the runtime's threads, so it must not block.
+pub trait Handler: Send + Sync + 'static {
+    /// `frame` is what one or more of the peer's calls of [`Transport::send`] appended, back to back.
+    fn on_frame(&self, from: PeerId, frame: &[u8]);
+
+    /// The connection to `peer` broke or could not be made, so messages may have been lost. Repeated a few
+    /// times a second at most while sends keep failing. Closing an idle connection is not reported.
+    fn on_link_down(&self, peer: PeerId);
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the cluster secret must be at least {MIN_SECRET_BYTES} bytes long")]
+    ShortSecret,
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: std::io::Error },
+    #[error("no address is known for the peer")]
+    NoAddress,
+    #[error("the TLS handshake failed; do both nodes have the same cluster secret? ({0})")]
+    Tls(std::io::Error),
+    #[error("the peer speaks wire version {theirs}, and this node {ours}")]
+    WireVersion { ours: u16, theirs: u16 },
+    #[error("the address belongs to node {found:016x}, not {wanted:016x}")]
+    WrongPeer { wanted: PeerId, found: PeerId },
+    #[error("the peer's greeting is malformed")]
+    Greeting(#[from] postcard::Error),
+    #[error("a frame of {0} bytes is over the limit")]
+    FrameTooLarge(usize),
+    #[error("the peer does not answer")]
+    Silent,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl From<tokio::time::error::Elapsed> for Error {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Error::Silent
+    }
+}

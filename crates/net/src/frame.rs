@@ -1,0 +1,112 @@
+//! A frame is a length, four bytes little-endian, and that many bytes of whole messages.
+
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::Error;
+
+const HEADER_BYTES: usize = 4;
+/// A frame takes no more messages once it is this long, so the receiver can start on a backlog early.
+pub const FULL_BYTES: usize = 256 * 1024;
+/// How far a reader allocates ahead of what has arrived.
+const READ_AHEAD_BYTES: usize = 64 * 1024;
+/// Carries nothing, and shows that its sender is alive.
+pub const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+
+/// Frames back to back, ready for the wire.
+#[derive(Default)]
+pub struct Frames {
+    bytes: Vec<u8>,
+    last_header: usize,
+    messages: usize,
+}
+
+impl Frames {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn messages(&self) -> usize {
+        self.messages
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Adds the message that `write` appends. Returns false, and adds nothing, if it is over `max_bytes`.
+    pub fn push(&mut self, max_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let end = self.bytes.len();
+        let mut header = self.last_header;
+        if end == 0 || end - header >= FULL_BYTES {
+            header = end;
+            self.bytes.reserve(1024);
+            self.bytes.extend(EMPTY);
+        }
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        let added = self.bytes.len() - start;
+        if added == 0 || added > max_bytes {
+            self.bytes.truncate(end);
+            return added == 0;
+        }
+        let length = u32::try_from(self.bytes.len() - header - HEADER_BYTES).expect("frames are under 4 GiB");
+        self.bytes[header..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        self.last_header = header;
+        self.messages += 1;
+        true
+    }
+}
+
+/// Reads a frame's contents, or `None` if the stream was closed in good order. `on_progress` is called
+/// whenever some of the contents have arrived.
+pub async fn read(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+    on_progress: impl Fn(),
+) -> Result<Option<Vec<u8>>, Error> {
+    let mut header = EMPTY;
+    let arrived = stream.read(&mut header).await?;
+    if arrived == 0 {
+        return Ok(None);
+    }
+    stream.read_exact(&mut header[arrived..]).await?;
+    let length = u32::from_le_bytes(header) as usize;
+    if length > max_bytes {
+        return Err(Error::FrameTooLarge(length));
+    }
+    let mut contents = Vec::new();
+    let mut rest = stream.take(length as u64);
+    while contents.len() < length {
+        contents.reserve((length - contents.len()).min(READ_AHEAD_BYTES));
+        if rest.read_buf(&mut contents).await? == 0 {
+            return Err(Error::Io(std::io::ErrorKind::UnexpectedEof.into()));
+        }
+        on_progress();
+    }
+    Ok(Some(contents))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn messages_share_frames_and_never_straddle_them() {
+        let mut frames = Frames::default();
+        for (byte, length) in [(1, 10), (2, FULL_BYTES), (3, FULL_BYTES + 1), (4, 5)] {
+            let added = frames.push(FULL_BYTES, |bytes| bytes.extend(vec![byte; length]));
+            assert_eq!(added, byte != 3);
+        }
+        let mut wire = frames.bytes();
+        for expected in [Some([vec![1; 10], vec![2; FULL_BYTES]].concat()), Some(vec![4; 5]), None] {
+            assert_eq!(read(&mut wire, 2 * FULL_BYTES, || ()).await.unwrap(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn long_and_cut_frames_are_errors() {
+        assert!(matches!(read(&mut &[255; 4][..], 100, || ()).await, Err(Error::FrameTooLarge(_))));
+        assert!(matches!(read(&mut &[9, 0, 0, 0, 1][..], 100, || ()).await, Err(Error::Io(_))));
+        assert!(matches!(read(&mut &[9, 0][..], 100, || ()).await, Err(Error::Io(_))));
+    }
+}

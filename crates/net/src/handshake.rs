@@ -1,0 +1,94 @@
+//! Turns a socket into a session: TLS first, then a greeting each way.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsStream;
+
+use crate::frame::{self, Frames};
+use crate::transport::Shared;
+use crate::{Error, PeerId};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+const GREETING_BYTES: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+pub struct Greeting {
+    pub wire_version: u16,
+    pub id: PeerId,
+    pub boot: u64,
+    pub address: String,
+    /// Whom a dialling node means to reach, if it knows.
+    pub wanted: Option<PeerId>,
+}
+
+/// A connection to a node that has proved to be of this cluster.
+pub struct Session {
+    pub stream: Box<TlsStream<TcpStream>>,
+    pub peer: Greeting,
+    /// At least one round trip.
+    pub handshake_time: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub enum Side {
+    Dialling { wanted: Option<PeerId> },
+    Accepting,
+}
+
+pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Result<Session, Error> {
+    let started = Instant::now();
+    socket.set_nodelay(true)?;
+    // Boxed, so that the task of a long-lived connection keeps no room for its handshake.
+    let handshake = Box::pin(async {
+        let mut stream = Box::new(encrypt(shared, socket, side).await?);
+        let peer = greet(shared, &mut stream, side).await?;
+        Ok(Session { stream, peer, handshake_time: started.elapsed() })
+    });
+    timeout(TIMEOUT, handshake).await?
+}
+
+async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsStream<TcpStream>, Error> {
+    let name = socket.peer_addr()?.ip().into();
+    let stream = match side {
+        Side::Dialling { .. } => shared.tls.connector.connect(name, socket).await.map(TlsStream::from),
+        Side::Accepting => shared.tls.acceptor.accept(socket).await.map(TlsStream::from),
+    };
+    stream.map_err(|error| match error.kind() {
+        std::io::ErrorKind::InvalidData => Error::Tls(error),
+        _ => Error::Io(error),
+    })
+}
+
+/// Both sides speak before they judge, so both can say why a connection was refused.
+async fn greet(shared: &Shared, stream: &mut TlsStream<TcpStream>, side: Side) -> Result<Greeting, Error> {
+    let ours = Greeting {
+        wire_version: shared.config.wire_version,
+        id: shared.config.id,
+        boot: shared.config.boot,
+        address: shared.advertised.clone(),
+        wanted: if let Side::Dialling { wanted } = side { wanted } else { None },
+    };
+    let encoded = postcard::to_stdvec(&ours)?;
+    let mut frames = Frames::default();
+    if !frames.push(GREETING_BYTES, |bytes| bytes.extend(&encoded)) {
+        return Err(Error::FrameTooLarge(encoded.len()));
+    }
+    stream.write_all(frames.bytes()).await?;
+    stream.flush().await?;
+
+    let encoded = frame::read(stream, GREETING_BYTES, || ()).await?.ok_or(Error::Silent)?;
+    let theirs: Greeting = postcard::from_bytes(&encoded)?;
+    if theirs.wire_version != ours.wire_version {
+        return Err(Error::WireVersion { ours: ours.wire_version, theirs: theirs.wire_version });
+    }
+    for (wanted, found) in [(ours.wanted, theirs.id), (theirs.wanted, ours.id)] {
+        if let Some(wanted) = wanted.filter(|wanted| *wanted != found) {
+            return Err(Error::WrongPeer { wanted, found });
+        }
+    }
+    Ok(theirs)
+}

@@ -1,0 +1,182 @@
+//! One peer's queue, and which connection carries it.
+//!
+//! Two nodes that dial each other at once have two connections. Both are read, but at most one is the
+//! carrier, which alone takes from the queue; a spare one falls idle and closes. Whenever messages wait,
+//! there is a carrier or a task that dials.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::frame::Frames;
+use crate::pulse::{Pulse, SILENCE_LIMIT};
+use crate::transport::Shared;
+use crate::{Error, PeerId, dial};
+
+/// A queue of this length takes no more.
+const QUEUE_BYTES: usize = 32 << 20;
+/// When all queues together hold this much, only short ones take more: stuck peers do not cut off the rest.
+const ALL_QUEUES_BYTES: u64 = 256 << 20;
+const SHORT_QUEUE_BYTES: usize = 64 << 10;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Peer {
+    pub id: PeerId,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    address: Option<String>,
+    queue: Frames,
+    carrier: Option<Carrier>,
+    dialling: bool,
+    outage: Option<Outage>,
+}
+
+struct Carrier {
+    pulse: Arc<Pulse>,
+    boot: u64,
+    since: Instant,
+}
+
+struct Outage {
+    backoff: Duration,
+    retry_at: Instant,
+    report_at: Instant,
+}
+
+impl Peer {
+    pub fn new(id: PeerId) -> Peer {
+        Peer { id, state: Mutex::default() }
+    }
+
+    pub fn address(&self) -> Option<String> {
+        self.state.lock().address.clone()
+    }
+
+    pub fn set_address(&self, address: &str) {
+        self.state.lock().address = Some(address.to_owned());
+    }
+
+    pub fn send(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) {
+        let counters = &shared.counters;
+        let mut state = self.state.lock();
+        let queued = state.queue.bytes().len();
+        let full = queued >= QUEUE_BYTES
+            || (queued >= SHORT_QUEUE_BYTES && counters.queued_bytes.get() >= ALL_QUEUES_BYTES);
+        if full {
+            return counters.messages_dropped.add(1);
+        }
+        if !state.queue.push(shared.config.max_message_bytes, write) {
+            tracing::error!(peer = self.id, "dropped a message that is over the size limit");
+            return counters.messages_dropped.add(1);
+        }
+        counters.queued_bytes.add(state.queue.bytes().len() - queued);
+        if queued == 0 {
+            let wake = state.carrier.as_ref().map(|carrier| carrier.pulse.clone());
+            self.dial_if_needed(shared, &mut state);
+            drop(state);
+            wake.inspect(|pulse| pulse.wake_writer.notify_one());
+        }
+    }
+
+    /// All that has gathered, if `connection` is the carrier.
+    pub fn take(&self, shared: &Shared, connection: &Arc<Pulse>) -> Frames {
+        let mut state = self.state.lock();
+        if state.is_carrier(connection) { state.take_queue(shared) } else { Frames::default() }
+    }
+
+    /// Makes a new connection the carrier, unless both sides have just dialled at once. Otherwise the peer
+    /// has restarted or given the old one up.
+    pub fn connected(&self, shared: &Shared, connection: &Arc<Pulse>, boot: u64) {
+        let mut state = self.state.lock();
+        let restarted = state.carrier.as_ref().is_some_and(|old| old.boot != boot);
+        if restarted || state.carrier.as_ref().is_none_or(|old| old.since.elapsed() >= SILENCE_LIMIT) {
+            state.carrier = Some(Carrier { pulse: connection.clone(), boot, since: Instant::now() });
+            connection.wake_writer.notify_one();
+        }
+        state.outage = None;
+        drop(state);
+        if restarted {
+            shared.handler.on_link_down(self.id);
+        }
+    }
+
+    /// `connection` is closing in good order. What is queued takes the next one.
+    pub fn release(self: &Arc<Self>, shared: &Arc<Shared>, connection: &Arc<Pulse>) {
+        let mut state = self.state.lock();
+        if state.is_carrier(connection) {
+            state.carrier = None;
+            self.dial_if_needed(shared, &mut state);
+        }
+    }
+
+    /// `connection` broke, or none could be made. That matters only if no other carries the queue.
+    pub fn fail(&self, shared: &Shared, connection: Option<&Arc<Pulse>>, error: &Error) {
+        let mut state = self.state.lock();
+        if !connection.map_or(state.carrier.is_none(), |connection| state.is_carrier(connection)) {
+            return;
+        }
+        state.carrier = None;
+        shared.counters.link_failures.add(1);
+        shared.counters.messages_dropped.add(state.take_queue(shared).messages());
+        let address = state.outage.is_none().then(|| state.address.clone().unwrap_or_default());
+        let report = state.back_off();
+        drop(state);
+        if let Some(address) = address {
+            tracing::info!(peer = self.id, address, %error, "the link to a node is down");
+        }
+        if report {
+            shared.handler.on_link_down(self.id);
+        }
+    }
+
+    /// When the dialling task should try next, or `None` if it must end.
+    pub fn next_attempt(&self) -> Option<Instant> {
+        let mut state = self.state.lock();
+        state.dialling = state.is_stranded();
+        state.dialling.then(|| state.outage.as_ref().map_or_else(Instant::now, |outage| outage.retry_at))
+    }
+
+    fn dial_if_needed(self: &Arc<Self>, shared: &Arc<Shared>, state: &mut State) {
+        if state.is_stranded() && !state.dialling {
+            state.dialling = true;
+            shared.spawn(dial::reach(shared.clone(), self.clone()));
+        }
+    }
+}
+
+impl State {
+    fn is_carrier(&self, connection: &Arc<Pulse>) -> bool {
+        self.carrier.as_ref().is_some_and(|carrier| Arc::ptr_eq(&carrier.pulse, connection))
+    }
+
+    fn is_stranded(&self) -> bool {
+        self.carrier.is_none() && !self.queue.is_empty()
+    }
+
+    fn take_queue(&mut self, shared: &Shared) -> Frames {
+        shared.counters.queued_bytes.subtract(self.queue.bytes().len());
+        std::mem::take(&mut self.queue)
+    }
+
+    /// Puts off the next attempt, and returns whether it is time to tell the handler again.
+    fn back_off(&mut self) -> bool {
+        let now = Instant::now();
+        let outage =
+            self.outage.get_or_insert(Outage { backoff: MIN_BACKOFF, retry_at: now, report_at: now });
+        outage.retry_at = now + outage.backoff.mul_f64(rand::random_range(0.5..1.0));
+        outage.backoff = (outage.backoff * 2).min(MAX_BACKOFF);
+        let report = outage.report_at <= now;
+        if report {
+            outage.report_at = now + REPORT_INTERVAL;
+        }
+        report
+    }
+}

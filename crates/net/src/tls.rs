@@ -1,0 +1,175 @@
+//! Mutual TLS 1.3 from one secret.
+//!
+//! Every node derives the same Ed25519 key pair from the secret, presents the public half as a raw key
+//! (RFC 7250), and accepts only a peer that signs the handshake with it. There is no certificate to issue
+//! or to expire. Session keys come from an ephemeral exchange, so recorded traffic stays private even if
+//! the secret leaks later.
+
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
+    ServerConfig, SignatureScheme,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// Names the version of the framing and the greeting.
+const PROTOCOL: &[u8] = b"tidewell/1";
+/// An Ed25519 key in PKCS #8 is these bytes and then its seed (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub struct Tls {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(secret: &[u8]) -> Tls {
+        Tls::presenting(cluster_key(secret))
+    }
+
+    fn presenting(key: CertifiedKey) -> Tls {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, and builds with cc alone")]
+        let mut provider = ring::default_provider();
+        provider.cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let verifier = Arc::new(SameKey {
+            public_key: key.cert[0].to_vec().into(),
+            algorithms: provider.signature_verification_algorithms,
+        });
+        let (provider, key) = (Arc::new(provider), Arc::new(key));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the cipher suite is one of TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the cipher suite is one of TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.send_tls13_tickets = 0;
+
+        Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
+}
+
+fn cluster_key(secret: &[u8]) -> CertifiedKey {
+    let seed = blake3::derive_key("tidewell transport key 1", secret);
+    let pkcs8 = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
+    let key = ring::sign::any_eddsa_type(&pkcs8).expect("any 32 bytes are an Ed25519 seed");
+    let public_key = key.public_key().expect("an Ed25519 key has a public half").to_vec();
+    CertifiedKey::new(vec![public_key.into()], key)
+}
+
+/// Accepts a peer that holds this node's own key.
+#[derive(Debug)]
+struct SameKey {
+    public_key: SubjectPublicKeyInfoDer<'static>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl SameKey {
+    fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
+        let same = presented.as_ref() == self.public_key.as_ref();
+        if same { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! verify_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            _: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_tls13_signature_with_raw_key(message, &self.public_key, signature, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for SameKey {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(presented).map(|()| ServerCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+impl ClientCertVerifier for SameKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(presented).map(|()| ClientCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the client, and whether the server, completed the handshake.
+    async fn shake_hands(client: &Tls, server: &Tls) -> (bool, bool) {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = ServerName::try_from("node").unwrap();
+        let (near, far) = tokio::join!(client.connector.connect(name, near), server.acceptor.accept(far));
+        (near.is_ok(), far.is_ok())
+    }
+
+    #[tokio::test]
+    async fn knowing_the_public_key_is_not_enough_on_either_side() {
+        let member = Tls::new(b"ours");
+        let copycat =
+            Tls::presenting(CertifiedKey::new(cluster_key(b"ours").cert, cluster_key(b"other").key));
+        assert_eq!(shake_hands(&member, &member).await, (true, true));
+        assert!(!shake_hands(&copycat, &member).await.1);
+        assert!(!shake_hands(&member, &copycat).await.0);
+    }
+}

@@ -1,0 +1,125 @@
+//! The handle that a node holds.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::peer::Peer;
+use crate::tls::Tls;
+use crate::{Config, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, dial};
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Cheap to clone. It runs until [`Transport::shut_down`], or the end of its runtime.
+#[derive(Clone)]
+pub struct Transport(Arc<Shared>);
+
+pub struct Shared {
+    pub config: Config,
+    pub advertised: String,
+    pub handler: Arc<dyn Handler>,
+    pub tls: Tls,
+    pub counters: Counters,
+    bound: SocketAddr,
+    peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
+    runtime: Handle,
+    stopped: watch::Sender<bool>,
+}
+
+impl Transport {
+    /// Starts to listen. Call it within a tokio runtime, whose threads will do the work.
+    pub fn start(config: Config, handler: Arc<dyn Handler>) -> Result<Transport, Error> {
+        if config.secret.len() < MIN_SECRET_BYTES {
+            return Err(Error::ShortSecret);
+        }
+        let address = config.listen;
+        let listener = listen(address).map_err(|cause| Error::Listen { address, cause })?;
+        let bound = listener.local_addr()?;
+        let shared = Arc::new(Shared {
+            advertised: config.advertise.clone().unwrap_or_else(|| bound.to_string()),
+            tls: Tls::new(&config.secret),
+            config,
+            handler,
+            counters: Counters::default(),
+            bound,
+            peers: RwLock::default(),
+            runtime: Handle::current(),
+            stopped: watch::Sender::new(false),
+        });
+        shared.spawn(accept::serve(shared.clone(), listener));
+        Ok(Transport(shared))
+    }
+
+    /// Queues the whole messages that `write` appends to the buffer, and connects if need be. Callable from
+    /// any thread, and never waits for the network. `write` runs under the peer's lock, so it must do
+    /// nothing but append; it is not called if the queue is full.
+    pub fn send(&self, to: PeerId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.0.peer(to).send(&self.0, write);
+    }
+
+    /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
+    pub fn set_address(&self, peer: PeerId, address: &str) {
+        self.0.peer(peer).set_address(address);
+    }
+
+    /// Frees what is kept about a peer that has left the cluster.
+    pub fn forget(&self, peer: PeerId) {
+        self.0.peers.write().remove(&peer);
+    }
+
+    /// Finds out which node listens at `address`. It can be sent to afterwards.
+    pub async fn identify(&self, address: &str) -> Result<PeerId, Error> {
+        let session = dial::dial(&self.0, address, None).await?;
+        let id = session.peer.id;
+        self.set_address(id, &session.peer.address);
+        connection::start(&self.0, session);
+        Ok(id)
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.0.bound
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.0.counters
+    }
+
+    /// Stops listening and breaks all connections, as the end of the process would.
+    pub fn shut_down(&self) {
+        self.0.stopped.send_replace(true);
+    }
+}
+
+impl Shared {
+    pub fn peer(&self, id: PeerId) -> Arc<Peer> {
+        let known = self.peers.read().get(&id).cloned();
+        known.unwrap_or_else(|| {
+            self.peers.write().entry(id).or_insert_with(|| Arc::new(Peer::new(id))).clone()
+        })
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut stopped = self.stopped.subscribe();
+        // Boxed, because an async block would keep room for it twice.
+        let task = Box::pin(task);
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = stopped.wait_for(|stopped| *stopped) => {}
+                () = task => {}
+            }
+        });
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = dial::socket_for(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
