@@ -1,1 +1,82 @@
 //! The HTTP API and its tokens.
+//!
+//! `http` reads requests and writes replies, `auth` says what a token may do, `api` has one file for
+//! each kind of resource, and `calls` carries their requests to the cluster. The gateway keeps no
+//! state that matters: any node may answer any request, and any retry of it.
+
+mod api;
+mod auth;
+mod backend;
+mod calls;
+mod http;
+mod metrics;
+
+use std::sync::Arc;
+
+use prometheus_client::registry::Registry;
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Refusal, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::{BootId, NodeId};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+pub use auth::{Claims, Rights, TokenKey};
+pub use backend::{Backend, CompileError};
+
+/// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].
+pub const FIRST_LANE: u16 = 0x8000;
+
+/// Compiles that may run at once. Others wait their turn.
+const COMPILES: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub boot: BootId,
+    pub token_key: TokenKey,
+    pub allow_faults: bool,
+}
+
+pub struct Gateway {
+    backend: Arc<dyn Backend>,
+    allow_faults: bool,
+    tokens: auth::Verifier,
+    calls: calls::Calls,
+    memory: http::BodyMemory,
+    compiles: Arc<Semaphore>,
+    metrics: metrics::Metrics,
+}
+
+impl Gateway {
+    /// `/metrics` shows what is in `registry`, and the gateway's own.
+    pub fn new(config: Config, backend: Arc<dyn Backend>, registry: Registry) -> Arc<Self> {
+        Arc::new(Self {
+            allow_faults: config.allow_faults,
+            tokens: auth::Verifier::new(config.token_key),
+            calls: calls::Calls::new(config.boot, backend.clone()),
+            memory: http::BodyMemory::default(),
+            compiles: Arc::new(Semaphore::new(COMPILES)),
+            metrics: metrics::Metrics::new(registry),
+            backend,
+        })
+    }
+
+    /// Serves the API for as long as it is polled.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        tokio::join!(self.calls.keep_time(), http::accept(self.clone(), listener));
+    }
+
+    /// Like the two below, it may be called on any thread, also from within [`Backend::send`].
+    pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
+        self.calls.on_reply(id, result);
+    }
+
+    pub fn learn(&self, route: &Route) {
+        self.calls.learn(route);
+    }
+
+    /// The link to a node broke.
+    pub fn on_unreachable(&self, node: NodeId) {
+        self.calls.on_unreachable(node);
+    }
+}

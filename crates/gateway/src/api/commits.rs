@@ -1,0 +1,122 @@
+//! Clients' direct writes. Each is one commit.
+
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+use tidewell_model::request::{Commit, Expect, Request, Response};
+use tidewell_model::{ApiError, DocId, ErrorCode, HashSet, Json, Seq, Text, limits};
+
+use super::reads::no_such_document;
+use super::versions::{with_etag, write_precondition};
+use super::{Answer, Scope, off_thread, ok};
+use crate::auth::Right;
+use crate::calls::wrong_response;
+use crate::http::{Pairs, Upload, bad_request, decode, parse_object};
+
+/// Larger commits are parsed off the threads that serve connections.
+const INLINE_BYTES: usize = 128 * 1024;
+
+type Writes = Vec<(DocId, Option<Json>)>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct Body<'a> {
+    #[serde(default)]
+    expect: Pairs<Seq>,
+    #[serde(default, borrow)]
+    set: Pairs<&'a RawValue>,
+    #[serde(default)]
+    delete: Vec<Text>,
+}
+
+pub async fn put(scope: &Scope<'_>, id: &str, body: &mut Upload<'_>) -> Answer {
+    let id = DocId::writable(&decode(id)?)?;
+    scope.claims.require(Right::Write, &id)?;
+    let expect = write_precondition(scope)?.map(|expect| (id.clone(), expect));
+    let text = body.read("the document", limits::DOC_BYTES).await?;
+    let value = Json::parse(&text, "the document", limits::DOC_BYTES)?;
+    let seq = send(scope, expect.into_iter().collect(), vec![(id, Some(value))]).await?;
+    Ok(with_etag(ok(&json!({ "seq": seq })), seq))
+}
+
+pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
+    let id = DocId::writable(&decode(id)?)?;
+    scope.claims.require(Right::Write, &id)?;
+    let given = write_precondition(scope)?;
+    match send(scope, vec![(id.clone(), given.unwrap_or(Expect::Present))], vec![(id.clone(), None)]).await {
+        Err(error) if error.code == ErrorCode::VersionMismatch && given.is_none() => {
+            Err(no_such_document(&id))
+        }
+        seq => Ok(ok(&json!({ "seq": seq? }))),
+    }
+}
+
+pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
+    scope.claims.require_any(Right::Write)?;
+    let text = body.read("the commit", limits::COMMIT_BYTES).await?;
+    let (expect, writes) =
+        if text.len() <= INLINE_BYTES { parse(&text)? } else { off_thread(move || parse(&text)).await?? };
+    for (id, _) in &writes {
+        scope.claims.require(Right::Write, id)?;
+    }
+    // An expectation tells a document's version, which only its readers and writers may learn.
+    for (id, _) in expect.iter().filter(|(id, _)| !scope.claims.covers(Right::Write, id)) {
+        scope.claims.require(Right::Read, id)?;
+    }
+    Ok(ok(&json!({ "seq": send(scope, expect, writes).await? })))
+}
+
+async fn send(scope: &Scope<'_>, expect: Vec<(DocId, Expect)>, writes: Writes) -> Result<Seq, ApiError> {
+    let (user, key) = (scope.claims.user_name().clone(), scope.idempotency_key()?);
+    match scope.ask(Request::Commit(Commit { expect, writes, user, key })).await? {
+        Response::Committed(seq) => Ok(seq),
+        _ => Err(wrong_response()),
+    }
+}
+
+fn parse(text: &[u8]) -> Result<(Vec<(DocId, Expect)>, Writes), ApiError> {
+    let Body { expect: Pairs(expect), set: Pairs(set), delete } = parse_object(text)?;
+    check_ids("`expect`", expect.iter().map(|(id, _)| id))?;
+    check_ids("`set` and `delete`", set.iter().map(|(id, _)| id).chain(&delete))?;
+
+    let expect = expect.iter().map(|(id, version)| Ok((expectable(id)?, Expect::Version(*version))));
+    let set = set.iter().map(|(id, raw)| {
+        let id = DocId::writable(id)?;
+        let value = Json::parse(raw.get().as_bytes(), &format!("the document {id:?}"), limits::DOC_BYTES)?;
+        Ok((id, Some(value)))
+    });
+    let delete = delete.iter().map(|id| Ok((DocId::writable(id)?, None)));
+    let writes = set.chain(delete).collect::<Result<Writes, ApiError>>()?;
+
+    let size = |(id, value): &(DocId, Option<Json>)| id.len() + value.as_ref().map_or(0, Json::byte_len);
+    let bytes: usize = writes.iter().map(size).sum();
+    if bytes > limits::COMMIT_BYTES {
+        let message = format!("the commit has {bytes} bytes; the limit is {}", limits::COMMIT_BYTES);
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok((expect.collect::<Result<_, ApiError>>()?, writes))
+}
+
+fn check_ids<'a>(place: &str, ids: impl Iterator<Item = &'a Text>) -> Result<(), ApiError> {
+    let mut seen = HashSet::default();
+    for id in ids {
+        if !seen.insert(id) {
+            return Err(bad_request(format!("{:?} appears twice in {place}", DocId::new(id)?)));
+        }
+        if seen.len() > limits::COMMIT_DOCS {
+            let message = format!("{place} may name at most {} documents", limits::COMMIT_DOCS);
+            return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+        }
+    }
+    Ok(())
+}
+
+/// The store's copy of a derived value may lag behind its inputs, so it cannot guard a commit.
+fn expectable(id: &str) -> Result<DocId, ApiError> {
+    let id = DocId::new(id)?;
+    if id.is_derived() {
+        let message = format!("{id:?} is a derived value: expect the documents that it is made from");
+        return Err(ApiError::new(ErrorCode::InvalidId, message));
+    }
+    Ok(id)
+}

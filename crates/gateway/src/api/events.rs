@@ -1,0 +1,134 @@
+//! Posting events and asking after them.
+//!
+//! A wait is cut into slices, so that a leader that has died is noticed as fast as without one.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use hyper::StatusCode;
+use serde::{Serialize, Serializer};
+use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{ApiError, ErrorCode, Json, Millis, Seq, Text, limits};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Answer, Scope, name};
+use crate::auth::Right;
+use crate::calls::wrong_response;
+use crate::http::{Reply, Upload, bad_request, decode, json_reply, parse_param, query_params};
+
+const SLICE: Duration = Duration::from_millis(500);
+const MAX_WAIT_S: f64 = 3600.0;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upload<'_>) -> Answer {
+    let (program, stream) = (name(program)?, name(stream)?);
+    if !scope.claims.covers(Right::Post, "") {
+        scope.claims.require(Right::Post, &[&program, "/", &stream].concat())?;
+    }
+    if stream.starts_with('_') {
+        let message = format!("{stream:?} starts with '_', so it takes only effects and replies");
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    let [wait] = query_params(scope.query, ["wait"])?;
+    let wait = parse_wait(wait)?;
+    let key = scope.idempotency_key()?;
+    let payload = read_payload(body).await?;
+
+    let until = wait.map(|wait| Instant::now() + wait);
+    let user = scope.claims.user_name().clone();
+    let request = Request::Post { program, stream, payload, user, key, wait: wait.map_or(0, slice_of) };
+    let mut status = event_status(scope.ask(request).await?)?;
+    match until {
+        // A repeat is answered like the first post, though the event may be finished by now.
+        None => status.finished = None,
+        Some(until) if status.finished.is_none() => status = Box::pin(wait_for(scope, status, until)).await,
+        Some(_) => {}
+    }
+    let code = match &status.finished {
+        None => StatusCode::ACCEPTED,
+        Some((Ok(_), _)) => StatusCode::OK,
+        Some((Err(_), _)) => StatusCode::UNPROCESSABLE_ENTITY,
+    };
+    Ok(status_reply(code, &status))
+}
+
+pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
+    if !scope.claims.has_any(Right::Operate) {
+        scope.claims.require_any(Right::Post)?;
+    }
+    let [wait] = query_params(scope.query, ["wait"])?;
+    let until = Instant::now() + parse_wait(wait)?.unwrap_or_default();
+    let request = Request::Event { id: decode(id)?.parse()?, only_for: only_for(scope), wait: 0 };
+    let status = event_status(scope.ask(request).await?)?;
+    Ok(status_reply(StatusCode::OK, &wait_for(scope, status, until).await))
+}
+
+/// An empty body is the payload `null`.
+async fn read_payload(body: &mut Upload<'_>) -> Result<Json, ApiError> {
+    let text = body.read("the payload", limits::PAYLOAD_BYTES).await?;
+    if text.is_empty() { Ok(Json::NULL) } else { Json::parse(&text, "the payload", limits::PAYLOAD_BYTES) }
+}
+
+/// Follows an event until it is finished or time is up. It is known to be accepted, which is a
+/// better answer than any error on the way.
+async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) -> EventStatus {
+    while status.finished.is_none() && Instant::now() < until {
+        let wait = slice_of(until - Instant::now());
+        let request = Request::Event { id: status.id.clone(), only_for: only_for(scope), wait };
+        match timeout_at(until, scope.ask(request)).await.map(|answer| answer.and_then(event_status)) {
+            Ok(Ok(newer)) => status = newer,
+            Ok(Err(error)) if error.code.is_retryable() => sleep(RETRY_PAUSE).await,
+            Ok(Err(_)) | Err(_) => break,
+        }
+    }
+    status
+}
+
+fn only_for(scope: &Scope<'_>) -> Option<Text> {
+    (!scope.claims.has_any(Right::Operate)).then(|| scope.claims.user_name().clone())
+}
+
+fn parse_wait(wait: Option<Cow<'_, str>>) -> Result<Option<Duration>, ApiError> {
+    match parse_param::<f64>("wait", wait, "a number of seconds")? {
+        Some(seconds) if !(0.0..=MAX_WAIT_S).contains(&seconds) => {
+            Err(bad_request(format!("`wait` must be from 0 to {MAX_WAIT_S} seconds")))
+        }
+        seconds => Ok(seconds.map(Duration::from_secs_f64)),
+    }
+}
+
+fn slice_of(left: Duration) -> Millis {
+    left.min(SLICE).as_micros().div_ceil(1000) as Millis
+}
+
+pub fn event_status(response: Response) -> Result<EventStatus, ApiError> {
+    let Response::Event(status) = response else { return Err(wrong_response()) };
+    Ok(status)
+}
+
+pub fn status_reply(code: StatusCode, status: &EventStatus) -> Reply {
+    #[derive(Serialize)]
+    struct Shown<'a> {
+        #[serde(serialize_with = "as_text")]
+        id: &'a EventId,
+        seq: Seq,
+        status: &'static str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        result: Option<&'a Json>,
+        #[serde(skip_serializing_if = "Option::is_none", rename = "commitSeq")]
+        commit_seq: Option<Seq>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        error: Option<Json>,
+    }
+    let (word, result, commit_seq, error) = match &status.finished {
+        None => ("accepted", None, None, None),
+        Some((Ok(result), seq)) => ("done", Some(result), Some(*seq), None),
+        Some((Err(error), _)) => ("failed", None, None, Some(error.to_json())),
+    };
+    json_reply(code, &Shown { id: &status.id, seq: status.seq, status: word, result, commit_seq, error })
+}
+
+fn as_text<S: Serializer>(id: &EventId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(id)
+}

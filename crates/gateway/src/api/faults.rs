@@ -1,0 +1,77 @@
+//! Faults injected on purpose, for tests of a real cluster.
+
+use serde::Deserialize;
+use serde_json::json;
+use tidewell_model::caller::Call;
+use tidewell_model::request::{InjectedFault, LoadFault, Request, Response};
+use tidewell_model::{ApiError, ErrorCode, Name, Text};
+
+use super::{Answer, ok};
+use crate::Gateway;
+use crate::auth::Claims;
+use crate::calls::wrong_response;
+use crate::http::{Upload, bad_request, parse_object};
+
+const BODY_BYTES: usize = 2048;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, tag = "kind", rename_all = "snake_case", expecting = "an object")]
+enum Fault {
+    Load {
+        space: Text,
+        #[serde(default)]
+        prefix: Text,
+        mode: Mode,
+        ms: Option<u32>,
+    },
+    Evict {
+        space: Text,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Mode {
+    Delay,
+    Flaky,
+    Fail,
+}
+
+pub async fn inject(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    check_allowed(gateway, claims)?;
+    let (space, fault) = match parse_object(&body.read("the fault", BODY_BYTES).await?)? {
+        Fault::Evict { space } => (space, InjectedFault::Evict),
+        Fault::Load { space, prefix, mode, ms } => {
+            let mode = match (mode, ms) {
+                (Mode::Delay, Some(ms)) => LoadFault::Delay(ms.into()),
+                (Mode::Flaky, Some(ms)) => LoadFault::Flaky(ms.into()),
+                (Mode::Fail, _) => LoadFault::Fail,
+                (_, None) => return Err(bad_request("the modes `delay` and `flaky` need `ms`")),
+            };
+            (space, InjectedFault::Load { prefix, mode })
+        }
+    };
+    gateway.calls.ask(&Name::new(&space)?, Request::InjectFault(fault)).await?;
+    Ok(ok(&json!({})))
+}
+
+/// Walks the shards by what each says of its own end, so a split on the way cannot hide one.
+pub async fn clear(gateway: &Gateway, claims: &Claims) -> Answer {
+    check_allowed(gateway, claims)?;
+    let mut next = Some(0);
+    while let Some(hash) = next {
+        match gateway.calls.call(Call::ClearFaults(hash), gateway.calls.deadline()).await? {
+            Response::FaultsCleared(last) if last >= hash => next = last.checked_add(1),
+            _ => return Err(wrong_response()),
+        }
+    }
+    Ok(ok(&json!({})))
+}
+
+fn check_allowed(gateway: &Gateway, claims: &Claims) -> Result<(), ApiError> {
+    claims.require_admin()?;
+    if gateway.allow_faults {
+        return Ok(());
+    }
+    Err(ApiError::new(ErrorCode::Forbidden, "this node was not started with --allow-faults"))
+}

@@ -1,0 +1,184 @@
+//! The API. A request is routed, its token and rights are checked, and only then is its body read.
+
+mod commits;
+mod events;
+mod faults;
+mod operations;
+mod programs;
+mod reads;
+mod route;
+mod status;
+mod versions;
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{ALLOW, CONNECTION, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, StatusCode};
+use serde::Serialize;
+use serde_json::json;
+use tidewell_model::load::Page;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{ApiError, Json, Name, Text, limits};
+
+use crate::Gateway;
+use crate::auth::Claims;
+use crate::calls::wrong_response;
+use crate::http::{
+    JSON, Reply, Upload, bad_request, decode, error_reply, json_reply, query_params, reply_of,
+};
+use route::{Route, SpaceRoute};
+
+type Answer = Result<Reply, ApiError>;
+
+/// A request about one space, with a token that is good for that space.
+struct Scope<'a> {
+    gateway: &'a Gateway,
+    claims: &'a Claims,
+    space: Name,
+    headers: &'a HeaderMap,
+    query: &'a str,
+}
+
+impl Scope<'_> {
+    fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        self.gateway.calls.ask(&self.space, request)
+    }
+
+    /// Makes a request whose answer is the seq that it committed at.
+    async fn change(&self, request: Request) -> Answer {
+        let Response::Committed(seq) = self.ask(request).await? else { return Err(wrong_response()) };
+        Ok(ok(&json!({ "seq": seq })))
+    }
+
+    /// A header that may appear once.
+    fn header(&self, name: &'static str) -> Result<Option<&str>, ApiError> {
+        let mut values = self.headers.get_all(name).iter();
+        match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
+            (None, _) => Ok(None),
+            (Some(Ok(text)), None) => Ok(Some(text)),
+            _ => Err(bad_request(format!("the header {name} must be given once, in UTF-8"))),
+        }
+    }
+
+    fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {
+        match self.header("idempotency-key")? {
+            Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
+                Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
+            }
+            key => Ok(key.map(Text::from)),
+        }
+    }
+}
+
+pub async fn answer(gateway: &Gateway, request: hyper::Request<Incoming>) -> hyper::Response<Full<Bytes>> {
+    let started = Instant::now();
+    let (head, body) = request.into_parts();
+    let mut body = Upload::new(&gateway.memory, body);
+    let route = Route::find(&head.method, head.uri.path());
+    let reply = match route {
+        Some(route) => follow(gateway, route, &head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
+        None => refuse_path(head.uri.path()),
+    };
+    let (reply_head, content) = reply.into_parts();
+    let mut reply = match gateway.memory.hold(content) {
+        Ok(content) => hyper::Response::from_parts(reply_head, Full::new(content)),
+        Err(error) => error_reply(&error).map(Full::from),
+    };
+    if body.has_unread_bytes() {
+        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
+    reply
+}
+
+fn refuse_path(path: &str) -> Reply {
+    let (error, allowed) = route::no_route(path);
+    let mut reply = error_reply(&error);
+    if !allowed.is_empty() {
+        reply.headers_mut().insert(ALLOW, allowed.try_into().expect("methods are ASCII"));
+    }
+    reply
+}
+
+async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Upload<'_>) -> Answer {
+    let query = head.uri.query().unwrap_or_default();
+    let admit = || {
+        let claims = gateway.tokens.authenticate(&head.headers, gateway.backend.now().wall)?;
+        if !route.takes_query() {
+            query_params(query, [])?;
+        }
+        Ok::<_, ApiError>(claims)
+    };
+    match route {
+        Route::Health => Ok(ok(&json!({ "status": "ok" }))),
+        Route::Readiness => status::readiness(gateway),
+        Route::Metrics => status::metrics(gateway, &*admit()?),
+        Route::Cluster => Box::pin(status::cluster(gateway, &*admit()?)).await,
+        Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
+        Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
+        Route::Space(space, route) => {
+            let claims = admit()?;
+            let space = name(space)?;
+            claims.require_space(&space)?;
+            let scope = Scope { gateway, claims: &claims, space, headers: &head.headers, query };
+            match route {
+                SpaceRoute::Post { program, stream } => events::post(&scope, program, stream, body).await,
+                // Boxed, so that a post does not pay for the size of the others' futures.
+                route => Box::pin(follow_in_space(&scope, route, body)).await,
+            }
+        }
+    }
+}
+
+async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Upload<'_>) -> Answer {
+    match route {
+        SpaceRoute::Status => status::space(scope).await,
+        SpaceRoute::Post { program, stream } => events::post(scope, program, stream, body).await,
+        SpaceRoute::Event(id) => events::get(scope, id).await,
+        SpaceRoute::Programs => programs::list(scope).await,
+        SpaceRoute::Program(program) => programs::get(scope, program).await,
+        SpaceRoute::Deploy(program) => programs::deploy(scope, program, body).await,
+        SpaceRoute::RemoveProgram(program) => programs::remove(scope, program).await,
+        SpaceRoute::Upgrade => programs::upgrade(scope, body).await,
+        SpaceRoute::Failures => operations::failures(scope).await,
+        SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
+        SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
+        SpaceRoute::Logs => operations::logs(scope).await,
+        SpaceRoute::List => reads::list(scope).await,
+        SpaceRoute::Get(id) => reads::get(scope, id).await,
+        SpaceRoute::Read => reads::read(scope, body).await,
+        SpaceRoute::Put(id) => commits::put(scope, id, body).await,
+        SpaceRoute::Delete(id) => commits::delete(scope, id).await,
+        SpaceRoute::Commit => commits::commit(scope, body).await,
+    }
+}
+
+fn name(encoded: &str) -> Result<Name, ApiError> {
+    Name::new(&decode(encoded)?)
+}
+
+fn ok(body: &impl Serialize) -> Reply {
+    json_reply(StatusCode::OK, body)
+}
+
+/// Runs work that may be long off the threads that serve connections.
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, ApiError> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.map_err(|_| crate::calls::unavailable("the node could not finish the work"))
+}
+
+/// `{ <field>: [items], next }`, where `next` is the last item's cursor if more may follow.
+fn page_reply<'a, T, Item: Serialize, Cursor: Serialize>(
+    field: &str,
+    page: &'a Page<T>,
+    show: impl Fn(&'a T) -> Item,
+    cursor: impl Fn(&'a T) -> Cursor,
+) -> Reply {
+    let items = Json::of(&page.items.iter().map(show).collect::<Vec<_>>());
+    let next = Json::of(&page.items.last().filter(|_| page.more).map(cursor));
+    reply_of(StatusCode::OK, JSON, format!(r#"{{"{field}":{items},"next":{next}}}"#).into_bytes())
+}

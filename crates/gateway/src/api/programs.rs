@@ -1,0 +1,168 @@
+//! Deploying programs, and looking at them. Source and config are for deployers only.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use serde_json::value::RawValue;
+use tidewell_model::ids::excerpt;
+use tidewell_model::program::{Code, Program};
+use tidewell_model::request::{CodeRef, Request, Response};
+use tidewell_model::{ApiError, ErrorCode, Json, Name, Text, limits};
+
+use super::{Answer, Scope, name, off_thread, ok, page_reply};
+use crate::auth::Right;
+use crate::calls::{PATIENCE, wrong_response};
+use crate::http::{
+    Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, present, query_params,
+};
+use crate::{CompileError, Gateway};
+
+const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::PAYLOAD_BYTES;
+const ACCEPT_FROM_ENTRIES: usize = 10_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+struct Deploy<'a> {
+    #[serde(default, deserialize_with = "present")]
+    source: Option<String>,
+    #[serde(default, deserialize_with = "present")]
+    code: Option<String>,
+    #[serde(default, deserialize_with = "present", borrow)]
+    config: Option<&'a RawValue>,
+    #[serde(default, deserialize_with = "present")]
+    accept_from: Option<Vec<Text>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct Upgrade {
+    from: String,
+    source: String,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Shown<'a> {
+    name: &'a Name,
+    code: String,
+    config: &'a Json,
+    accept_from: &'a [Text],
+    streams: &'a [Name],
+    derived: &'a [Name],
+    on_change: &'a [Text],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source: Option<&'a str>,
+}
+
+impl<'a> Shown<'a> {
+    fn new(name: &'a Name, program: &'a Program, source: Option<&'a str>) -> Self {
+        Self {
+            name,
+            code: program.code.to_string(),
+            config: &program.config,
+            accept_from: &program.accept_from,
+            streams: &program.manifest.streams,
+            derived: &program.manifest.derived,
+            on_change: &program.manifest.triggers,
+            source,
+        }
+    }
+}
+
+pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    let program = name(program)?;
+    let text = body.read("the source with its config", BODY_BYTES).await?;
+    let Deploy { source, code, config, accept_from } = parse_object(&text)?;
+    let config = config.map(|raw| Json::parse(raw.get().as_bytes(), "the config", limits::PAYLOAD_BYTES));
+    let config = config.transpose()?;
+    check_accept_from(accept_from.as_deref().unwrap_or_default())?;
+    let code = match (source, code) {
+        (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
+        (Some(source), None) => match compile(scope.gateway, source).await? {
+            Ok(code) => Some(CodeRef::New(code)),
+            Err(error) => return Ok(compile_error_reply(&error)),
+        },
+        (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
+        (None, None) => None,
+    };
+    install(scope, Request::Deploy { program, code, config, accept_from }).await
+}
+
+pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    let Upgrade { from, source } = parse_object(&body.read("the source", limits::SOURCE_BYTES).await?)?;
+    let from = from.parse()?;
+    match compile(scope.gateway, source).await? {
+        Ok(to) => install(scope, Request::Upgrade { from, to }).await,
+        Err(error) => Ok(compile_error_reply(&error)),
+    }
+}
+
+pub async fn remove(scope: &Scope<'_>, program: &str) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    scope.change(Request::RemoveProgram(name(program)?)).await
+}
+
+pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    let name = name(program)?;
+    let Response::Program { program, source } = scope.ask(Request::Program(name.clone())).await? else {
+        return Err(wrong_response());
+    };
+    Ok(ok(&Shown::new(&name, &program, Some(&source))))
+}
+
+pub async fn list(scope: &Scope<'_>) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    let [after, limit] = query_params(scope.query, ["after", "limit"])?;
+    let after = after.as_deref().map(Name::new).transpose()?;
+    let Response::Programs(page) = scope.ask(Request::Programs { after, limit: page_limit(limit)? }).await?
+    else {
+        return Err(wrong_response());
+    };
+    Ok(page_reply("programs", &page, |(name, program)| Shown::new(name, program, None), |(name, _)| name))
+}
+
+async fn install(scope: &Scope<'_>, request: Request) -> Answer {
+    let Response::Deployed { code, seq } = scope.ask(request).await? else { return Err(wrong_response()) };
+    Ok(ok(&json!({ "code": code.to_string(), "seq": seq })))
+}
+
+fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
+    if entries.len() > ACCEPT_FROM_ENTRIES {
+        let message = format!("acceptFrom has {} entries; the limit is {ACCEPT_FROM_ENTRIES}", entries.len());
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    let valid = |entry: &str| entry == "*" || entry.splitn(2, '/').all(|part| Name::new(part).is_ok());
+    match entries.iter().find(|entry| !valid(entry)) {
+        Some(entry) => Err(bad_request(format!(
+            "{:?} in acceptFrom must be \"*\", a space, or \"space/program\"",
+            excerpt(entry)
+        ))),
+        None => Ok(()),
+    }
+}
+
+async fn compile(gateway: &Gateway, source: String) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
+    if source.len() > limits::SOURCE_BYTES {
+        let message = format!("the source has {} bytes; the limit is {}", source.len(), limits::SOURCE_BYTES);
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    let patience = std::time::Duration::from_millis(PATIENCE);
+    let Ok(Ok(turn)) = tokio::time::timeout(patience, gateway.compiles.clone().acquire_owned()).await else {
+        return Err(ApiError::new(ErrorCode::Overloaded, "the node is busy compiling other sources"));
+    };
+    let backend = gateway.backend.clone();
+    off_thread(move || {
+        // The turn lasts as long as the work, even if the client leaves.
+        let _turn = turn;
+        backend.compile(&source).map(Arc::new)
+    })
+    .await
+}
+
+fn compile_error_reply(CompileError { error, position }: &CompileError) -> Reply {
+    error_reply_with(error, position.map(|(line, column)| json!({ "line": line, "column": column })))
+}

@@ -1,0 +1,143 @@
+//! Reading documents and derived values.
+
+use std::time::Duration;
+
+use hyper::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewell_model::caller::Call;
+use tidewell_model::load::Versioned;
+use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::wave::IdRange;
+use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
+
+use super::versions::{holds, if_match, is_cached, with_etag};
+use super::{Answer, Scope, ok};
+use crate::auth::Right;
+use crate::calls::wrong_response;
+use crate::http::{
+    JSON, Reply, Upload, decode, error_reply_with, page_limit, parse_object, query_params, reply_of,
+};
+
+const READ_IDS: usize = limits::COMMIT_DOCS;
+const READ_BODY_BYTES: usize = 2 << 20;
+/// Before the store is asked again who holds the lease.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Serialize)]
+struct Shown<'a> {
+    seq: Seq,
+    docs: Vec<ShownDoc<'a>>,
+    /// Only a list has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<Option<&'a DocId>>,
+}
+
+#[derive(Serialize)]
+struct ShownDoc<'a> {
+    id: &'a DocId,
+    version: Seq,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<&'a Json>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<Json>,
+}
+
+impl<'a> From<&'a Docs> for Shown<'a> {
+    fn from(docs: &'a Docs) -> Self {
+        let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc {
+            id,
+            version: doc.as_ref().map_or(0, |doc| doc.version),
+            value: doc.as_ref().and_then(|doc| doc.value.as_ref().ok()),
+            error: doc.as_ref().and_then(|doc| doc.value.as_ref().err()).map(|error| error.to_json()),
+        };
+        Self { seq: docs.seq, docs: docs.docs.iter().map(show).collect(), next: None }
+    }
+}
+
+pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
+    let id = readable(scope, &decode(id)?)?;
+    let expect = if_match(scope)?;
+    let mut docs = select(scope, Selection::Ids(vec![id.clone()])).await?;
+    let Some(Versioned { version, value }) = docs.docs.pop().ok_or_else(wrong_response)?.1 else {
+        return Err(no_such_document(&id));
+    };
+    if expect.is_some_and(|expect| !holds(expect, version)) {
+        return Err(ApiError::new(ErrorCode::VersionMismatch, format!("{id:?} is at version {version}")));
+    }
+    let reply = match value {
+        Ok(_) if is_cached(scope, version)? => reply_of(StatusCode::NOT_MODIFIED, JSON, Vec::new()),
+        Ok(value) => reply_of(StatusCode::OK, JSON, value.into_bytes().into()),
+        Err(cause) => derived_error_reply(&id, &cause),
+    };
+    Ok(with_etag(reply, version))
+}
+
+pub async fn list(scope: &Scope<'_>) -> Answer {
+    let [prefix, after, limit] = query_params(scope.query, ["prefix", "after", "limit"])?;
+    let prefix = prefix.unwrap_or_default();
+    // A wider list is refused, not filtered: a filtered one would look complete, and its `next` leak.
+    scope.claims.require(Right::Read, &prefix)?;
+    let range = IdRange { above: after.map(Text::from), ..IdRange::under(prefix) };
+    let docs = select(scope, Selection::List { range, limit: page_limit(limit)? }).await?;
+    let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
+    Ok(ok(&Shown { next: Some(next), ..Shown::from(&docs) }))
+}
+
+pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields, expecting = "an object")]
+    struct Read {
+        ids: Vec<Text>,
+    }
+    scope.claims.require_any(Right::Read)?;
+    let Read { ids } = parse_object(&body.read("the list of ids", READ_BODY_BYTES).await?)?;
+    if ids.len() > READ_IDS {
+        let message = format!("the read names {} documents; the limit is {READ_IDS}", ids.len());
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    let ids = ids.iter().map(|id| readable(scope, id)).collect::<Result<_, _>>()?;
+    Ok(ok(&Shown::from(&select(scope, Selection::Ids(ids)).await?)))
+}
+
+pub fn no_such_document(id: &DocId) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("{id:?} does not exist"))
+}
+
+fn readable(scope: &Scope<'_>, id: &str) -> Result<DocId, ApiError> {
+    let id = DocId::new(id)?;
+    scope.claims.require(Right::Read, &id)?;
+    Ok(id)
+}
+
+/// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
+/// that does not answer may have lost the lease, so the store is asked anew.
+async fn select(scope: &Scope<'_>, selection: Selection) -> Result<Docs, ApiError> {
+    let calls = &scope.gateway.calls;
+    let deadline = calls.deadline();
+    loop {
+        let read = Call::Space(scope.space.clone(), Request::Read(selection.clone()));
+        let answer = match calls.call(read, deadline).await? {
+            Response::AskExecutor(holder) => {
+                calls.call(Call::Query(scope.space.clone(), holder, selection.clone()), deadline).await
+            }
+            response => Ok(response),
+        };
+        match answer {
+            Ok(Response::Docs(docs)) => return Ok(docs),
+            Ok(_) => return Err(wrong_response()),
+            Err(error) if error.code == ErrorCode::Unavailable && !calls.is_past(deadline) => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn derived_error_reply(id: &DocId, cause: &EventError) -> Reply {
+    #[derive(Serialize)]
+    struct Details {
+        cause: Json,
+    }
+    let error = ApiError::new(ErrorCode::DerivedError, format!("{id} holds an error: {}", cause.message));
+    error_reply_with(&error, Details { cause: cause.to_json() })
+}

@@ -1,0 +1,137 @@
+//! Which request a method and a path stand for.
+
+use hyper::Method;
+use smallvec::SmallVec;
+use tidewell_model::ids::excerpt;
+use tidewell_model::{ApiError, ErrorCode};
+
+/// Parts of the path are still percent-encoded, and unchecked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route<'a> {
+    Health,
+    Readiness,
+    Metrics,
+    Cluster,
+    InjectFault,
+    ClearFaults,
+    Space(&'a str, SpaceRoute<'a>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceRoute<'a> {
+    Status,
+    Post { program: &'a str, stream: &'a str },
+    Event(&'a str),
+    Programs,
+    Program(&'a str),
+    Deploy(&'a str),
+    RemoveProgram(&'a str),
+    Upgrade,
+    Failures,
+    RetryFailure(&'a str),
+    DismissFailure(&'a str),
+    Logs,
+    List,
+    Get(&'a str),
+    Put(&'a str),
+    Delete(&'a str),
+    Read,
+    Commit,
+}
+
+impl<'a> Route<'a> {
+    /// hyper leaves out the body of an answer to `HEAD`.
+    pub fn find(method: &Method, path: &'a str) -> Option<Self> {
+        let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+        if let Some(rest) = path.strip_prefix("/v1/spaces/") {
+            let (space, rest) = rest.split_once('/').unwrap_or((rest, ""));
+            return SpaceRoute::find(method, rest).map(|route| Self::Space(space, route));
+        }
+        Some(match (method, path) {
+            ("GET", "/healthz") => Self::Health,
+            ("GET", "/readyz") => Self::Readiness,
+            ("GET", "/metrics") => Self::Metrics,
+            ("GET", "/v1/cluster") => Self::Cluster,
+            ("POST", "/v1/faults") => Self::InjectFault,
+            ("DELETE", "/v1/faults") => Self::ClearFaults,
+            _ => return None,
+        })
+    }
+
+    /// Its label in the metrics.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Health | Self::Readiness => "health",
+            Self::Metrics => "metrics",
+            Self::Cluster => "cluster",
+            Self::InjectFault | Self::ClearFaults => "faults",
+            Self::Space(_, route) => route.label(),
+        }
+    }
+
+    /// Those that do check their parameters themselves.
+    pub fn takes_query(self) -> bool {
+        use SpaceRoute::*;
+        matches!(self, Self::Space(_, Post { .. } | Event(_) | Programs | Failures | Logs | List))
+    }
+}
+
+impl<'a> SpaceRoute<'a> {
+    fn find(method: &str, path: &'a str) -> Option<Self> {
+        if let Some(id) = path.strip_prefix("docs/") {
+            return match method {
+                "GET" => Some(Self::Get(id)),
+                "PUT" => Some(Self::Put(id)),
+                "DELETE" => Some(Self::Delete(id)),
+                _ => None,
+            };
+        }
+        let parts: SmallVec<[&str; 5]> = path.splitn(5, '/').collect();
+        Some(match (method, parts.as_slice()) {
+            ("POST", &["programs", program, "streams", stream]) => Self::Post { program, stream },
+            ("GET", [""]) => Self::Status,
+            ("GET", ["events", id]) => Self::Event(id),
+            ("GET", ["programs"]) => Self::Programs,
+            ("GET", ["programs", name]) => Self::Program(name),
+            ("PUT", ["programs", name]) => Self::Deploy(name),
+            ("DELETE", ["programs", name]) => Self::RemoveProgram(name),
+            ("POST", ["upgrade"]) => Self::Upgrade,
+            ("GET", ["failures"]) => Self::Failures,
+            ("POST", ["failures", id, "retry"]) => Self::RetryFailure(id),
+            ("DELETE", ["failures", id]) => Self::DismissFailure(id),
+            ("GET", ["logs"]) => Self::Logs,
+            ("GET", ["docs"]) => Self::List,
+            ("POST", ["read"]) => Self::Read,
+            ("POST", ["commit"]) => Self::Commit,
+            _ => return None,
+        })
+    }
+
+    fn label(self) -> &'static str {
+        match self {
+            Self::Status => "status",
+            Self::Post { .. } => "post",
+            Self::Event(_) => "event",
+            Self::Programs | Self::Program(_) => "programs",
+            Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
+            Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
+            Self::Logs => "logs",
+            Self::List => "list",
+            Self::Get(_) | Self::Read => "read",
+            Self::Put(_) | Self::Delete(_) | Self::Commit => "write",
+        }
+    }
+}
+
+/// Why a request has no route, and the methods that its path does take.
+pub fn no_route(path: &str) -> (ApiError, String) {
+    let methods = [Method::GET, Method::PUT, Method::POST, Method::DELETE];
+    let taken = methods.iter().filter(|method| Route::find(method, path).is_some());
+    let allowed = taken.map(Method::as_str).collect::<Vec<_>>().join(", ");
+    let path = excerpt(path);
+    let error = match allowed.is_empty() {
+        true => ApiError::new(ErrorCode::NotFound, format!("the API has no path {path:?}")),
+        false => ApiError::new(ErrorCode::MethodNotAllowed, format!("{path:?} takes only {allowed}")),
+    };
+    (error, allowed)
+}

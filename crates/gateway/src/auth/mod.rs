@@ -1,0 +1,10 @@
+//! Who is asking, and what they may do. Every check is made before the cluster is called, so a
+//! refusal says nothing about what exists.
+
+mod rights;
+mod token;
+mod verifier;
+
+pub use rights::{Right, Rights};
+pub use token::{Claims, TokenKey};
+pub use verifier::Verifier;

@@ -1,0 +1,155 @@
+//! Tokens: JWTs signed with HMAC-SHA256.
+
+use std::fmt;
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Serialize};
+use tidewell_model::ids::excerpt;
+use tidewell_model::{ApiError, ErrorCode, Name, Text, UnixMs, limits};
+
+use super::{Right, Rights};
+
+/// The user of admin tokens. No other token may bear it, or it would share their keys and events.
+const ADMIN_USER: &str = "@admin";
+
+/// Signs and checks tokens. The cluster's secret cannot be found from it, so an application's server
+/// may hold it without being able to pose as a node.
+#[derive(Clone)]
+pub struct TokenKey(String);
+
+impl TokenKey {
+    /// White space around the secret is no part of it.
+    pub fn from_cluster_secret(secret: &[u8]) -> Self {
+        let key = blake3::derive_key("tidewell token key, version 1", secret.trim_ascii());
+        Self(blake3::Hash::from_bytes(key).to_string())
+    }
+
+    /// The HMAC key is this text itself, so that any JWT library takes it as it is.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+
+    pub fn sign(&self, claims: &Claims) -> String {
+        let key = EncodingKey::from_secret(self.0.as_bytes()).expect("the key is long enough");
+        jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &key).expect("claims are plain JSON")
+    }
+
+    /// The claims of a token that this key signed, whatever their times say.
+    pub(super) fn open(&self, token: &[u8]) -> Result<Claims, ApiError> {
+        let key = DecodingKey::from_secret(self.0.as_bytes()).expect("the key is long enough");
+        let mut validation = Validation::new(Algorithm::HS256);
+        validation.validate_exp = false;
+        let opened = jsonwebtoken::decode::<Claims>(token, &key, &validation);
+        let claims = opened.map(|data| data.claims).map_err(|error| match error.kind() {
+            ErrorKind::InvalidSignature => unauthorized("the token was not signed for this cluster"),
+            _ => unauthorized(format!("the token is not valid: {}", excerpt(&error.to_string()))),
+        })?;
+        claims.check_form().map_err(|cause| unauthorized(format!("the token is not valid: {cause}")))?;
+        Ok(claims)
+    }
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TokenKey(hidden)")
+    }
+}
+
+/// What a token says. Times are seconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claims {
+    sub: Text,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    admin: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    space: Option<Name>,
+    #[serde(default)]
+    can: Rights,
+    /// Signers may give a fraction.
+    exp: serde_json::Number,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbf: Option<f64>,
+}
+
+impl Claims {
+    pub fn admin(expires_at_s: u64) -> Self {
+        let exp = expires_at_s.into();
+        Self { sub: ADMIN_USER.into(), admin: true, space: None, can: Rights::default(), exp, nbf: None }
+    }
+
+    pub fn user(space: Name, user: &str, can: Rights, expires_at_s: u64) -> Result<Self, String> {
+        let exp = expires_at_s.into();
+        let claims = Self { sub: user.into(), admin: false, space: Some(space), can, exp, nbf: None };
+        claims.check_form().map(|()| claims)
+    }
+
+    fn check_form(&self) -> Result<(), String> {
+        if self.sub.is_empty() || self.sub.len() > limits::KEY_BYTES {
+            return Err(format!("the user (`sub`) must be 1 to {} bytes long", limits::KEY_BYTES));
+        }
+        match (self.admin, &self.space) {
+            (true, Some(_)) => Err("an admin token cannot be limited to a `space`".into()),
+            (false, None) => Err("it names no `space`".into()),
+            (false, _) if self.sub == ADMIN_USER => Err(format!("the user {ADMIN_USER} is reserved")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_time(&self, now: UnixMs) -> Result<(), ApiError> {
+        let now_s = now as f64 / 1000.0;
+        if self.exp.as_f64().is_none_or(|exp| now_s >= exp) {
+            return Err(unauthorized("the token has expired"));
+        }
+        if self.nbf.is_some_and(|nbf| now_s < nbf) {
+            return Err(unauthorized("the token is not valid yet"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn user_name(&self) -> &Text {
+        &self.sub
+    }
+
+    pub(crate) fn require_admin(&self) -> Result<(), ApiError> {
+        if self.admin { Ok(()) } else { Err(forbidden("this needs the admin token".into())) }
+    }
+
+    /// The checks below take for granted that this one has passed.
+    pub(crate) fn require_space(&self, space: &Name) -> Result<(), ApiError> {
+        if self.admin || self.space.as_ref() == Some(space) {
+            return Ok(());
+        }
+        Err(forbidden(format!("the token is not for the space {space:?}")))
+    }
+
+    pub(crate) fn has_any(&self, right: Right) -> bool {
+        self.admin || self.can.has_any(right)
+    }
+
+    pub(crate) fn covers(&self, right: Right, subject: &str) -> bool {
+        self.admin || self.can.covers(right, subject)
+    }
+
+    pub(crate) fn require_any(&self, right: Right) -> Result<(), ApiError> {
+        if self.has_any(right) {
+            return Ok(());
+        }
+        Err(forbidden(format!("the token lacks the right `{}`", right.name())))
+    }
+
+    pub(crate) fn require(&self, right: Right, subject: &str) -> Result<(), ApiError> {
+        if self.covers(right, subject) {
+            return Ok(());
+        }
+        Err(forbidden(format!("the token lacks the right `{}` for {:?}", right.name(), excerpt(subject))))
+    }
+}
+
+pub(super) fn unauthorized(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::Unauthorized, message)
+}
+
+fn forbidden(message: String) -> ApiError {
+    ApiError::new(ErrorCode::Forbidden, message)
+}

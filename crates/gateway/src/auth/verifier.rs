@@ -1,0 +1,112 @@
+//! Checks the tokens of requests. A signature is checked once and remembered; times always are.
+
+use std::sync::Arc;
+
+use hyper::HeaderMap;
+use hyper::header::AUTHORIZATION;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tidewell_model::{ApiError, UnixMs};
+
+use super::token::unauthorized;
+use super::{Claims, TokenKey};
+
+/// Room for about 70,000 tokens of usual size.
+const CACHE_BYTES: u64 = 32 << 20;
+const EXPECTED_TOKENS: usize = 4096;
+const SCHEME: &[u8] = b"Bearer ";
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Box<[u8]>, Arc<Claims>> for ByMemory {
+    fn weight(&self, token: &Box<[u8]>, _: &Arc<Claims>) -> u64 {
+        (size_of::<Claims>() + 2 * token.len()) as u64
+    }
+}
+
+pub struct Verifier {
+    key: TokenKey,
+    signed: Cache<Box<[u8]>, Arc<Claims>, ByMemory>,
+}
+
+impl Verifier {
+    pub fn new(key: TokenKey) -> Self {
+        Self { key, signed: Cache::with_weighter(EXPECTED_TOKENS, CACHE_BYTES, ByMemory) }
+    }
+
+    pub fn authenticate(&self, headers: &HeaderMap, now: UnixMs) -> Result<Arc<Claims>, ApiError> {
+        let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes()).unwrap_or_default();
+        match header.split_at_checked(SCHEME.len()) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
+                self.verify(token.trim_ascii(), now)
+            }
+            _ => Err(unauthorized("send a token, as in `Authorization: Bearer TOKEN`")),
+        }
+    }
+
+    fn verify(&self, token: &[u8], now: UnixMs) -> Result<Arc<Claims>, ApiError> {
+        let claims = match self.signed.get(token) {
+            Some(claims) => claims,
+            None => {
+                let claims = Arc::new(self.key.open(token)?);
+                self.signed.insert(token.into(), claims.clone());
+                claims
+            }
+        };
+        claims.check_time(now)?;
+        Ok(claims)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jsonwebtoken::{Algorithm, EncodingKey, Header};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn key() -> TokenKey {
+        TokenKey::from_cluster_secret(b"a secret for tests")
+    }
+
+    fn accepts(algorithm: Algorithm, claims: &Value) -> bool {
+        let secret = EncodingKey::from_secret(key().reveal().as_bytes()).unwrap();
+        let token = jsonwebtoken::encode(&Header::new(algorithm), claims, &secret).unwrap();
+        Verifier::new(key()).verify(token.as_bytes(), 50_000).is_ok()
+    }
+
+    #[test]
+    fn a_remembered_token_still_expires() {
+        let (verifier, token) = (Verifier::new(key()), key().sign(&Claims::admin(100)));
+        assert!(verifier.verify(token.as_bytes(), 99_999).is_ok());
+        assert!(verifier.verify(token.as_bytes(), 100_000).is_err());
+    }
+
+    #[test]
+    fn refuses_another_clusters_token() {
+        let token = TokenKey::from_cluster_secret(b"another").sign(&Claims::admin(100));
+        assert!(Verifier::new(key()).verify(token.as_bytes(), 0).is_err());
+    }
+
+    #[test]
+    fn takes_what_an_application_signs_if_it_is_well_formed() {
+        let good = json!({ "sub": "ada", "space": "s", "can": "read,post:a/", "exp": 100.5, "iat": 1 });
+        assert!(accepts(Algorithm::HS256, &good));
+        assert!(!accepts(Algorithm::HS384, &good));
+        let flaws = [
+            ("exp", Value::Null),
+            ("nbf", json!(60)),
+            ("sub", json!("")),
+            ("sub", json!("@admin")),
+            ("space", Value::Null),
+            ("can", json!("read:")),
+            ("admin", json!(true)),
+        ];
+        for (claim, value) in flaws {
+            let mut claims = good.clone();
+            claims[claim] = value;
+            assert!(!accepts(Algorithm::HS256, &claims), "{claims}");
+        }
+    }
+}

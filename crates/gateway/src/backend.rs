@@ -1,0 +1,35 @@
+//! What the gateway needs from the node that it runs in.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::program::Code;
+use tidewell_model::{ApiError, Message, NodeId, Now};
+
+pub trait Backend: Send + Sync + 'static {
+    /// Called on any thread, and must not block. The message may be lost. `to` may be this node.
+    fn send(&self, to: NodeId, message: Message);
+
+    fn now(&self) -> Now;
+
+    /// The cached map, for the names of nodes.
+    fn map(&self) -> Arc<ClusterMap>;
+
+    /// The gateway stops waiting after some seconds.
+    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>>;
+
+    /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
+    fn readiness(&self) -> Result<(), String>;
+
+    /// May block: it is called on a thread of its own.
+    fn compile(&self, source: &str) -> Result<Code, CompileError>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CompileError {
+    /// `CompileError`, `LimitExceeded`, or a retryable one if the source is not at fault.
+    pub error: ApiError,
+    /// Line and column in the source, from 1.
+    pub position: Option<(u32, u32)>,
+}

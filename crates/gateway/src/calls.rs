@@ -1,0 +1,155 @@
+//! Calls to the cluster, as futures.
+//!
+//! Threads keep to lanes of their own, so that only a reply ever contends with a request. No lock is
+//! held while a message is sent, because its reply may arrive within that call.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidewell_model::caller::{Call, Caller};
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::time::TICK;
+use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId};
+use tokio::sync::{Notify, oneshot};
+
+use crate::{Backend, FIRST_LANE};
+
+/// How long a request is tried before the client gets 503.
+pub const PATIENCE: Millis = 5_000;
+const MAX_LANES: usize = 8;
+/// How often the calls of clients that have left are dropped, with the payloads that they hold.
+const SWEEP_TICKS: u32 = 10;
+
+type Waiter = oneshot::Sender<Result<Response, ApiError>>;
+
+struct Lane {
+    caller: Mutex<Caller<Waiter>>,
+    /// Wakes the lane's clock, which stands still while no call is pending.
+    busy: Notify,
+}
+
+pub struct Calls {
+    backend: Arc<dyn Backend>,
+    lanes: Vec<Lane>,
+}
+
+impl Calls {
+    pub fn new(boot: BootId, backend: Arc<dyn Backend>) -> Self {
+        let count = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES);
+        let lane = |lane| Lane { caller: Mutex::new(Caller::new(boot, lane)), busy: Notify::new() };
+        Self { backend, lanes: (FIRST_LANE..).take(count).map(lane).collect() }
+    }
+
+    /// When a request that starts now is given up.
+    pub fn deadline(&self) -> Millis {
+        self.backend.now().mono + PATIENCE
+    }
+
+    pub fn is_past(&self, deadline: Millis) -> bool {
+        self.backend.now().mono >= deadline
+    }
+
+    /// Asks the leader of a space's shard.
+    pub fn ask(
+        &self,
+        space: &Name,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        self.call(Call::Space(space.clone(), request), self.deadline())
+    }
+
+    /// Starts a call at once.
+    pub fn call(
+        &self,
+        call: Call,
+        deadline: Millis,
+    ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        let (waiter, answer) = oneshot::channel();
+        let lane = &self.lanes[thread_number() % self.lanes.len()];
+        if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
+            lane.busy.notify_one();
+        }
+        async { answer.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
+    }
+
+    pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
+        if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
+            self.drive(lane, |caller, now| caller.on_reply(now, id, result));
+        }
+    }
+
+    pub fn learn(&self, route: &Route) {
+        for lane in &self.lanes {
+            lane.caller.lock().learn(route);
+        }
+    }
+
+    pub fn on_unreachable(&self, node: NodeId) {
+        for lane in &self.lanes {
+            self.drive(lane, |caller, now| caller.on_unreachable(now, node));
+        }
+    }
+
+    /// Drives timeouts and retries. Never ends.
+    pub async fn keep_time(&self) {
+        join_all(self.lanes.iter().map(|lane| async move {
+            loop {
+                lane.busy.notified().await;
+                self.tick_until_idle(lane).await;
+            }
+        }))
+        .await;
+    }
+
+    async fn tick_until_idle(&self, lane: &Lane) {
+        loop {
+            for _ in 0..SWEEP_TICKS {
+                tokio::time::sleep(TICK).await;
+                if self.drive(lane, Caller::tick) == 0 {
+                    return;
+                }
+            }
+            lane.caller.lock().retain(|waiter| !waiter.is_closed());
+        }
+    }
+
+    /// Gives a lane's caller an input, acts on its outputs, and returns how many calls are pending.
+    fn drive(&self, lane: &Lane, input: impl FnOnce(&mut Caller<Waiter>, Millis)) -> usize {
+        let now = self.backend.now().mono;
+        let mut caller = lane.caller.lock();
+        input(&mut caller, now);
+        let outgoing: SmallVec<[_; 1]> = caller.outgoing.drain(..).collect();
+        let finished: SmallVec<[_; 1]> = caller.finished.drain(..).collect();
+        let pending = caller.in_flight();
+        drop(caller);
+        for (to, message) in outgoing {
+            self.backend.send(to, message);
+        }
+        for (waiter, result) in finished {
+            // The client may have left.
+            let _ = waiter.send(result);
+        }
+        pending
+    }
+}
+
+fn thread_number() -> usize {
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    thread_local!(static NUMBER: usize = NEXT.fetch_add(1, Ordering::Relaxed));
+    NUMBER.with(|number| *number)
+}
+
+pub fn unavailable(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
+/// The error for a response of another kind than its request calls for.
+pub fn wrong_response() -> ApiError {
+    unavailable("a node gave an answer that does not fit the request")
+}

@@ -1,0 +1,19 @@
+//! HTTP itself: connections, bodies, URLs and replies. Nothing here knows a route.
+
+mod body;
+mod fields;
+mod reply;
+mod server;
+mod url;
+
+use tidewell_model::{ApiError, ErrorCode};
+
+pub use body::{BodyMemory, Upload};
+pub use fields::{Pairs, parse_object, present};
+pub use reply::{JSON, Reply, error_reply, error_reply_with, json_reply, reply_of};
+pub use server::accept;
+pub use url::{decode, page_limit, parse_param, query_params};
+
+pub fn bad_request(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, message)
+}

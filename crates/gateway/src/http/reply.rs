@@ -1,0 +1,52 @@
+//! Replies, and the one shape that errors have.
+
+use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::{Response, StatusCode};
+use serde::Serialize;
+use tidewell_model::{ApiError, ErrorCode};
+
+pub const JSON: &str = "application/json";
+
+pub type Reply = Response<Vec<u8>>;
+
+pub fn reply_of(status: StatusCode, content_type: &'static str, body: Vec<u8>) -> Reply {
+    let mut reply = Response::new(body);
+    *reply.status_mut() = status;
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    reply
+}
+
+pub fn json_reply(status: StatusCode, body: &impl Serialize) -> Reply {
+    reply_of(status, JSON, serde_json::to_vec(body).expect("replies are plain JSON"))
+}
+
+pub fn error_reply(error: &ApiError) -> Reply {
+    error_reply_with(error, ())
+}
+
+/// An error that has the fields of `details` beside the usual ones.
+pub fn error_reply_with(error: &ApiError, details: impl Serialize) -> Reply {
+    #[derive(Serialize)]
+    struct Body<T> {
+        error: T,
+    }
+    #[derive(Serialize)]
+    struct Shown<'a, T> {
+        code: ErrorCode,
+        message: &'a str,
+        retryable: bool,
+        #[serde(flatten)]
+        details: T,
+    }
+    let ApiError { code, ref message } = *error;
+    let retryable = code.is_retryable();
+    let status = StatusCode::from_u16(code.http_status()).expect("each code has a real status");
+    let mut reply = json_reply(status, &Body { error: Shown { code, message, retryable, details } });
+    if retryable {
+        reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    if code == ErrorCode::Unauthorized {
+        reply.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    reply
+}
