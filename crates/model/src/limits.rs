@@ -19,6 +19,10 @@ pub const SOURCE_NESTING: usize = 256;
 pub const RUN_CPU_MS: u64 = 1_000;
 pub const RUN_MEMORY_BYTES: usize = 64 * MIB;
 pub const RUN_READS: usize = 100_000;
+/// The values that a run reads, which its executor must hold at once.
+pub const RUN_READ_BYTES: usize = 256 * MIB;
+/// The ids that one derived value reads, which are stored with it.
+pub const DERIVED_INPUT_BYTES: usize = 8 * MIB;
 pub const RUN_WRITES: usize = 10_000;
 pub const RUN_EFFECTS: usize = 10_000;
 pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;

@@ -48,6 +48,8 @@ pub struct ReadSet {
     pub docs: Vec<DocId>,
     pub ranges: Vec<IdRange>,
     pub programs: Vec<Name>,
+    /// Any deploy or removal conflicts, as after a listing of derived values.
+    pub all_programs: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +67,20 @@ pub type DerivedValue = Result<Json, Box<EventError>>;
 /// A change to one stored derived value. What is `None` stays as it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DerivedUpdate {
-    Set { id: DocId, value: Option<DerivedValue>, node: Option<GraphNode>, hops: u8 },
-    Remove { id: DocId },
+    Set {
+        id: DocId,
+        value: Option<DerivedValue>,
+        node: Option<GraphNode>,
+        hops: u8,
+    },
+    /// Sets the stored node's stale mark alone, so that its inputs need not travel.
+    Mark {
+        id: DocId,
+        stale: bool,
+    },
+    Remove {
+        id: DocId,
+    },
 }
 
 /// What a cold executor needs to know about a derived value without running it.
