@@ -1,0 +1,129 @@
+//! What the core takes from its driver and hands back.
+
+use bytes::Bytes;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{BootId, Millis, NodeId, ShardId};
+
+use crate::LogBatch;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    pub boot: BootId,
+    /// The source of all randomness. It must differ between starts.
+    pub seed: u64,
+    pub heartbeat_ms: Millis,
+    /// A follower campaigns after 1 to 1.5 times this much silence from its leader.
+    pub election_ms: Millis,
+    /// How long a leader lets an idle group go without heartbeats of its own.
+    pub quiet_ms: Millis,
+    /// A voter that is silent for this long stops being one.
+    pub demote_ms: Millis,
+    /// The engine is flushed, and the log cut, after this much has been applied...
+    pub flush_bytes: usize,
+    /// ...or this long after anything was.
+    pub flush_ms: Millis,
+    /// A leader signals back-pressure above this much that is written but not applied.
+    pub pending_bytes: usize,
+    /// The size that appends to a lagging copy and chunks of snapshots aim for.
+    pub chunk_bytes: usize,
+    /// For all the snapshots that this node sends.
+    pub snapshot_bytes_per_s: usize,
+}
+
+impl Config {
+    pub fn new(node: NodeId, boot: BootId, seed: u64) -> Self {
+        Self {
+            node,
+            boot,
+            seed,
+            heartbeat_ms: 100,
+            election_ms: 900,
+            quiet_ms: 30_000,
+            demote_ms: 8_000,
+            flush_bytes: 256 * MIB,
+            flush_ms: 300_000,
+            pending_bytes: 8 * MIB,
+            chunk_bytes: MIB / 4,
+            snapshot_bytes_per_s: 64 * MIB,
+        }
+    }
+}
+
+/// The driver's work after a flush.
+#[derive(Debug)]
+pub struct Output<T> {
+    /// To be sent as `Message::Replica`, without waiting for the log.
+    pub messages: Vec<(NodeId, Bytes)>,
+    /// To be written, synced and reported with `log_synced`.
+    pub log: Option<LogBatch>,
+    /// Asks for the engine to be flushed, and for `engine_flushed` then. One flush runs at a time.
+    pub flush_engine: bool,
+    pub events: Vec<Event<T>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event<T> {
+    /// This node now serves the group. Everything it held for the group earlier has come back.
+    Leading { group: ShardId, range: HashRange, term: u64 },
+    /// It no longer does. What it still holds comes back later, either way.
+    SteppedDown { group: ShardId },
+    /// A split was proposed, and only this much is still served.
+    RangeChanged { group: ShardId, range: HashRange },
+    /// All that was written before the hold is committed and applied, and no other node had begun to
+    /// lead the group at the time of the hold.
+    Released { group: ShardId, item: T },
+    /// Leadership ended first. What was written before the hold may or may not commit.
+    Dropped { group: ShardId, item: T },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Takes no part in its group until it has caught up with all the other voters.
+    Recovering,
+    Learner,
+    Follower,
+    Leader,
+}
+
+/// One of this node's copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupStatus {
+    pub group: ShardId,
+    pub role: Role,
+    /// Unknown to a copy that has no state yet.
+    pub route: Option<Route>,
+    pub applied_index: u64,
+    /// A read has failed, and the copy waits to be replaced.
+    pub damaged: bool,
+    pub size_bytes: u64,
+    /// Only a leader knows these.
+    pub copies: Vec<CopyStatus>,
+}
+
+/// A member of a group, as its leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyStatus {
+    pub node: NodeId,
+    pub voter: bool,
+    /// Recovered, undamaged, answering, and close behind the leader.
+    pub caught_up: bool,
+    /// How long its node has not been heard from. A copy that stays silent wants replacing.
+    pub silent_ms: Millis,
+}
+
+/// Why a change of members, leader or range was not begun. All but `Invalid` pass with time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error("this node does not lead the group")]
+    NotLeader,
+    #[error("another change of the group is under way")]
+    Busy,
+    #[error("the group has too few caught-up voters for this change")]
+    TooFewVoters,
+    #[error("{0}")]
+    Invalid(&'static str),
+}

@@ -1,0 +1,50 @@
+//! The tables that hold the applied state of all groups of a process.
+//!
+//! Writes are not synced: the log is. After a crash, a prefix of the batches must be there, each one
+//! whole across all tables, and at least those written before the last finished flush began.
+
+use bytes::Bytes;
+use tidewell_model::ShardId;
+use tidewell_model::storage::{HashRange, ReadError, Table, View};
+
+use crate::WriteError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EngineWrite<'a> {
+    Put {
+        table: Table,
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    Delete {
+        table: Table,
+        key: &'a [u8],
+    },
+    /// Deletes the keys from `start`, inclusive, up to `end`, exclusive, or to the end of the table.
+    DeleteRange {
+        table: Table,
+        start: &'a [u8],
+        end: Option<&'a [u8]>,
+    },
+    /// Replaces the few bytes that the core keeps about a group, outside the tables.
+    Record {
+        group: ShardId,
+        record: &'a [u8],
+    },
+}
+
+pub trait Engine: View {
+    type Snapshot: View + Send + Sync + 'static;
+
+    /// A cheap view that later writes do not change.
+    fn snapshot(&self) -> Self::Snapshot;
+
+    /// Applies a batch in order and atomically.
+    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError>;
+
+    /// The last record of every group.
+    fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
+
+    /// A cheap estimate of the bytes that the shards' tables hold in a range.
+    fn size(&self, range: HashRange) -> u64;
+}
