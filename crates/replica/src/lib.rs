@@ -1,6 +1,7 @@
 //! Raft groups, their log, state engine, snapshots and recovery.
 
 mod api;
+pub mod disk;
 mod engine;
 mod log;
 

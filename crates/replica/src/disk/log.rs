@@ -1,0 +1,197 @@
+//! The log, in raft-engine.
+//!
+//! One call of [`DiskLog::write`] is one checksummed record and one `fdatasync`, so a crash leaves a prefix
+//! of whole batches. If the sync fails, raft-engine panics, as it should: the data's fate is unknown.
+
+use std::fs::{self, File};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use raft::eraftpb;
+use raft_engine::{Command, Config, Error, MessageExt, ReadableSize, RecoveryMode};
+use tidewell_model::ShardId;
+use tidewell_model::storage::ReadError;
+
+use super::worker::Worker;
+use super::{DataFolder, OpenError};
+use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
+
+const STATE_KEY: &[u8] = b"s";
+/// The index of the last entry appended. See [`Files::drop_revived_entries`].
+const LAST_KEY: &[u8] = b"l";
+
+/// raft-engine caches the last record read in each thread by its position alone, so one thread must not
+/// read from two logs.
+pub struct DiskLog {
+    purger: Worker<()>,
+    files: Arc<Files>,
+}
+
+struct Files {
+    engine: raft_engine::Engine,
+    failure: OnceLock<WriteError>,
+    /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
+    purging: Mutex<()>,
+    folder: Arc<DataFolder>,
+}
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = eraftpb::Entry;
+
+    fn index(entry: &eraftpb::Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl DiskLog {
+    pub(super) fn open(folder: &Arc<DataFolder>, fresh: bool) -> Result<DiskLog, OpenError> {
+        let path = folder.log_path();
+        if !fresh {
+            // A killed process may have left records in the page cache alone. From now on they count as synced.
+            fs::read_dir(&path)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
+        }
+        let config = Config {
+            dir: path.to_str().ok_or_else(|| std::io::Error::other("its path is not UTF-8"))?.to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_threads: 1,
+            // Entries live for seconds, and the disk has more bandwidth to spare than the CPU.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize::mb(32),
+            purge_threshold: ReadableSize::mb(512),
+            ..Config::default()
+        };
+        let engine = raft_engine::Engine::open(config).map_err(open_error)?;
+        let files =
+            Files { engine, failure: OnceLock::new(), purging: Mutex::new(()), folder: folder.clone() };
+        files.drop_revived_entries().map_err(open_error)?;
+        let files = Arc::new(files);
+        let purged = files.clone();
+        Ok(DiskLog { purger: Worker::start("log-purge", move |()| purged.purge())?, files })
+    }
+
+    /// Writes the batches and syncs them. Call it from one thread. After an error every later call fails too.
+    pub fn write(&self, batches: &[LogBatch]) -> Result<(), WriteError> {
+        if let Some(failure) = self.files.failure.get() {
+            return Err(failure.clone());
+        }
+        let writes = || batches.iter().flat_map(|batch| &batch.writes);
+        let clears = writes().any(|(_, write)| matches!(write, LogWrite::Clear));
+        let cuts = writes().any(|(_, write)| matches!(write, LogWrite::CutBefore(_)));
+
+        let _no_purge = clears.then(|| self.files.purging.lock());
+        let mut record = raft_engine::LogBatch::default();
+        writes()
+            .try_for_each(|(group, write)| encode(&mut record, *group, write))
+            .and_then(|()| self.files.engine.write(&mut record, true))
+            .map_err(|error| self.files.fail(&error))?;
+        if (clears || cuts) && !self.purger.has_backlog() {
+            self.purger.give(());
+        }
+        Ok(())
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.files.engine.get_used_size() as u64
+    }
+}
+
+impl Log for DiskLog {
+    fn groups(&self) -> Result<Vec<StoredGroup>, ReadError> {
+        let engine = &self.files.engine;
+        let mut groups = engine.raft_groups();
+        groups.sort_unstable();
+        let stored = groups.into_iter().filter_map(|group| {
+            let state = engine.get(group, STATE_KEY)?.into();
+            Some(StoredGroup { group, state, last_index: engine.last_index(group) })
+        });
+        Ok(stored.collect())
+    }
+
+    fn entries(
+        &self,
+        group: ShardId,
+        start: u64,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        if start >= end {
+            return Ok(Vec::new());
+        }
+        // raft-engine adds up the sizes in 32 bits.
+        let max_bytes = Some(max_bytes.min(1 << 30));
+        let mut entries = Vec::new();
+        match self.files.engine.fetch_entries_to::<Entries>(group, start, end, max_bytes, &mut entries) {
+            Ok(0) => Err(Error::EntryNotFound),
+            result => result,
+        }
+        .map_err(|error| ReadError(format!("entries {start}..{end} of group {group}: {error}")))?;
+        Ok(entries
+            .into_iter()
+            .map(|entry| Entry { index: entry.index, term: entry.term, data: entry.data })
+            .collect())
+    }
+}
+
+impl Files {
+    /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
+    fn purge(&self) {
+        let _purging = self.purging.lock();
+        if let Err(error) = self.engine.purge_expired_files() {
+            self.fail(&error);
+        }
+    }
+
+    fn fail(&self, error: &Error) -> WriteError {
+        if let Error::Corruption(damage) = error {
+            self.folder.note_damage(damage);
+        }
+        self.failure.get_or_init(|| WriteError(format!("log: {error}"))).clone()
+    }
+
+    /// raft-engine replays the entries that purging moved apart from the rest, and joins the two by index.
+    /// If some were replaced by fewer entries, and those were all cut since, the surplus comes back to life.
+    fn drop_revived_entries(&self) -> raft_engine::Result<()> {
+        let mut record = raft_engine::LogBatch::default();
+        for group in self.engine.raft_groups() {
+            let appended = self.engine.get(group, LAST_KEY).and_then(|bytes| bytes.try_into().ok());
+            let Some(last) = self.engine.last_index(group) else { continue };
+            if appended.is_some_and(|appended| u64::from_le_bytes(appended) < last) {
+                record.add_command(group, Command::Compact { index: last + 1 });
+            }
+        }
+        self.engine.write(&mut record, true).map(drop)
+    }
+}
+
+fn encode(record: &mut raft_engine::LogBatch, group: ShardId, write: &LogWrite) -> raft_engine::Result<()> {
+    match write {
+        LogWrite::Append(entries) => {
+            let stored = entries.iter().map(|entry| eraftpb::Entry {
+                index: entry.index,
+                term: entry.term,
+                data: entry.data.clone(),
+                ..eraftpb::Entry::default()
+            });
+            record.add_entries::<Entries>(group, &stored.collect::<Vec<_>>())?;
+            if let Some(last) = entries.last() {
+                record.put(group, LAST_KEY.to_vec(), last.index.to_le_bytes().to_vec())?;
+            }
+        }
+        LogWrite::State(state) => record.put(group, STATE_KEY.to_vec(), state.to_vec())?,
+        LogWrite::CutBefore(index) => record.add_command(group, Command::Compact { index: *index }),
+        LogWrite::Clear => record.add_command(group, Command::Clean),
+    }
+    Ok(())
+}
+
+fn open_error(error: Error) -> OpenError {
+    match error {
+        Error::Io(error) => OpenError::Io(error),
+        Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => {
+            OpenError::Corrupt(format!("log: {error}"))
+        }
+        _ => OpenError::Io(std::io::Error::other(error)),
+    }
+}

@@ -1,0 +1,128 @@
+//! Data folders that are in use, foreign, incomplete or damaged.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tidewell_model::storage::{Scan, Table, View};
+use tidewell_replica::disk::{DataFolder, Disk, OpenError};
+use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite};
+
+const ROWS: u64 = 2_000;
+const ENTRIES: u64 = 20;
+
+fn lock(path: &Path) -> Arc<DataFolder> {
+    Arc::new(DataFolder::lock(path, "store-1").unwrap())
+}
+
+fn open(path: &Path) -> Result<Disk, OpenError> {
+    Disk::open(&lock(path), 64 << 20)
+}
+
+fn entry(index: u64) -> Entry {
+    Entry { index, term: 1, data: vec![index as u8; 1_000].into() }
+}
+
+fn filled_folder() -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let Disk { log, mut engine } = open(folder.path()).unwrap();
+    for index in 1..=ENTRIES {
+        let writes = vec![(1, LogWrite::State("state".into())), (1, LogWrite::Append(vec![entry(index)]))];
+        log.write(&[LogBatch { token: index, writes }]).unwrap();
+    }
+    for key in (0..ROWS).map(u64::to_be_bytes) {
+        engine.write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &key.repeat(20) }]).unwrap();
+    }
+    engine.flush(Result::unwrap);
+    folder
+}
+
+fn largest_file(folder: PathBuf, extension: &str) -> PathBuf {
+    let files = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    let files = files.filter(|file| file.extension().is_some_and(|found| found == extension));
+    files.max_by_key(|file| file.metadata().unwrap().len()).unwrap()
+}
+
+fn edit(file: PathBuf, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(&file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_folder_serves_one_process_of_one_node_in_one_format() {
+    let folder = filled_folder();
+    let path = folder.path();
+    let disk = open(path).unwrap();
+    assert!(matches!(DataFolder::lock(path, "store-1"), Err(OpenError::Locked)));
+    drop(disk);
+
+    let other = Arc::new(DataFolder::lock(path, "store-2").unwrap());
+    assert!(matches!(Disk::open_or_reset(&other, 0), Err(OpenError::OtherNode { .. })));
+    drop(other);
+
+    fs::write(path.join("LABEL"), "tidewell data format 2\n").unwrap();
+    assert!(matches!(Disk::open_or_reset(&lock(path), 0), Err(OpenError::UnknownFormat(2))));
+    assert!(!path.join("corrupt-1").exists());
+}
+
+#[test]
+fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
+    let damages: [fn(&Path); 8] = [
+        |path| fs::remove_file(path.join("LABEL")).unwrap(),
+        |path| edit(path.join("LABEL"), |bytes| bytes[30] ^= 1),
+        |path| fs::remove_dir_all(path.join("log")).unwrap(),
+        |path| fs::remove_dir_all(path.join("state")).unwrap(),
+        |path| fs::remove_file(path.join("state/CURRENT")).unwrap(),
+        |path| fs::write(path.join("state/CURRENT"), "noise").unwrap(),
+        |path| fs::remove_file(largest_file(path.join("state"), "sst")).unwrap(),
+        |path| edit(largest_file(path.join("state"), "sst"), |bytes| bytes.truncate(100)),
+    ];
+    for (number, damage) in damages.into_iter().enumerate() {
+        let folder = filled_folder();
+        damage(folder.path());
+        let error = open(folder.path()).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "damage {number} gave {error:?}");
+        let disk = Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
+        assert_eq!(disk.log.groups().unwrap(), []);
+        assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(None));
+        assert!(fs::read_dir(folder.path().join("corrupt-1")).unwrap().count() >= 2);
+    }
+}
+
+#[test]
+fn a_damaged_block_is_an_error_and_never_an_absence() {
+    let folder = filled_folder();
+    edit(largest_file(folder.path().join("state"), "sst"), |bytes| bytes[5_000] ^= 1);
+    let engine = open(folder.path()).unwrap().engine;
+    let reads: Vec<_> = (0..ROWS).map(|key| engine.get(Table::Data, &key.to_be_bytes())).collect();
+    assert!(reads.iter().any(Result::is_err) && reads.iter().any(Result::is_ok));
+    assert!(!reads.contains(&Ok(None)));
+    for reverse in [false, true] {
+        let scan = Scan { table: Table::Data, start: &[], end: None, reverse };
+        assert!(engine.snapshot().scan(scan, &mut |_, _| true).is_err());
+    }
+}
+
+#[test]
+fn a_damaged_log_is_a_shorter_one_or_an_error_and_never_a_wrong_entry() {
+    let (mut shorter, mut unreadable) = (0, 0);
+    for offset in (0..1_100).step_by(37) {
+        let folder = filled_folder();
+        edit(largest_file(folder.path().join("log"), "raftlog"), |bytes| bytes[5_000 + offset] ^= 0x10);
+        let read_back = move || {
+            let log = open(folder.path()).unwrap().log;
+            let last = log.groups().unwrap()[0].last_index.unwrap();
+            (last, log.entries(1, 1, last + 1, usize::MAX))
+        };
+        match std::thread::spawn(read_back).join().unwrap() {
+            (last, Ok(entries)) => {
+                assert!(last < ENTRIES && entries == (1..=last).map(entry).collect::<Vec<_>>());
+                shorter += 1;
+            }
+            (_, Err(_)) => unreadable += 1,
+        }
+    }
+    assert!(shorter > 0 && unreadable > 0);
+}

@@ -1,0 +1,131 @@
+//! The log on disk behaves like one in memory, across restarts and the reuse of its files.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tidewell_replica::disk::{DataFolder, Disk, DiskLog};
+use tidewell_replica::{Entry, Log, LogBatch, LogWrite, StoredGroup};
+
+fn open(path: &Path) -> Arc<DiskLog> {
+    Disk::open(&Arc::new(DataFolder::lock(path, "store").unwrap()), 0).unwrap().log
+}
+
+fn write(log: &DiskLog, writes: Vec<(u64, LogWrite)>) {
+    log.write(&[LogBatch { token: 0, writes }]).unwrap();
+}
+
+fn entries(indexes: std::ops::Range<u64>, term: u64, bytes: usize) -> Vec<Entry> {
+    indexes.map(|index| Entry { index, term, data: vec![index as u8; bytes].into() }).collect()
+}
+
+#[derive(Default)]
+struct Group {
+    state: Option<Bytes>,
+    entries: Vec<Entry>,
+}
+
+impl Group {
+    /// Turns random numbers into a write that is valid here, and applies it.
+    fn write(&mut self, kind: u8, place: u64, term: u64) -> LogWrite {
+        let first = self.entries.first().map_or(1 + place, |entry| entry.index);
+        let index = first + place % (self.entries.len() as u64 + 1);
+        match kind {
+            0..5 => {
+                let added = entries(index..index + 1 + u64::from(kind), term, 20);
+                self.entries.retain(|entry| entry.index < index);
+                self.entries.extend(added.clone());
+                LogWrite::Append(added)
+            }
+            5..7 => LogWrite::State(self.state.insert(term.to_string().into()).clone()),
+            7..9 if !self.entries.is_empty() => {
+                self.entries.retain(|entry| entry.index >= index);
+                LogWrite::CutBefore(index)
+            }
+            _ => {
+                *self = Group::default();
+                LogWrite::Clear
+            }
+        }
+    }
+}
+
+fn check(log: &DiskLog, model: &BTreeMap<u64, Group>) {
+    let stored = model.iter().filter_map(|(id, group)| {
+        let last_index = group.entries.last().map(|entry| entry.index);
+        Some(StoredGroup { group: *id, state: group.state.clone()?, last_index })
+    });
+    assert_eq!(log.groups().unwrap(), stored.collect::<Vec<_>>());
+    for (&id, Group { entries, .. }) in model {
+        let start = entries.first().map_or(1, |entry| entry.index);
+        let end = start + entries.len() as u64;
+        assert_eq!(log.entries(id, start, end, usize::MAX).unwrap(), *entries);
+        assert_eq!(log.entries(id, start, end, 0).unwrap(), entries[..entries.len().min(1)]);
+        assert!(log.entries(id, start - 1, end, usize::MAX).is_err());
+        assert!(log.entries(id, start, end + 1, usize::MAX).is_err());
+    }
+}
+
+fn run(batches: Vec<(Vec<(u64, u8, u64)>, bool)>) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = open(folder.path());
+    let mut model = BTreeMap::<u64, Group>::new();
+    for (term, (batch, restart)) in (1..).zip(batches) {
+        let valid = |(id, kind, place)| (id, model.entry(id).or_default().write(kind, place, term));
+        write(&log, batch.into_iter().map(valid).collect());
+        if restart {
+            drop(log);
+            log = open(folder.path());
+        }
+        check(&log, &model);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn the_log_matches_one_in_memory(
+        batches in prop::collection::vec(
+            (prop::collection::vec((0..3u64, 0..10u8, 0..50u64), 0..5), prop::bool::weighted(0.1)),
+            0..40,
+        )
+    ) {
+        // Each log gets a thread of its own to be read from.
+        std::thread::spawn(|| run(batches)).join().unwrap();
+    }
+}
+
+#[test]
+fn files_are_freed_past_idle_groups_and_replaced_entries_stay_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    for idle in [1, 2] {
+        write(
+            &log,
+            vec![(idle, LogWrite::State("idle".into())), (idle, LogWrite::Append(entries(1..11, 1, 9)))],
+        );
+    }
+    for index in 1..70 {
+        write(&log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 8 << 20)))]);
+    }
+    write(&log, vec![(3, LogWrite::CutBefore(70))]);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while log.size_bytes() > 256 << 20 {
+        assert!(Instant::now() < deadline, "the log did not shrink");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    write(&log, vec![(2, LogWrite::Append(entries(5..7, 2, 9))), (2, LogWrite::CutBefore(7))]);
+    drop(log);
+
+    let log = open(folder.path());
+    let last_indexes: Vec<_> = log.groups().unwrap().iter().map(|group| group.last_index).collect();
+    assert_eq!(last_indexes, [Some(10), None]);
+    assert_eq!(log.entries(1, 1, 11, usize::MAX).unwrap(), entries(1..11, 1, 9));
+    write(&log, vec![(2, LogWrite::Append(entries(7..9, 2, 9)))]);
+    drop(log);
+    assert_eq!(open(folder.path()).entries(2, 7, 9, usize::MAX).unwrap(), entries(7..9, 2, 9));
+}
