@@ -1,1 +1,89 @@
-fn main() {}
+//! The `tidewell` command.
+
+mod client;
+mod commands;
+mod input;
+mod local;
+mod output;
+mod records;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::commands::{deploy, docs, failures, logs, post, status, token, transfer};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs reactive TypeScript programs beside a replicated JSON document store.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Start with `tidewell cluster up`, then deploy and post from another terminal."
+)]
+enum Command {
+    /// Install a program from a TypeScript or JavaScript file
+    Deploy(deploy::Deploy),
+    /// Post an event to a stream, and print its handler's result
+    Post(post::Post),
+    /// Print a document or a derived value
+    Get(docs::Get),
+    /// Write a document
+    Put(docs::Put),
+    /// Delete a document
+    Delete(docs::Delete),
+    /// List the documents under a prefix
+    List(docs::List),
+    /// Print what a space's programs have logged
+    Logs(logs::Logs),
+    /// List, retry or dismiss failed events and undeliverable effects
+    Failures(failures::Failures),
+    /// Write documents from JSON Lines of { id, value }
+    Import(transfer::Import),
+    /// Print a space's documents as JSON Lines of { id, value }
+    Export(transfer::Export),
+    /// Show the cluster's nodes, or one space
+    Status(status::Status),
+    /// Sign a token
+    Token(token::Token),
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Cluster(Cluster),
+}
+
+#[derive(Subcommand)]
+enum Cluster {
+    /// Start the nodes as separate processes on loopback, and stay until Ctrl-C
+    Up(local::Up),
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {}", output::printable(&format!("{error:#}")));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Deploy(command) => command.run(),
+        Command::Post(command) => command.run(),
+        Command::Get(command) => command.run(),
+        Command::Put(command) => command.run(),
+        Command::Delete(command) => command.run(),
+        Command::List(command) => command.run(),
+        Command::Logs(command) => command.run(),
+        Command::Failures(command) => command.run(),
+        Command::Import(command) => command.run(),
+        Command::Export(command) => command.run(),
+        Command::Status(command) => command.run(),
+        Command::Token(command) => command.run(),
+        Command::Cluster(Cluster::Up(command)) => command.run(),
+    }
+}

@@ -1,0 +1,10 @@
+//! The commands of daily work.
+
+pub mod deploy;
+pub mod docs;
+pub mod failures;
+pub mod logs;
+pub mod post;
+pub mod status;
+pub mod token;
+pub mod transfer;

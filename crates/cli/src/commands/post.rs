@@ -1,0 +1,87 @@
+//! `tidewell post`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tidewell_model::{Name, limits};
+use ureq::http::Method;
+
+use crate::client::{Connection, NoAnswer, Refusal, Reply, Request, fresh_key};
+use crate::{input, output};
+
+/// A longer wait is made of several requests under the same key.
+const WAIT_SLICE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: tidewell post demo/counter/add '{\"by\": 2}'")]
+pub struct Post {
+    /// SPACE/PROGRAM/STREAM, or PROGRAM/STREAM with --space
+    address: String,
+    /// JSON, @FILE, or - for standard input
+    #[arg(default_value = "null", allow_negative_numbers = true)]
+    payload: String,
+    /// The space, if the address names none
+    #[arg(long, short, env = "TIDEWELL_SPACE")]
+    space: Option<Name>,
+    /// An idempotency key: posting again under it runs nothing twice [default: a fresh one]
+    #[arg(long)]
+    key: Option<String>,
+    /// How long to wait for the result; 0 returns once the event is accepted
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    wait: u32,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Event {
+    id: String,
+    /// `None` is also the result `null`.
+    result: Option<Box<RawValue>>,
+    error: Option<Refusal>,
+}
+
+impl Post {
+    pub fn run(self) -> Result<()> {
+        let key = self.key.clone().unwrap_or_else(fresh_key);
+        let reply = self.send(&key).map_err(|error| match error.is::<NoAnswer>() {
+            true => error.context(format!("to try again safely, add --key {key}")),
+            false => error,
+        })?;
+        let reply = if reply.status == 422 { reply } else { reply.success()? };
+        let Event { id, result, error } = reply.parse()?;
+        match reply.status {
+            _ if self.connection.json => output::line(&reply.text)?,
+            200 => output::line(result.as_deref().map_or("null", RawValue::get))?,
+            202 => output::line(format!("Accepted as {id}"))?,
+            _ => {}
+        }
+        error.map_or(Ok(()), |error| Err(error).context(format!("the event {id} failed")))
+    }
+
+    fn send(&self, key: &str) -> Result<Reply> {
+        let path = self.path()?;
+        let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
+        let client = self.connection.open()?;
+        let until = Instant::now() + Duration::from_secs(self.wait.into());
+        loop {
+            let wait = until.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
+            let request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
+            let reply = client.send(&request.body(payload.as_bytes()).key(key.into()))?;
+            if reply.status != 202 || wait < WAIT_SLICE {
+                return Ok(reply);
+            }
+        }
+    }
+
+    fn path(&self) -> Result<String> {
+        let names = self.address.split('/').map(Name::new).collect::<Result<Vec<_>, _>>()?;
+        let (space, program, stream) = match (names.as_slice(), &self.space) {
+            ([space, program, stream], _) | ([program, stream], Some(space)) => (space, program, stream),
+            _ => bail!("give the address as SPACE/PROGRAM/STREAM, or as PROGRAM/STREAM with --space"),
+        };
+        Ok(format!("/v1/spaces/{space}/programs/{program}/streams/{stream}"))
+    }
+}

@@ -1,0 +1,87 @@
+//! `tidewell status`.
+
+use anyhow::Result;
+use serde::Deserialize;
+use tidewell_model::Name;
+use ureq::http::Method;
+
+use crate::client::{Connection, Request};
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// Show this space in place of the cluster
+    #[arg(long, short)]
+    space: Option<Name>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    shards: u64,
+    under_replicated: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    role: String,
+    machine: String,
+    pub up: bool,
+    shards: u64,
+    spaces: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Space {
+    seq: u64,
+    executor: Option<String>,
+    epoch: u64,
+    leader: String,
+    replicas: Vec<String>,
+    pending_events: u64,
+    pending_effects: u64,
+    oldest_pending_ms: u64,
+}
+
+impl Status {
+    pub fn run(self) -> Result<()> {
+        let path = self.space.as_ref().map_or("/v1/cluster".into(), |space| format!("/v1/spaces/{space}"));
+        let reply = self.connection.open()?.call(&Request::new(Method::GET, path))?;
+        match self.space {
+            _ if self.connection.json => output::line(reply.text),
+            Some(_) => print_space(reply.parse()?),
+            None => print_cluster(reply.parse()?),
+        }
+    }
+}
+
+fn print_cluster(cluster: Cluster) -> Result<()> {
+    let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "SPACES"].map(String::from);
+    let row = |Node { name, role, machine, up, shards, spaces }| {
+        [name, role, machine, if up { "up" } else { "down" }.into(), shards.to_string(), spaces.to_string()]
+    };
+    output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
+    output::line(format!(
+        "\n{} shards, {} without three current copies",
+        cluster.shards, cluster.under_replicated
+    ))
+}
+
+fn print_space(space: Space) -> Result<()> {
+    let executor = space.executor.map(|name| format!("{name} (epoch {})", space.epoch));
+    let rows = [
+        ("seq", space.seq.to_string()),
+        ("executor", executor.unwrap_or_else(|| "none, the space is idle".into())),
+        ("leader", space.leader),
+        ("copies", space.replicas.join(", ")),
+        ("pending events", space.pending_events.to_string()),
+        ("pending effects", space.pending_effects.to_string()),
+        ("oldest pending", format!("{} ms", space.oldest_pending_ms)),
+    ];
+    output::table(rows.map(|(name, value)| [name.into(), value]))
+}

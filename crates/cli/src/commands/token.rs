@@ -1,0 +1,80 @@
+//! `tidewell token`.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use clap::ArgGroup;
+use serde_json::json;
+use tidewell_gateway::{Claims, Rights, TokenKey};
+use tidewell_model::Name;
+
+use crate::local::{self, Folder};
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("kind").required(true).args(["space", "admin", "signing_key"])))]
+#[command(after_help = "Example: tidewell token --space demo --user ada --can read:inbox/ada/,post:inbox/")]
+pub struct Token {
+    /// The space that the token is good for
+    #[arg(long, short, requires_all = ["user", "can"])]
+    space: Option<Name>,
+    /// Who holds it. Handlers see this as ctx.event.source.user
+    #[arg(long, conflicts_with_all = ["admin", "signing_key"])]
+    user: Option<String>,
+    /// read, write, post, deploy or operate, separated by commas. The first three take a :PREFIX
+    #[arg(long, value_name = "RIGHTS", conflicts_with_all = ["admin", "signing_key"])]
+    can: Option<Rights>,
+    /// A token that may do everything, in every space
+    #[arg(long)]
+    admin: bool,
+    /// Print the HS256 key instead, with which an application's server can sign tokens
+    #[arg(long)]
+    signing_key: bool,
+    /// How long the token lasts, as in 15m or 30d
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
+    expires: Duration,
+    /// The folder of a local cluster, whose secret signs the token
+    #[arg(long, default_value = local::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The secret of a real cluster, in place of --dir
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    secret_file: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Token {
+    pub fn run(self) -> Result<()> {
+        let key = match &self.secret_file {
+            Some(path) => read_key(path)?,
+            None => read_key(&Folder::new(&self.dir)?.secret_path())
+                .context("give the --dir of `tidewell cluster up`, or a cluster's --secret-file")?,
+        };
+        if self.signing_key {
+            let json = json!({ "signingKey": key.reveal() }).to_string();
+            return output::line(if self.json { &json } else { key.reveal() });
+        }
+        let expires_at = expiry(self.expires)?;
+        let token = key.sign(&match (self.space, self.user, self.can) {
+            (Some(space), Some(user), Some(can)) => {
+                Claims::user(space, &user, can, expires_at).map_err(anyhow::Error::msg)?
+            }
+            _ if self.admin => Claims::admin(expires_at),
+            _ => anyhow::bail!("give --space, --user and --can"),
+        });
+        output::line(if self.json { json!({ "token": token, "exp": expires_at }).to_string() } else { token })
+    }
+}
+
+pub fn read_key(secret_file: &Path) -> Result<TokenKey> {
+    let secret =
+        std::fs::read(secret_file).with_context(|| format!("cannot read {}", secret_file.display()))?;
+    Ok(TokenKey::from_cluster_secret(&secret))
+}
+
+/// The first whole second since 1970 by which `lifetime` has passed.
+pub fn expiry(lifetime: Duration) -> Result<u64> {
+    Ok(UNIX_EPOCH.elapsed()?.saturating_add(lifetime).as_secs_f64().ceil() as u64)
+}

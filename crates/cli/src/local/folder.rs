@@ -1,0 +1,161 @@
+//! The folder of a local cluster.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, test_kill_process};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use tidewell_model::cluster::Role;
+
+const CLUSTER_FILE: &str = "cluster.json";
+const LAYOUT_FILE: &str = "layout.json";
+const SECRET_FILE: &str = "secret";
+
+/// `cluster.json`: how to reach the nodes, and how to start one again.
+#[derive(Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub token: String,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub url: String,
+    pub pid: u32,
+    pub data: PathBuf,
+    pub command: Vec<String>,
+}
+
+/// What the next `cluster up` repeats unless it is told otherwise.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Layout {
+    pub stores: u16,
+    pub executors: u16,
+    pub port: u16,
+}
+
+/// Its paths are absolute.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: &Path) -> Result<Self> {
+        Ok(Self(std::path::absolute(path)?))
+    }
+
+    pub fn secret_path(&self) -> PathBuf {
+        self.0.join(SECRET_FILE)
+    }
+
+    pub fn data_path(&self, node: &str) -> PathBuf {
+        self.0.join(node)
+    }
+
+    pub fn log_path(&self, node: &str) -> PathBuf {
+        self.0.join(format!("{node}.log"))
+    }
+
+    /// Makes the folder if need be, and keeps other launchers out for as long as the file is held.
+    pub fn lock(&self) -> Result<File> {
+        let shown = self.0.display();
+        if !self.0.is_dir() {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+            made.with_context(|| format!("cannot make the folder {shown}"))?;
+            fs::write(self.0.join(".gitignore"), "*\n")?;
+        }
+        let folder = File::open(&self.0).with_context(|| format!("cannot open {shown}"))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(folder),
+            Err(TryLockError::WouldBlock) => {
+                bail!("a cluster is already running in {shown}: stop it, or choose another --dir and --port")
+            }
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {shown}")),
+        }
+    }
+
+    /// Nodes outlive a launcher that was killed.
+    pub fn check_no_nodes_run(&self) -> Result<()> {
+        let nodes = self.read::<ClusterFile>(CLUSTER_FILE).ok().flatten().map(|file| file.nodes);
+        let is_running = |node: &&Node| {
+            Pid::from_raw(node.pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
+                && TcpStream::connect(node.url.trim_start_matches("http://")).is_ok()
+        };
+        let pids: Vec<_> =
+            nodes.iter().flatten().filter(is_running).map(|node| node.pid.to_string()).collect();
+        if !pids.is_empty() {
+            bail!(
+                "nodes of an earlier run still use {}: end them with `kill {}`",
+                self.0.display(),
+                pids.join(" ")
+            );
+        }
+        Ok(())
+    }
+
+    pub fn ensure_secret(&self) -> Result<()> {
+        if self.secret_path().exists() {
+            return Ok(());
+        }
+        let secret: String = rand::random::<[u8; 32]>().iter().map(|byte| format!("{byte:02x}")).collect();
+        self.write(SECRET_FILE, &secret)
+    }
+
+    pub fn read_layout(&self) -> Result<Option<Layout>> {
+        self.read(LAYOUT_FILE)
+    }
+
+    pub fn write_layout(&self, layout: Layout) -> Result<()> {
+        self.write(LAYOUT_FILE, &serde_json::to_string(&layout)?)
+    }
+
+    pub fn read_cluster_file(&self) -> Result<ClusterFile> {
+        self.read(CLUSTER_FILE)?.with_context(|| {
+            format!(
+                "{} has no cluster: start one with `tidewell cluster up`, give its --dir, \
+                 or set TIDEWELL_URL and TIDEWELL_TOKEN",
+                self.0.display()
+            )
+        })
+    }
+
+    pub fn write_cluster_file(&self, cluster: &ClusterFile) -> Result<()> {
+        self.write(CLUSTER_FILE, &serde_json::to_string_pretty(cluster)?)
+    }
+
+    pub fn remove_cluster_file(&self) -> Result<()> {
+        match fs::remove_file(self.0.join(CLUSTER_FILE)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(error).context("cannot remove cluster.json")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.0.join(name);
+        let parsed = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.and_then(|text| Ok(serde_json::from_slice(&text)?)),
+        };
+        parsed.map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// The file appears whole or not at all, and only its owner may read it.
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.0.join(name);
+        let write = || {
+            let mut file = NamedTempFile::new_in(&self.0)?;
+            file.write_all(text.as_bytes())?;
+            file.as_file().sync_all()?;
+            anyhow::Ok(file.persist(&path).map(drop)?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

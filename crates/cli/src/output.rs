@@ -1,0 +1,73 @@
+//! What the commands print. Results go to standard output, everything else to standard error.
+
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tabwriter::TabWriter;
+use tidewell_model::UnixMs;
+
+/// The other end of standard output has closed, as after `| head`. That is no failure.
+#[derive(Debug)]
+pub struct ReaderLeft;
+
+impl Display for ReaderLeft {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("standard output was closed")
+    }
+}
+
+impl std::error::Error for ReaderLeft {}
+
+pub fn line(text: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderLeft.into()),
+        written => Ok(written?),
+    }
+}
+
+/// Users' text with its control characters spelled out, so that it cannot drive the terminal.
+pub fn printable(text: &str) -> String {
+    escape(text, |character| character.is_control() && character != '\n')
+}
+
+/// The same, on one line.
+pub fn one_line(text: &str) -> String {
+    escape(text, char::is_control)
+}
+
+fn escape(text: &str, is_unsafe: impl Fn(char) -> bool) -> String {
+    text.chars().fold(String::new(), |mut shown, character| {
+        if is_unsafe(character) {
+            shown.extend(character.escape_default())
+        } else {
+            shown.push(character)
+        }
+        shown
+    })
+}
+
+/// Prints rows in aligned columns.
+pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
+    let mut table = TabWriter::new(Vec::new());
+    for row in rows {
+        writeln!(table, "{}", row.map(|cell| one_line(&cell)).join("\t"))?;
+    }
+    String::from_utf8(table.into_inner()?)?.lines().try_for_each(line)
+}
+
+pub fn time(at: UnixMs) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at)).to_string()
+}
+
+/// Shown only on a terminal, and gone when dropped.
+pub fn progress(message: &'static str, total: Option<usize>) -> ProgressBar {
+    let (bar, template) = match total {
+        Some(total) => (ProgressBar::new(total as u64), "{msg} {wide_bar} {human_pos}/{human_len} {eta}"),
+        None => (ProgressBar::no_length(), "{spinner} {msg} {human_pos}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the templates are valid");
+    bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear)
+}
