@@ -37,21 +37,21 @@ pub enum EventState {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Docs {
+pub struct Docs<V: Default = Value> {
     pub seq: Seq,
-    pub docs: Vec<Doc>,
+    pub docs: Vec<Doc<V>>,
     /// In a listing, the next page's `after`.
     pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Doc {
+pub struct Doc<V: Default = Value> {
     pub id: String,
     /// 0 if it is absent.
     pub version: Seq,
     /// Null if it is absent, or is a derived value that holds an error.
     #[serde(default)]
-    pub value: Value,
+    pub value: V,
     pub error: Option<Value>,
 }
 
@@ -134,6 +134,13 @@ impl Client {
 
     /// The documents as they all were at one seq, in the order asked.
     pub async fn read(&self, space: &str, ids: &[impl Serialize + Sync]) -> anyhow::Result<Docs> {
+        self.read_as(space, ids).await
+    }
+
+    pub async fn read_as<V>(&self, space: &str, ids: &[impl Serialize + Sync]) -> anyhow::Result<Docs<V>>
+    where
+        V: Default + DeserializeOwned,
+    {
         self.call(&Request::in_space(Method::POST, space, "read").json(&json!({ "ids": ids }))).await
     }
 
@@ -146,11 +153,18 @@ impl Client {
 
     /// Everything under `prefix`. Its pages may be from different seqs.
     pub async fn list(&self, space: &str, prefix: &str) -> anyhow::Result<Vec<Doc>> {
+        self.list_as(space, prefix).await
+    }
+
+    pub async fn list_as<V>(&self, space: &str, prefix: &str) -> anyhow::Result<Vec<Doc<V>>>
+    where
+        V: Default + DeserializeOwned,
+    {
         let mut docs = Vec::new();
         let mut after = String::new();
         loop {
             let query = format!("docs?prefix={}&limit=1000{after}", escape(prefix));
-            let page: Docs = self.call(&Request::in_space(Method::GET, space, query)).await?;
+            let page: Docs<V> = self.call(&Request::in_space(Method::GET, space, query)).await?;
             docs.extend(page.docs);
             let Some(next) = page.next else { return Ok(docs) };
             after = format!("&after={}", escape(&next));

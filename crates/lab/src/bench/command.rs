@@ -1,0 +1,276 @@
+//! `tidewell-lab bench`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use humantime::parse_duration;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+
+use super::cores::Cores;
+use super::workload::{Cold, Counter, Hot, Shape, Tidewell};
+use super::{Plan, Report, Run, Stage, Workload};
+use crate::client::{Client, Limits, Method, Request};
+use crate::local::{self, LocalCluster, Node};
+
+/// Each post holds a connection until it commits.
+const CONNECTIONS: u64 = 16_000;
+const SPARE_FILES: u64 = 200;
+/// More threads only contend: these carry over 100,000 posts a second.
+const GENERATOR_THREADS: usize = 8;
+const EVENTS_PER_COLD_PROGRAM: u64 = 2;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    workload: Choice,
+    #[command(flatten)]
+    shape: Shape,
+
+    /// Events a second; several are run in turn, and 0 measures the idle cluster [default: the target]
+    #[arg(long, value_delimiter = ',', global = true)]
+    rate: Vec<u32>,
+    /// The measured time at each rate
+    #[arg(long, default_value = "30s", value_parser = parse_duration, global = true)]
+    duration: Duration,
+    /// The unmeasured time at each rate before that
+    #[arg(long, default_value = "10s", value_parser = parse_duration, global = true)]
+    warm_up: Duration,
+    /// Repeats an earlier run's operations [default: a new one]
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+    /// Prints the report as JSON, with histograms and timelines
+    #[arg(long, global = true)]
+    json: bool,
+    /// Prints each second's throughput and latency too
+    #[arg(long, global = true)]
+    timeline: bool,
+    /// The generator's cores [default: all but the servers']
+    #[arg(long, global = true)]
+    generator_cores: Option<Cores>,
+
+    /// A node of a running cluster; may be repeated [default: start a cluster]
+    #[arg(long, value_delimiter = ',', global = true, conflicts_with_all = ["dir", "server_cores", "binary", "stores", "executors"])]
+    url: Vec<String>,
+    /// That cluster's admin token
+    #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// Keeps the started cluster's data here, and uses what is already loaded [default: temporary]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// Pins the started cluster to these cores, such as 0-11
+    #[arg(long, global = true)]
+    server_cores: Option<Cores>,
+    /// The `tidewell` to start [default: the one beside this program]
+    #[arg(long, global = true)]
+    binary: Option<PathBuf>,
+    /// Store nodes to start
+    #[arg(long, default_value_t = 3, global = true)]
+    stores: usize,
+    /// Executor nodes to start
+    #[arg(long, default_value_t = 2, global = true)]
+    executors: usize,
+}
+
+#[derive(Clone, Copy, Debug, clap::Subcommand)]
+enum Choice {
+    /// The whole service: counters, inboxes and approval flows in 9,000 spaces
+    Tidewell,
+    /// Small handlers in 9,000 spaces, 30% of which send an effect
+    Counter {
+        /// Draws programs by Zipf 0.99 instead of uniformly
+        #[arg(long)]
+        zipf: bool,
+    },
+    /// 100 programs and a client write one document
+    Hot {
+        /// The document's size: 500 or 50000 in the targets
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+        doc_bytes: u32,
+        /// Handlers read every field instead of two
+        #[arg(long)]
+        read_all: bool,
+    },
+    /// A burst into a space with nothing cached, while others run `tidewell` at --rate
+    Cold {
+        /// One event instead of the burst
+        #[arg(long)]
+        single: bool,
+    },
+}
+
+impl Choice {
+    fn name(self) -> String {
+        match self {
+            Self::Tidewell => "tidewell".into(),
+            Self::Counter { zipf } => format!("counter ({})", if zipf { "Zipf" } else { "uniform" }),
+            Self::Hot { doc_bytes, read_all } => {
+                format!("hot ({doc_bytes} B, {})", if read_all { "read whole" } else { "a few fields" })
+            }
+            Self::Cold { single } => format!("cold ({})", if single { "one event" } else { "burst" }),
+        }
+    }
+
+    fn target_rate(self) -> f64 {
+        match self {
+            Self::Tidewell => 25_000.0,
+            Self::Counter { .. } => 35_000.0,
+            Self::Hot { doc_bytes: ..5_000, .. } => 10_000.0,
+            Self::Hot { read_all: false, .. } => 2_000.0,
+            Self::Hot { read_all: true, .. } => 800.0,
+            Self::Cold { .. } => 5_000.0,
+        }
+    }
+}
+
+/// Runs the benchmark and prints its report, unless an answer was wrong.
+pub fn run(args: &Args) -> Result<()> {
+    let report = args.measure()?;
+    if args.json {
+        println!("{}", report.to_json());
+    } else {
+        print!("{report}{}", if args.timeline { report.timeline() } else { String::new() });
+    }
+    Ok(())
+}
+
+impl Args {
+    /// Blocks, and leaves the calling thread on the generator's cores.
+    pub fn measure(&self) -> Result<Report> {
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        eprintln!("{}, seed {seed}", self.workload.name());
+        let cores = Cores::for_generator(self.generator_cores.as_ref(), self.server_cores.as_ref())?;
+        let files = raise_file_limit()?;
+        let cluster = self.url.is_empty().then(|| self.start_cluster()).transpose()?;
+        let (urls, token, nodes) = match &cluster {
+            Some(cluster) => (cluster.urls(), &cluster.token, cluster.nodes.clone()),
+            None => (self.url.clone(), self.token.as_ref().context("--url needs --token")?, Vec::new()),
+        };
+        let connections = CONNECTIONS.min(files.saturating_sub(SPARE_FILES)) as usize;
+        let limits = Limits { connections_per_node: (connections / urls.len()).max(1), ..Limits::default() };
+        let client = Client::with_limits(&urls, token, limits)?;
+
+        cores.pin_this_thread()?;
+        let threads = cores.count().min(GENERATOR_THREADS);
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        let report = runtime.block_on(self.drive(client, seed, &nodes, cores.count()));
+        if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
+            eprintln!("warning: {problem:#}");
+        }
+        report.with_context(|| format!("the run with seed {seed} has no figures"))
+    }
+
+    fn start_cluster(&self) -> Result<LocalCluster> {
+        let evicts = matches!(self.workload, Choice::Cold { .. });
+        LocalCluster::start(local::Options {
+            binary: self.binary.clone(),
+            dir: self.dir.clone(),
+            stores: self.stores,
+            executors: self.executors,
+            flags: evicts.then(|| "--allow-faults".to_owned()).into_iter().collect(),
+            cores: self.server_cores.as_ref().map(Cores::list),
+        })
+    }
+
+    async fn drive(
+        &self,
+        client: Client,
+        seed: u64,
+        nodes: &[Node],
+        generator_cores: usize,
+    ) -> Result<Report> {
+        let mut service = None;
+        let workload: Arc<dyn Workload> = match self.workload {
+            Choice::Tidewell | Choice::Cold { .. } => {
+                service.insert(Arc::new(Tidewell::new(&self.shape))).clone()
+            }
+            Choice::Counter { zipf } => Arc::new(Counter::new(&self.shape, zipf)),
+            Choice::Hot { doc_bytes, read_all } => {
+                Arc::new(Hot::new(&self.shape, doc_bytes as usize, read_all))
+            }
+        };
+        let mut size = workload.size();
+        let run = Run::new(workload, client.clone(), seed);
+        run.prepare().await?;
+
+        let mut stages = Vec::new();
+        if let Choice::Cold { single } = self.workload {
+            let cold = Run::new(Arc::new(Cold::new(&self.shape)), client, seed);
+            cold.prepare().await?;
+            size = cold.workload.size();
+            let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
+            for plan in self.plans(nodes) {
+                stages.extend(cold_stages(&run, &cold, plan, events).await?);
+                run.settle().await?;
+            }
+            cold.check().await?;
+        } else {
+            for plan in self.plans(nodes) {
+                stages.push(run.stage(plan).await?);
+                run.settle().await?;
+            }
+        }
+        run.check().await?;
+
+        Ok(Report {
+            workload: self.workload.name(),
+            seed,
+            shape: self.shape.clone(),
+            size,
+            pinned_cores: self.server_cores.as_ref().map(Cores::count),
+            generator_cores,
+            uncached_share: service.map(|service| service.uncached_share()),
+            stages,
+        })
+    }
+
+    fn plans(&self, nodes: &[Node]) -> Vec<Plan> {
+        let target = [(self.workload.target_rate() * self.shape.scale).ceil() as u32];
+        let plan = |&rate: &u32| Plan {
+            name: if rate == 0 { "idle".to_owned() } else { format!("{rate} events/s") },
+            rate: rate.into(),
+            warm_up: self.warm_up,
+            duration: self.duration,
+            nodes: nodes.to_vec(),
+            ..Plan::default()
+        };
+        if self.rate.is_empty() { &target[..] } else { &self.rate }.iter().map(plan).collect()
+    }
+}
+
+/// The other spaces alone; then the burst, and the other spaces for as long as it takes to drain.
+async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64) -> Result<[Stage; 3]> {
+    const LEAD: Duration = Duration::from_secs(2);
+    const LONGEST_DRAIN: Duration = Duration::from_secs(600);
+    let named = |what: &str| format!("other spaces {what} the burst, {}", plan.name);
+    let before = others.stage(Plan { name: named("before"), ..plan.clone() }).await?;
+
+    let evict = Request::new(Method::POST, "/v1/faults")
+        .json(&json!({ "kind": "evict", "space": cold.space_name(0) }));
+    let evicted = cold.client.send_retrying(&evict).await?.success();
+    evicted.context("dropping the cold space's cache, which needs a cluster with --allow-faults")?;
+
+    let during = Plan { name: named("during"), warm_up: LEAD, duration: LONGEST_DRAIN, ..plan.clone() };
+    let burst = async {
+        tokio::time::sleep(LEAD).await;
+        let name = format!("{events} events into the cold space");
+        let duration = Duration::from_secs(1);
+        let burst =
+            cold.stage(Plan { name, rate: events as f64, duration, even: true, ..Plan::default() }).await;
+        plan.stop.store(true, Ordering::Relaxed);
+        burst
+    };
+    let (burst, during) = tokio::join!(burst, others.stage(during));
+    Ok([before, burst?, during?])
+}
+
+/// Returns the new limit, which a cluster that is started afterwards inherits.
+fn raise_file_limit() -> Result<u64> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}

@@ -1,0 +1,189 @@
+//! One operation, from when it is due until its fate is known.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use tidewell_model::Seq;
+
+use super::driver::Flight;
+use super::workload::{Chain, Kind, Op, Record};
+use super::{Latency, Run, Stage};
+use crate::client::{Method, Request, Response};
+
+const WAIT: Duration = Duration::from_secs(10);
+/// An accepted event that takes longer than this ends the run.
+const PATIENCE: Duration = Duration::from_secs(300);
+const PROBE_PATIENCE: Duration = Duration::from_secs(20);
+/// A probe's pause between reads, as a share of the wait so far.
+const PROBE_PAUSE: f64 = 0.1;
+
+enum FirstAttempt {
+    Answered(Response),
+    Overloaded,
+    Failed,
+}
+
+impl Run {
+    /// If the operation is probed, it stands for that many events with effects.
+    pub(super) async fn perform(&self, flight: &Flight, op: Op, due: Instant, stands_for: u64) -> Result<()> {
+        flight.started(&op, due);
+        let request = self.request(&op);
+        let (response, repeated) = match self.attempt(&request).await {
+            FirstAttempt::Answered(response) => (response, false),
+            FirstAttempt::Overloaded => {
+                flight.refused(op, due);
+                return Ok(());
+            }
+            FirstAttempt::Failed => {
+                flight.missed(&op, due);
+                (self.client.send_retrying(&request).await?, true)
+            }
+        };
+        self.conclude(&op, &request, response).await?;
+        flight.answered(&op, due, repeated);
+
+        if op.probed && !repeated {
+            flight.tally.lock().probed += stands_for;
+            let wait = self.probe(&op, due).await?;
+            flight.probed(due, wait, stands_for);
+        }
+        Ok(())
+    }
+
+    /// A refusal does not say whether the operation took effect, so it is repeated under its key.
+    pub(super) async fn resolve(&self, op: &Op) -> Result<()> {
+        let request = self.request(op);
+        self.conclude(op, &request, self.client.send_retrying(&request).await?).await
+    }
+
+    fn request(&self, op: &Op) -> Request {
+        let request = self.workload.request(op).key(format!("{:08x}-{}", self.tag, op.number));
+        if op.kind == Kind::Event { request.wait(WAIT) } else { request }
+    }
+
+    /// Like any client, it passes over nodes that cannot be reached.
+    async fn attempt(&self, request: &Request) -> FirstAttempt {
+        let (first, count) = (self.client.next_node(), self.client.node_count());
+        for node in first..first + count {
+            match self.client.send(node % count, request).await {
+                Ok(response) if response.status == 429 => return FirstAttempt::Overloaded,
+                Ok(response) if !response.is_retryable() => return FirstAttempt::Answered(response),
+                Err(error) if !error.may_have_been_sent => {}
+                _ => break,
+            }
+        }
+        FirstAttempt::Failed
+    }
+
+    /// Waits for the commit if `response` is only an acceptance, and records the answer.
+    async fn conclude(&self, op: &Op, request: &Request, mut response: Response) -> Result<()> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        struct Answer {
+            seq: Seq,
+            commit_seq: Option<Seq>,
+            result: Option<Chain>,
+        }
+        let began = Instant::now();
+        while response.status == 202 {
+            ensure!(began.elapsed() < PATIENCE, "{request} is still pending: {response}");
+            response = self.client.send_retrying(request).await?;
+        }
+        ensure!(
+            response.status == 200,
+            "{request}: {} {}",
+            response.status,
+            String::from_utf8_lossy(&response.body)
+        );
+        let record = match (op.kind, response.json().with_context(|| request.to_string())?) {
+            (Kind::Write, Answer { seq, .. }) => {
+                Record { op: *op, seq, commit_seq: seq, result: Chain::default() }
+            }
+            (Kind::Event, Answer { seq, commit_seq: Some(commit_seq), result: Some(result) }) => {
+                Record { op: *op, seq, commit_seq, result }
+            }
+            _ => bail!("{request}: no result or commitSeq in {response}"),
+        };
+        self.records[op.space as usize].lock().push(record);
+        Ok(())
+    }
+
+    /// Reads an effect's receipt until it exists. The wait is too long, if anything: never too short.
+    async fn probe(&self, op: &Op, due: Instant) -> Result<Option<Duration>> {
+        let (space, id) = self.workload.receipt(op).context("an event with effects has no receipt")?;
+        let request = Request::doc(Method::GET, &self.space_name(space), &id);
+        while due.elapsed() < PROBE_PATIENCE {
+            match self.attempt(&request).await {
+                FirstAttempt::Answered(response) if response.status != 404 => {
+                    return response
+                        .success()
+                        .with_context(|| request.to_string())
+                        .map(|_| Some(due.elapsed()));
+                }
+                _ => tokio::time::sleep(due.elapsed().mul_f64(PROBE_PAUSE)).await,
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Flight {
+    fn is_measured(&self, due: Instant) -> bool {
+        due >= self.window_start
+    }
+
+    fn started(&self, op: &Op, due: Instant) {
+        let mut tally = self.tally.lock();
+        tally.unanswered += u64::from(op.kind == Kind::Event);
+        if self.is_measured(due) {
+            tally.stage.lag.record(due.elapsed());
+        }
+    }
+
+    pub(super) fn missed(&self, op: &Op, due: Instant) {
+        let mut tally = self.tally.lock();
+        tally.second.misses += u64::from(op.kind == Kind::Event);
+        if self.is_measured(due) {
+            latency_of(&mut tally.stage, op).misses += 1;
+            tally.stage.effect.misses += u64::from(op.probed);
+        }
+    }
+
+    fn refused(&self, op: Op, due: Instant) {
+        self.missed(&op, due);
+        let mut tally = self.tally.lock();
+        tally.unanswered -= u64::from(op.kind == Kind::Event);
+        tally.refused.push(op);
+    }
+
+    fn answered(&self, op: &Op, due: Instant, repeated: bool) {
+        let wait = due.elapsed();
+        let tally = &mut *self.tally.lock();
+        if op.kind == Kind::Event {
+            tally.unanswered -= 1;
+            tally.second.record(wait);
+            tally.last_answer = tally.last_answer.max(Some(due + wait));
+        }
+        if self.is_measured(due) {
+            if repeated { &mut tally.stage.repeated } else { latency_of(&mut tally.stage, op) }.record(wait);
+        }
+    }
+
+    fn probed(&self, due: Instant, wait: Option<Duration>, stands_for: u64) {
+        let mut tally = self.tally.lock();
+        tally.probed -= stands_for;
+        match wait {
+            _ if !self.is_measured(due) => {}
+            Some(wait) => tally.stage.effect.record(wait),
+            None => tally.stage.effect.misses += 1,
+        }
+    }
+}
+
+fn latency_of<'a>(stage: &'a mut Stage, op: &Op) -> &'a mut Latency {
+    match op.kind {
+        Kind::Event => &mut stage.commit,
+        Kind::Write => &mut stage.write,
+    }
+}

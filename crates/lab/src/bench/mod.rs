@@ -1,0 +1,73 @@
+//! Benchmarks that check every answer. `docs/benchmarks.md` describes the workloads and the method.
+//!
+//! A [`Workload`] says what to set up, what to send and what must come of it. A [`Run`] drives one
+//! against a cluster: [`Run::prepare`], then any number of [`Run::stage`]s, then [`Run::check`]. It
+//! goes on through the failure of nodes, so faults may be injected meanwhile.
+
+mod command;
+mod cores;
+mod driver;
+mod exchange;
+mod latency;
+mod progress;
+mod report;
+mod setup;
+mod stage;
+mod verify;
+pub mod workload;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+pub use command::{Args, run};
+pub use driver::Plan;
+pub use latency::Latency;
+pub use report::Report;
+pub use stage::{Second, Stage};
+pub use workload::Workload;
+
+use crate::client::Client;
+use workload::{Draw, Record};
+
+pub struct Run {
+    workload: Arc<dyn Workload>,
+    client: Client,
+    /// Starts every idempotency key. It is not drawn from the seed, which may be used again.
+    tag: u32,
+    draw: Mutex<Draw>,
+    /// For each space.
+    records: Vec<Mutex<Vec<Record>>>,
+}
+
+impl Run {
+    pub fn new(workload: Arc<dyn Workload>, client: Client, seed: u64) -> Arc<Self> {
+        Arc::new(Self {
+            draw: Mutex::new(Draw::new(seed, workload.spaces(), workload.skew())),
+            records: (0..workload.spaces().count).map(|_| Mutex::default()).collect(),
+            tag: rand::random(),
+            workload,
+            client,
+        })
+    }
+
+    fn space_name(&self, space: u32) -> String {
+        self.workload.spaces().name(space)
+    }
+
+    /// Runs a task for each item, `width` at a time, until the first error.
+    async fn for_each<T, F>(
+        self: &Arc<Self>,
+        items: impl IntoIterator<Item = T>,
+        width: usize,
+        task: impl Fn(Arc<Self>, T) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let tasks = stream::iter(items).map(|item| tokio::spawn(task(self.clone(), item)));
+        tasks.buffer_unordered(width).map(|ended| ended?).try_collect().await
+    }
+}

@@ -1,0 +1,131 @@
+//! The figures of a run whose answers were all right.
+
+use std::fmt::{self, Formatter};
+
+use indicatif::{HumanBytes, HumanCount};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::Stage;
+use super::workload::{Shape, Size};
+
+/// Beyond either, the figures may describe the generator more than the cluster.
+const GENERATOR_LAG_P99_MS: f64 = 5.0;
+const GENERATOR_BUSY: f64 = 0.85;
+
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Report {
+    pub workload: String,
+    pub seed: u64,
+    pub shape: Shape,
+    pub size: Size,
+    /// The cores that the nodes were pinned to.
+    pub pinned_cores: Option<usize>,
+    pub generator_cores: usize,
+    /// The share of events that named a document for the first time.
+    pub uncached_share: Option<f64>,
+    #[serde(skip)]
+    pub stages: Vec<Stage>,
+}
+
+impl Report {
+    pub fn to_json(&self) -> Value {
+        let stage = |stage: &Stage| {
+            let mut value = json!(stage);
+            value["throughput"] = json!(stage.throughput());
+            value["perPinnedCore"] = json!(self.pinned_cores.map(|cores| stage.throughput() / cores as f64));
+            value["perUsedCore"] = json!(stage.server_cores().map(|cores| stage.throughput() / cores));
+            value["backlogGrowth"] = json!(stage.backlog_growth());
+            value["withinLimits"] = json!(stage.is_within_limits());
+            value["generatorLimited"] = json!(self.is_generator_limited(stage));
+            value
+        };
+        let mut value = json!(self);
+        value["stages"] = self.stages.iter().map(stage).collect();
+        value
+    }
+
+    fn is_generator_limited(&self, stage: &Stage) -> bool {
+        !stage.lag.p99_within(GENERATOR_LAG_P99_MS)
+            || stage.generator_cores > GENERATOR_BUSY * self.generator_cores as f64
+    }
+
+    fn write_load(&self, f: &mut Formatter<'_>, stage: &Stage) -> fmt::Result {
+        let throughput = stage.throughput();
+        let verdict = if stage.is_within_limits() { "within" } else { "OUTSIDE" };
+        row(f, "completed", format_args!("{throughput:.0} events/s, {verdict} the limits"))?;
+        if let Some(cores) = self.pinned_cores {
+            row(f, "per pinned core", format_args!("{:.0} events/s on {cores}", throughput / cores as f64))?;
+        }
+        if let Some(cores) = stage.server_cores() {
+            row(f, "per used core", format_args!("{:.0} events/s on {cores:.2}", throughput / cores))?;
+        }
+        let latencies = [
+            ("post to commit", &stage.commit),
+            ("post to effect", &stage.effect),
+            ("direct write", &stage.write),
+            ("repeated misses", &stage.repeated),
+        ];
+        for (name, latency) in latencies.into_iter().filter(|(_, latency)| latency.count() > 0) {
+            row(f, name, latency)?;
+        }
+        let (growth, drained) = (stage.backlog_growth(), stage.drained_seconds);
+        row(f, "backlog", format_args!("{growth:+.0} events/s; all answered after {drained:.3} s"))?;
+        let lag = stage.lag.quantile(0.99).unwrap_or(0.0);
+        let warning = if self.is_generator_limited(stage) { "; IT WAS A BOTTLENECK" } else { "" };
+        let (used, cores) = (stage.generator_cores, self.generator_cores);
+        row(f, "generator", format_args!("{used:.2} of {cores} cores, p99 {lag:.1} ms late{warning}"))
+    }
+
+    /// One line for each second of each stage.
+    pub fn timeline(&self) -> String {
+        let ms = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.1}"));
+        let mut text = String::new();
+        for stage in &self.stages {
+            text += &format!(
+                "\n{}\n  second completed  missed   p50 ms   p99 ms   max ms  backlog\n",
+                stage.name
+            );
+            for (number, second) in (1..).zip(&stage.timeline) {
+                let (p50, p99, max) = (ms(second.p50_ms), ms(second.p99_ms), ms(second.max_ms));
+                text += &format!(
+                    "{number:8} {:9} {:7} {p50:>8} {p99:>8} {max:>8} {:8}\n",
+                    second.completed, second.missed, second.backlog
+                );
+            }
+        }
+        text
+    }
+}
+
+fn row(f: &mut Formatter<'_>, name: &str, value: impl fmt::Display) -> fmt::Result {
+    writeln!(f, "  {name:17}{value}")
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { workload, seed, shape, size, .. } = self;
+        writeln!(f, "{workload}, seed {seed}: every answer was right")?;
+        let [spaces, programs, documents] =
+            [size.spaces.into(), size.programs, size.documents].map(HumanCount);
+        row(f, "size", format_args!("{spaces} spaces, {programs} programs, {documents} documents"))?;
+        row(f, "scale", format_args!("{}, documents {}", shape.scale, shape.doc_scale))?;
+        if let Some(share) = self.uncached_share {
+            row(f, "uncached", format_args!("{:.1}% of events named a new document", 100.0 * share))?;
+        }
+        for stage in &self.stages {
+            writeln!(f, "\n{}, for {:.1} s", stage.name, stage.seconds)?;
+            if stage.rate > 0.0 {
+                self.write_load(f, stage)?;
+            }
+            for node in &stage.nodes {
+                let cpu = node.cpu_seconds.map_or("ended".to_owned(), |seconds| {
+                    format!("{seconds:.2} CPU s, {:.1}% of a core", 100.0 * seconds / stage.seconds)
+                });
+                row(f, &node.name, format_args!("{cpu}, peak {}", HumanBytes(node.peak_bytes)))?;
+            }
+        }
+        Ok(())
+    }
+}

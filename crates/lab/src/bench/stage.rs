@@ -1,0 +1,97 @@
+//! What is measured at one rate.
+
+use serde::{Deserialize, Serialize};
+
+use super::Latency;
+
+const COMMIT_P99_MS: f64 = 50.0;
+const EFFECT_P99_MS: f64 = 100.0;
+/// A backlog that grows by less than this share of the rate is noise.
+const STEADY_GROWTH: f64 = 0.01;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Stage {
+    pub name: String,
+    /// Events due a second.
+    pub rate: f64,
+    /// The length of the measured window, which follows the warm-up.
+    pub seconds: f64,
+    /// Events that were answered within the window.
+    pub completed: u64,
+    /// From the window's start until the last event was answered.
+    pub drained_seconds: f64,
+
+    /// These histograms hold what was due within the window, timed from when it was due.
+    pub commit: Latency,
+    pub write: Latency,
+    /// A sample.
+    pub effect: Latency,
+    /// The misses that were repeated at once, until their answer.
+    pub repeated: Latency,
+    /// Until the generator got round to it.
+    pub lag: Latency,
+
+    /// The cores that the generator used within the window.
+    pub generator_cores: f64,
+    pub nodes: Vec<NodeUsage>,
+    /// From the window's start until the last answer.
+    pub timeline: Vec<Second>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NodeUsage {
+    pub name: String,
+    /// `None` if its process ended.
+    pub cpu_seconds: Option<f64>,
+    /// The most resident memory, read once a second.
+    pub peak_bytes: u64,
+}
+
+/// The events that were answered in one second, repeated ones included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Second {
+    pub unix_ms: u64,
+    pub completed: u64,
+    pub missed: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+    /// At its end: events due but not answered, plus those whose effects wait, going by the sample.
+    pub backlog: u64,
+}
+
+impl Stage {
+    pub fn throughput(&self) -> f64 {
+        self.completed as f64 / self.seconds
+    }
+
+    /// In events a second: the backlog's median in the window's last third against that in its first.
+    pub fn backlog_growth(&self) -> f64 {
+        let window = &self.timeline[..self.timeline.len().min(self.seconds as usize)];
+        let third = window.len() / 3;
+        if third == 0 {
+            return 0.0;
+        }
+        let median = |seconds: &[Second]| {
+            let mut backlogs: Vec<_> = seconds.iter().map(|second| second.backlog).collect();
+            *backlogs.select_nth_unstable(third / 2).1 as f64
+        };
+        let distance = window.len() - third;
+        (median(&window[distance..]) - median(&window[..third])) / distance as f64
+    }
+
+    /// The cores that the nodes really used, if that is known for all.
+    pub fn server_cores(&self) -> Option<f64> {
+        let seconds: f64 = self.nodes.iter().map(|node| node.cpu_seconds).sum::<Option<_>>()?;
+        (!self.nodes.is_empty()).then(|| seconds / self.seconds)
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        self.commit.p99_within(COMMIT_P99_MS)
+            && self.effect.p99_within(EFFECT_P99_MS)
+            && self.backlog_growth() <= (STEADY_GROWTH * self.rate).max(1.0)
+    }
+}
