@@ -1,0 +1,122 @@
+/** A document, payload or config whose type the program has not named. */
+// biome-ignore lint/suspicious/noExplicitAny: like the result of JSON.parse, it can be used without a cast
+export type Untyped = any;
+
+/** What handlers and derived values can read. A read of something still loading waits for it. */
+export interface Context<Config = Untyped> {
+  readonly space: string;
+  readonly program: string;
+  /** The JSON that this program was installed with. */
+  readonly config: Config;
+
+  /** A private copy of a document or derived value, or `undefined` if it does not exist. */
+  get<Value = Untyped>(id: string): Value | undefined;
+  /** Like `get` for each id, but loaded together. */
+  getMany<Value = Untyped>(ids: readonly string[]): (Value | undefined)[];
+  /** The documents whose ids start with `prefix`, in byte order of id. */
+  list<Value = Untyped>(prefix: string, options?: ListOptions): { id: string; value: Value }[];
+}
+
+export interface ListOptions {
+  /** Starts past this id, in the direction of the listing. */
+  after?: string;
+  /** Without it, everything under the prefix. */
+  limit?: number;
+  reverse?: boolean;
+}
+
+/** All of a run's writes and effects commit together, or none do. */
+export interface HandlerContext<Config = Untyped> extends Context<Config> {
+  readonly event: EventInfo;
+
+  /** Later reads in this run see it, through derived values too. */
+  set<Value>(id: string, value: Value): void;
+  delete(id: string): void;
+  /** Posts an event to `space/program/stream`, or to `program/stream` in this space. */
+  send(address: string, payload?: unknown, options?: SendOptions): void;
+  /** Drops this program's delayed send with that key. */
+  cancel(key: string): void;
+  /** Ends the run as a refusal: the poster gets the error `rejected`, and no failure is listed. */
+  reject(code: string, data?: unknown): never;
+  /** Sends an HTTP request at least once, with the effect's id as its `Idempotency-Key`. */
+  request(url: string | Secret, options?: RequestOptions): void;
+  /** Stands for one of the space's secrets, which is filled in when a request is delivered. */
+  secret(name: string): Secret;
+}
+
+export interface EventInfo {
+  /** Never reused. For an effect, its stable id. */
+  readonly id: string;
+  /** The poster's idempotency key. */
+  readonly key?: string | null;
+  readonly stream: string;
+  /** Its place in the space's acceptance order. */
+  readonly seq: number;
+  /** In milliseconds since 1970. `Date.now()` returns the same. */
+  readonly acceptedAt: number;
+  /** 1, and one more for each retry of a failure. */
+  readonly attempt: number;
+  readonly source: EventSource;
+}
+
+/** Set by the cluster, so it cannot be forged. */
+export type EventSource =
+  | { readonly kind: "user"; readonly user: string }
+  | { readonly kind: "effect"; readonly space: string; readonly program: string }
+  | { readonly kind: "reply" }
+  | { readonly kind: "change" };
+
+export interface ReplyOptions {
+  /** The stream of this program that gets the outcome, exactly once. */
+  replyTo?: string;
+  /** Handed back with the outcome. */
+  context?: unknown;
+}
+
+export interface SendOptions extends ReplyOptions {
+  /** Counts from `Date.now()`. */
+  delayMs?: number;
+  /** Names a delayed send, so that it can be cancelled, or replaced by another with the same key. */
+  key?: string;
+}
+
+export interface RequestOptions extends ReplyOptions {
+  method?: string;
+  headers?: Record<string, string | Secret>;
+  body?: unknown;
+}
+
+declare const secret: unique symbol;
+
+/** Usable only as a request's URL or a header's value. */
+export interface Secret {
+  readonly [secret]: true;
+}
+
+/** The payload that the `replyTo` stream of a `send` gets. */
+export type Reply<Result = Untyped, ReplyContext = Untyped> =
+  | { context: ReplyContext; result: Result; error?: undefined }
+  | { context: ReplyContext; error: EventError };
+
+/** The payload that the `replyTo` stream of a `request` gets. */
+export type HttpReply<ReplyContext = Untyped> =
+  | { context: ReplyContext; status: number; headers: Record<string, string>; body: Untyped; error?: undefined }
+  | { context: ReplyContext; error: EventError };
+
+export interface EventError {
+  code:
+    | "handler_threw"
+    | "rejected"
+    | "load_failed"
+    | "limit_exceeded"
+    | "invalid_value"
+    | "no_handler"
+    | "undeliverable";
+  message: string;
+  retryable: boolean;
+  /** In the source's own line numbers. */
+  stack?: string;
+  /** The code and data that `ctx.reject` was given. */
+  reason?: string;
+  data?: unknown;
+}

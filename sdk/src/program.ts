@@ -1,0 +1,33 @@
+import type { Context, HandlerContext, Untyped } from "./context.js";
+
+/**
+ * Runs exactly once for each event. What it returns is the event's result. If it throws, the event
+ * fails, and nothing that it wrote or sent happens.
+ */
+export type Handler<Payload = Untyped> = (ctx: HandlerContext, payload: Payload) => unknown;
+
+/** A function of documents and other derived values. It has no clock and no randomness. */
+export type Derivation = (ctx: Context) => unknown;
+
+/** What one commit did to a document. `undefined` is absence. */
+export interface Change<Value = Untyped> {
+  id: string;
+  before: Value | undefined;
+  after: Value | undefined;
+}
+
+export interface Definition {
+  /** The handler of each stream. Clients cannot post to one whose name starts with `_`. */
+  on?: Record<string, Handler>;
+  /** Values that are kept current, and read like documents with the id `@program/name`. */
+  derive?: Record<string, Derivation>;
+  /** By prefix of ids, a handler that runs once for each commit that changes such a document. */
+  onChange?: Record<string, Handler<Change>>;
+}
+
+/** Makes a module's default export. Module variables start afresh in every run. */
+export function program<Program extends Definition>(
+  definition: Program & Record<Exclude<keyof Program, keyof Definition>, never>,
+): Program {
+  return definition;
+}
