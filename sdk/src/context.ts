@@ -95,12 +95,17 @@ export interface Secret {
 
 /** The payload that the `replyTo` stream of a `send` gets. */
 export type Reply<Result = Untyped, ReplyContext = Untyped> =
-  | { context: ReplyContext; result: Result; error?: undefined }
-  | { context: ReplyContext; error: EventError };
+  { context: ReplyContext; result: Result; error?: undefined } | { context: ReplyContext; error: EventError };
 
 /** The payload that the `replyTo` stream of a `request` gets. */
 export type HttpReply<ReplyContext = Untyped> =
-  | { context: ReplyContext; status: number; headers: Record<string, string>; body: Untyped; error?: undefined }
+  | {
+      context: ReplyContext;
+      status: number;
+      headers: Record<string, string>;
+      body: Untyped;
+      error?: undefined;
+    }
   | { context: ReplyContext; error: EventError };
 
 export interface EventError {
