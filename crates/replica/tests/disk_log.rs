@@ -69,7 +69,10 @@ fn check(log: &DiskLog, model: &BTreeMap<u64, Group>) {
     }
 }
 
-fn run(batches: Vec<(Vec<(u64, u8, u64)>, bool)>) {
+/// A group, and the numbers from which its next write is made.
+type Draw = (u64, u8, u64);
+
+fn run(batches: Vec<(Vec<Draw>, bool)>) {
     let folder = tempfile::tempdir().unwrap();
     let mut log = open(folder.path());
     let mut model = BTreeMap::<u64, Group>::new();
