@@ -1,5 +1,7 @@
 //! Simulator, fault injector, history checker and benchmarks.
 
 pub mod bench;
+pub mod chaos;
+pub mod check;
 pub mod client;
 pub mod local;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewell_lab::bench;
+use tidewell_lab::{bench, chaos, check};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,11 +14,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs a workload in an open loop, checks every answer, and reports its speed
     Bench(bench::Args),
+    /// Injects faults into a cluster under load, records what its clients see, and checks the record
+    Chaos(chaos::Args),
+    /// Tests a record that `chaos` wrote against the promises
+    Check(check::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Bench(args) => bench::run(&args),
+        Command::Chaos(args) => chaos::run(&args),
+        Command::Check(args) => check::run(&args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

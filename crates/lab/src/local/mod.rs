@@ -23,6 +23,7 @@ pub use self::ports::Ports;
 use self::process::{Group, wait_for};
 
 const PORTS_PER_NODE: usize = 10;
+const ROOM_FOR_LAST_WORDS: u64 = 8 * 1024;
 const LOG_LINES_SHOWN: usize = 30;
 /// The name of the log of `cluster up` itself.
 const LAUNCHER: &str = "cluster";
@@ -141,9 +142,11 @@ impl LocalCluster {
 
     fn spawn(&mut self, name: &str, words: &[String]) -> Result<u32> {
         let pinning = self.cores.iter().flat_map(|cores| ["taskset", "--cpu-list", cores]);
-        let mut words = pinning.chain(words.iter().map(String::as_str));
+        let words = pinning.chain(words.iter().map(String::as_str));
         let log = File::options().create(true).append(true).open(self.log_path(name))?;
-        let mut command = Command::new(words.next().context("the command is empty")?);
+        // A write past the limit that `fill_disk` sets must fail, not kill.
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap '' XFSZ; exec "$@""#, "sh"]);
         self.group.spawn(command.args(words).stdout(log.try_clone()?).stderr(log))
     }
 
@@ -232,6 +235,13 @@ impl LocalCluster {
     pub fn roll_back(&mut self, name: &str) -> Result<()> {
         self.kill(name)?;
         folder::mirror(&self.saved_path(name), &self.node(name).data)
+    }
+
+    /// Makes the node's writes to its files fail, but for the first few kilobytes of each and the next
+    /// lines of its log, until it is restarted.
+    pub fn fill_disk(&self, name: &str) -> Result<()> {
+        let limit = fs::metadata(self.log_path(name))?.len() + ROOM_FOR_LAST_WORDS;
+        self.node(name).pid.map_or(Ok(()), |pid| self.group.limit_file_size(pid, limit))
     }
 
     fn saved_path(&self, name: &str) -> PathBuf {

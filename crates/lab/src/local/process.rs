@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, getpgid, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getpgid, kill_process, prlimit};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -46,6 +46,14 @@ impl Group {
             // It fails only if the process has ended since.
             let _ = kill_process(target, signal);
         }
+    }
+
+    pub fn limit_file_size(&self, pid: u32, bytes: u64) -> Result<()> {
+        if self.is_running(pid) {
+            let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+            prlimit(Pid::from_raw(pid as i32), Resource::Fsize, limit)?;
+        }
+        Ok(())
     }
 
     /// Kills every member.

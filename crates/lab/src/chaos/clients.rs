@@ -1,0 +1,239 @@
+//! Requests to the cluster, each recorded with its answer.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use tidewell_model::{Seq, Text};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::recorder::Recorder;
+use crate::check::history::{
+    Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
+};
+use crate::check::script::{self, COMMIT_RECEIPTS, Script, Tag};
+use crate::client::{Client, Docs, EventState, Method, Request, Response, escape};
+
+/// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(1_500);
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const BACKOFF: Duration = Duration::from_millis(100);
+
+/// How hard a client tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// One attempt, with no idempotency key.
+    Once,
+    /// Attempts under one key, at node after node, each with more patience than the last.
+    Retrying,
+}
+
+pub struct Clients {
+    /// For requests that are not recorded.
+    pub client: Client,
+    pub recorder: Recorder,
+    pub spaces: Vec<Text>,
+    last_tag: AtomicU32,
+    answers: AtomicU64,
+}
+
+struct Exchange {
+    response: Option<Response>,
+    /// An attempt that got no final answer may yet take effect.
+    is_in_doubt: bool,
+}
+
+impl Clients {
+    pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder) -> Self {
+        Self { client, recorder, spaces, last_tag: 0.into(), answers: 0.into() }
+    }
+
+    pub fn new_tag(&self) -> Tag {
+        self.last_tag.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// How many requests have had a final answer.
+    pub fn answers(&self) -> u64 {
+        self.answers.load(Ordering::Relaxed)
+    }
+
+    async fn exchange(&self, request: &Request, effort: Effort) -> Exchange {
+        let started = Instant::now();
+        let mut is_in_doubt = false;
+        loop {
+            let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
+            match timeout(patience, self.client.send(self.client.next_node(), request)).await {
+                Ok(Ok(response)) if !response.is_retryable() => {
+                    self.answers.fetch_add(1, Ordering::Relaxed);
+                    return Exchange { response: Some(response), is_in_doubt };
+                }
+                Ok(Err(error)) => is_in_doubt |= error.may_have_been_sent,
+                Ok(Ok(_)) | Err(_) => is_in_doubt = true,
+            }
+            if effort == Effort::Once || started.elapsed() > RETRY_FOR {
+                return Exchange { response: None, is_in_doubt };
+            }
+            sleep(BACKOFF).await;
+        }
+    }
+
+    /// Parses an answer. One that does not parse is recorded for the checker to judge.
+    fn understand<T>(
+        &self,
+        (space, sent, request): (&str, Micros, &Request),
+        response: Option<Response>,
+        parse: impl FnOnce(&Response) -> Option<T>,
+    ) -> Option<T> {
+        let response = response?;
+        let parsed = parse(&response);
+        if parsed.is_none() {
+            let body: Value = response.json().unwrap_or_default();
+            let code = body["error"]["code"].as_str().unwrap_or_default().into();
+            let answer = format!("{} {}", response.status, String::from_utf8_lossy(&response.body));
+            self.recorder.record(space, sent, Entry::Surprise { request: request.to_string(), code, answer });
+        }
+        parsed
+    }
+
+    pub async fn post(
+        &self,
+        space: &str,
+        program: &str,
+        script: &Script,
+        wait: Duration,
+        effort: Effort,
+    ) -> Option<Accepted> {
+        let request = keyed(Request::event(space, program, "run"), script.tag, effort);
+        let request = request.json(&json!(script)).wait(wait);
+        let sent = self.recorder.now();
+        let response = self.exchange(&request, effort).await.response;
+        let answer = self.understand((space, sent, &request), response, accepted);
+        let entry = Entry::Post { program: program.into(), script: script.clone(), answer: answer.clone() };
+        self.recorder.record(space, sent, entry);
+        answer
+    }
+
+    pub async fn commit(&self, space: &str, commit: Commit, effort: Effort) -> CommitAnswer {
+        let present = commit.writes.iter().filter_map(|(id, cell)| Some((id.to_string(), json!((*cell)?))));
+        let mut set: Map<_, _> = present.collect();
+        set.insert(format!("{COMMIT_RECEIPTS}{}", commit.tag), commit.tag.into());
+        let delete: Vec<_> =
+            commit.writes.iter().filter(|(_, cell)| cell.is_none()).map(|(id, _)| id).collect();
+        let request = keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
+            .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
+        let sent = self.recorder.now();
+        let Exchange { response, is_in_doubt } = self.exchange(&request, effort).await;
+        let answer = self.understand((space, sent, &request), response, |response| match response.status {
+            412 if is_in_doubt => Some(CommitAnswer::Unknown),
+            412 => Some(CommitAnswer::Mismatch),
+            _ => seq_in(response).map(CommitAnswer::Committed),
+        });
+        let answer = answer.unwrap_or(CommitAnswer::Unknown);
+        self.recorder.record(space, sent, Entry::Commit { commit, answer });
+        answer
+    }
+
+    pub async fn read(&self, space: &str, selection: Selection, effort: Effort) -> Option<Vec<SeenDoc>> {
+        let request = match &selection {
+            Selection::Ids(ids) => {
+                Request::in_space(Method::POST, space, "read").json(&json!({ "ids": ids }))
+            }
+            Selection::List(range) => {
+                let after =
+                    range.after.as_ref().map(|id| format!("&after={}", escape(id))).unwrap_or_default();
+                let query = format!("docs?prefix={}&limit={}{after}", escape(&range.prefix), range.limit);
+                Request::in_space(Method::GET, space, query)
+            }
+        };
+        let sent = self.recorder.now();
+        let response = self.exchange(&request, effort).await.response;
+        let (seq, docs) = self.understand((space, sent, &request), response, cells_in)?;
+        self.recorder.record(space, sent, Entry::Read { selection, seq, docs: docs.clone() });
+        Some(docs)
+    }
+
+    /// Installs a new release, in one attempt, and says whether that was acknowledged.
+    pub async fn deploy(&self, space: &str, program: &str) -> bool {
+        let release = self.new_tag();
+        let request = Request::in_space(Method::PUT, space, format_args!("programs/{program}"))
+            .json(&script::deployment(program, release));
+        let sent = self.recorder.now();
+        let response = self.client.send(self.client.next_node(), &request).await.ok();
+        let response = response.filter(|response| !response.is_retryable());
+        let seq = self.understand((space, sent, &request), response, seq_in);
+        self.recorder.record(space, sent, Entry::Deploy { program: program.into(), release, seq });
+        seq.is_some()
+    }
+
+    /// Records the space's failures, then dismisses the undeliverable ones and retries the rest.
+    pub async fn sweep_failures(&self, space: &str) {
+        let sent = self.recorder.now();
+        for failure in self.failures(space).await.unwrap_or_default() {
+            let request = match failure.code.as_str() {
+                "undeliverable" => {
+                    Request::in_space(Method::DELETE, space, format_args!("failures/{}", failure.id))
+                }
+                _ => Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id)),
+            };
+            self.recorder.record(space, sent, Entry::Failure(failure));
+            if self.exchange(&request, Effort::Once).await.response.is_none() {
+                return;
+            }
+        }
+    }
+
+    pub async fn failures(&self, space: &str) -> Result<Vec<Failure>> {
+        #[derive(Deserialize)]
+        struct Page {
+            failures: Vec<Value>,
+            next: Value,
+        }
+        let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        let (mut failures, mut after) = (Vec::new(), String::new());
+        loop {
+            let request = Request::in_space(Method::GET, space, format_args!("failures{after}"));
+            let page: Page = self.client.call(&request).await?;
+            failures.extend(page.failures.iter().map(|failure| Failure {
+                id: text(&failure["id"]).into(),
+                tag: Tag::deserialize(&failure["payload"]["tag"]).ok(),
+                code: text(&failure["error"]["code"]).into(),
+                message: text(&failure["error"]["message"]),
+            }));
+            if page.next.is_null() {
+                return Ok(failures);
+            }
+            after = format!("?after={}", text(&page.next));
+        }
+    }
+}
+
+fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {
+    if effort == Effort::Retrying { request.key(format!("tag-{tag}")) } else { request }
+}
+
+fn seq_in(response: &Response) -> Option<Seq> {
+    response.json::<Value>().ok().filter(|_| response.status == 200)?["seq"].as_u64()
+}
+
+fn accepted(response: &Response) -> Option<Accepted> {
+    let reply = response.event().ok()?;
+    let outcome = match reply.status {
+        EventState::Accepted => Outcome::Pending,
+        EventState::Done => {
+            Outcome::Done { result: u32::deserialize(&reply.result).ok()?, committed: reply.commit_seq? }
+        }
+        EventState::Failed => Outcome::Failed { code: reply.error["code"].as_str()?.into() },
+    };
+    Some(Accepted { id: reply.id.into(), seq: reply.seq, outcome })
+}
+
+fn cells_in(response: &Response) -> Option<(Seq, Vec<SeenDoc>)> {
+    let Docs { seq, docs, .. } = response.json().ok()?;
+    let cells = docs.into_iter().map(|doc| {
+        let cell = serde_json::from_value(doc.value).ok().filter(|_| doc.error.is_none())?;
+        Some(SeenDoc(doc.id.into(), doc.version, cell))
+    });
+    Some((seq, cells.collect::<Option<_>>()?))
+}

@@ -1,0 +1,125 @@
+//! Draws the scripts, cells and reads of one client's next request.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::Text;
+
+use super::clients::Clients;
+use crate::check::history::Selection;
+use crate::check::script::{
+    End, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, cold_cell, program_name,
+};
+
+pub const ROOMS: [&str; 3] = ["a", "b", "c"];
+pub const LONGEST_DELAY_MS: u64 = 1_500;
+const HOT_CELLS: u32 = 4;
+const WATCHED_CELLS: u32 = 2;
+const DERIVED: [&str; 4] = ["all", "parity", "chase", "either"];
+/// How many events a post can lead to, one after another.
+const HOPS: u32 = 2;
+
+pub struct Dice<'a> {
+    pub rng: ChaCha8Rng,
+    clients: &'a Clients,
+    /// Half of the spaces rest at any time, so that leases end and spaces are woken cold.
+    first_awake: usize,
+}
+
+impl<'a> Dice<'a> {
+    pub fn new(clients: &'a Clients, seed: u64, first_awake: usize) -> Self {
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), clients, first_awake }
+    }
+
+    pub fn percent(&mut self, chance: u32) -> bool {
+        self.rng.random_ratio(chance, 100)
+    }
+
+    pub fn space(&mut self) -> &'a str {
+        let spaces = &self.clients.spaces;
+        let among = if self.rng.random_ratio(1, 2_000) { spaces.len() } else { spaces.len().div_ceil(2) };
+        &spaces[(self.first_awake + self.rng.random_range(0..among)) % spaces.len()]
+    }
+
+    pub fn room(&mut self) -> &'static str {
+        ROOMS.choose(&mut self.rng).expect("there are rooms")
+    }
+
+    pub fn program(&mut self, room: &str) -> Text {
+        program_name(room, self.rng.random_range(0..PROGRAMS_PER_ROOM))
+    }
+
+    pub fn cell(&mut self, room: &str) -> Text {
+        match self.rng.random_range(0..100) {
+            0..55 => format!("{room}/cell/hot/{}", self.rng.random_range(0..HOT_CELLS)).into(),
+            55..60 => format!("{room}/cell/watched/{}", self.rng.random_range(0..WATCHED_CELLS)).into(),
+            _ => cold_cell(room, Some(self.rng.random())),
+        }
+    }
+
+    fn readable(&mut self, room: &str) -> Text {
+        if self.percent(60) {
+            return self.cell(room);
+        }
+        let program = self.program(room);
+        format!("@{program}/{}", DERIVED.choose(&mut self.rng).expect("there are derived values")).into()
+    }
+
+    fn readables(&mut self, room: &str) -> Vec<Text> {
+        (0..self.rng.random_range(1..6)).map(|_| self.readable(room)).collect()
+    }
+
+    fn range(&mut self, room: &str) -> Range {
+        let limit = self.rng.random_range(1..8);
+        if self.percent(50) {
+            return Range::first(limit, format!("{room}/cell/hot/"));
+        }
+        Range { after: Some(self.cell(room)), ..Range::first(limit, format!("{room}/cell/")) }
+    }
+
+    pub fn selection(&mut self, room: &str) -> Selection {
+        if self.percent(25) {
+            return Selection::List(self.range(room));
+        }
+        let mut ids = self.readables(room);
+        if self.percent(20) {
+            ids.push(format!("@{}/release", self.program(room)).into());
+        }
+        Selection::Ids(ids)
+    }
+
+    pub fn script(&mut self, space: &str, room: &str, hop: u32) -> Script {
+        let steps = (0..self.rng.random_range(1..7)).map(|_| self.step(space, room, hop)).collect();
+        let end = match self.rng.random_range(0..100) {
+            0..3 => End::Reject,
+            3..6 => End::ThrowOnce,
+            _ => End::Return,
+        };
+        Script { tag: self.clients.new_tag(), steps, end }
+    }
+
+    fn step(&mut self, space: &str, room: &str, hop: u32) -> Step {
+        match self.rng.random_range(0..if hop < HOPS { 100 } else { 82 }) {
+            0..35 => Step::Get(self.readable(room)),
+            35..42 => Step::GetMany(self.readables(room)),
+            42..52 => Step::List(Range { reverse: self.percent(40), ..self.range(room) }),
+            52..77 => Step::Set(self.cell(room)),
+            77..82 => Step::Delete(self.cell(room)),
+            _ => Step::Send(Box::new(self.send(space, hop))),
+        }
+    }
+
+    /// Only a posted script delays, so that one more delay at the end outlasts all others.
+    fn send(&mut self, own_space: &str, hop: u32) -> Send {
+        let space = if self.percent(25) { own_space } else { self.space() };
+        let room = self.room();
+        let program = if self.percent(2) { NOBODY.into() } else { self.program(room) };
+        let mut send = Send::at_once(space, &program, self.script(space, room, hop + 1));
+        send.wants_reply = self.percent(20);
+        if hop == 0 && self.percent(15) {
+            send.delay_ms = self.rng.random_range(1..=LONGEST_DELAY_MS);
+            send.cancelled = self.percent(20);
+        }
+        send
+    }
+}

@@ -1,0 +1,41 @@
+//! Clients that record all they send and get, while faults are done to the cluster's real processes.
+
+mod clients;
+mod dice;
+mod faults;
+mod injected;
+mod injector;
+mod links;
+mod readout;
+mod recorder;
+mod run;
+mod trial;
+mod workload;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::{Instant, sleep};
+
+pub use self::clients::Clients;
+pub use self::faults::{Damage, Fault, Kind, LoadMode, Round};
+pub use self::injected::{disturb_loads, end_load_faults, evict};
+pub use self::injector::Injector;
+pub use self::links::Links;
+pub use self::recorder::Recorder;
+pub use self::run::{Args, run};
+pub use self::trial::{Load, Trial};
+
+/// A cluster that has healed and still makes no headway for this long is stuck.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Waits for a condition.
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await? {
+        ensure!(Instant::now() < deadline, "waited {PATIENCE:?} for {what}");
+        sleep(POLL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Lets the cluster drain, then reads out every receipt, cell and failure as they stand at one moment.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use serde_json::from_value;
+use tidewell_model::Text;
+
+use super::clients::{Clients, Effort};
+use super::dice::{LONGEST_DELAY_MS, ROOMS};
+use super::until;
+use crate::check::history::{Entry, Failure, SeenDoc, Selection};
+use crate::check::script::{COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, program_name};
+use crate::client::SpaceStatus;
+
+const ATTEMPTS: usize = 5;
+/// More than a room's documents.
+const PAGE: usize = 1_000;
+
+pub async fn read_out(clients: &Clients) -> Result<()> {
+    for _ in 0..ATTEMPTS {
+        drain(clients).await?;
+        for_each_space(clients, outlast_delays).await?;
+        drain(clients).await?;
+        let before = for_each_space(clients, contents).await?;
+        let receipts = for_each_space(clients, receipts).await?;
+        // A request that a client gave up on may still have arrived meanwhile.
+        if !is_drained(clients).await? || before != for_each_space(clients, contents).await? {
+            continue;
+        }
+        let now = clients.recorder.now();
+        for ((space, receipts), (_, failures)) in clients.spaces.iter().zip(receipts).zip(before) {
+            let entries = receipts.into_iter().chain(failures.into_iter().map(Entry::FailureLeft));
+            entries.for_each(|entry| clients.recorder.record(space, now, entry));
+        }
+        clients.recorder.record("", now, Entry::Complete);
+        return Ok(());
+    }
+    anyhow::bail!("the spaces keep changing, though no client is at work")
+}
+
+async fn for_each_space<T>(
+    clients: &Clients,
+    work: impl AsyncFn(&Clients, &str) -> Result<T>,
+) -> Result<Vec<T>> {
+    try_join_all(clients.spaces.iter().map(|space| work(clients, space))).await
+}
+
+async fn statuses(clients: &Clients) -> Result<Vec<SpaceStatus>> {
+    for_each_space(clients, async |clients, space| clients.client.status(space).await).await
+}
+
+/// Work passes from space to space, so all must be empty twice, with no seq moving in between.
+async fn is_drained(clients: &Clients) -> Result<bool> {
+    let (first, second) = (statuses(clients).await?, statuses(clients).await?);
+    let is_empty = |status: &SpaceStatus| status.pending_events + status.pending_effects == 0;
+    Ok(first.iter().zip(&second).all(|(a, b)| is_empty(a) && is_empty(b) && a.seq == b.seq))
+}
+
+async fn drain(clients: &Clients) -> Result<()> {
+    let drained = until("the spaces to drain", async || is_drained(clients).await).await;
+    if drained.is_err() {
+        let statuses: Vec<_> = clients.spaces.iter().zip(statuses(clients).await?).collect();
+        return drained.context(format!("{statuses:#?}"));
+    }
+    drained
+}
+
+/// Delayed sends do not count as pending, so this waits for one that is due after all others.
+async fn outlast_delays(clients: &Clients, space: &str) -> Result<()> {
+    let (program, tag) = (program_name(ROOMS[0], 0), clients.new_tag());
+    let mark: Text = format!("{}/mark/{tag}", ROOMS[0]).into();
+    let last = Script { tag, steps: vec![Step::Set(mark.clone())], end: End::Return };
+    let send = Send { delay_ms: LONGEST_DELAY_MS + 100, ..Send::at_once(space, &program, last) };
+    let script = Script { tag: clients.new_tag(), steps: vec![Step::Send(send.into())], end: End::Return };
+    clients.post(space, &program, &script, Duration::ZERO, Effort::Retrying).await;
+    until("a delayed send to arrive", async || Ok(!clients.client.get(space, &mark).await?.is_null()))
+        .await
+        .with_context(|| format!("in {space}"))
+}
+
+/// Every run and commit changes something here.
+async fn contents(clients: &Clients, space: &str) -> Result<(Vec<SeenDoc>, Vec<Failure>)> {
+    let mut docs = Vec::new();
+    for room in ROOMS {
+        let selection = Selection::List(Range::first(PAGE, format!("{room}/")));
+        docs.extend(clients.read(space, selection, Effort::Retrying).await.context("a room was not read")?);
+    }
+    Ok((docs, clients.failures(space).await?))
+}
+
+async fn receipts(clients: &Clients, space: &str) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for doc in clients.client.list(space, RUN_RECEIPTS).await? {
+        let receipt = from_value(doc.value).with_context(|| format!("{space}: {} is no receipt", doc.id))?;
+        entries.push(Entry::RunReceipt { committed: doc.version, receipt });
+    }
+    for doc in clients.client.list(space, COMMIT_RECEIPTS).await? {
+        entries.push(Entry::CommitReceipt { committed: doc.version, tag: from_value(doc.value)? });
+    }
+    Ok(entries)
+}

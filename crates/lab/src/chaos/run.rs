@@ -1,0 +1,156 @@
+//! The `chaos` command.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep};
+
+use super::{Injector, Kind, Load, Recorder, Round, Trial, end_load_faults};
+use crate::check::check;
+use crate::check::history::{Entry, Record};
+use crate::client::Client;
+use crate::local::{self, LocalCluster};
+
+const HISTORY: &str = "history.jsonl";
+const LONGEST_CALM_MS: u64 = 4_000;
+/// The columns of the table of memory and disk use.
+const PERIODS: usize = 6;
+const WORKERS: usize = 4;
+const MIB: u64 = 1 << 20;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How long clients and faults go on
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    #[command(flatten)]
+    pub load: Load,
+    /// A new folder for the history, and for the cluster's data and logs [default: chaos-SEED]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// The faults to draw from, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',')]
+    pub faults: Vec<Kind>,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
+    pub stores: u16,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
+    pub executors: u16,
+    /// The `tidewell` binary [default: the one beside this program]
+    #[arg(long)]
+    pub binary: Option<PathBuf>,
+    /// A node of a running cluster whose faults come from elsewhere; repeat it. No fault is injected
+    #[arg(long = "url", value_delimiter = ',', requires = "token")]
+    #[arg(conflicts_with_all = ["faults", "stores", "executors", "binary", "beside"])]
+    pub urls: Vec<String>,
+    /// That cluster's admin token
+    #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// Another command of this program to run against the cluster, such as `bench tidewell`. It gets
+    /// `--url` for each node, and must succeed
+    #[arg(last = true)]
+    pub beside: Vec<String>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    // The injector blocks this thread while it kills and copies. Clients and proxies run on the workers.
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKERS)
+        .enable_all()
+        .build()?
+        .block_on(judge(args))
+}
+
+async fn judge(args: &Args) -> Result<()> {
+    let dir = args.dir.clone().unwrap_or_else(|| format!("chaos-{}", args.load.seed).into());
+    fs::create_dir(&dir).with_context(|| format!("creating {}", dir.display()))?;
+    println!("seed {}, writing to {}", args.load.seed, dir.display());
+    let recorder = Recorder::create(&dir.join(HISTORY))?;
+    let history = match &args.token {
+        Some(token) if !args.urls.is_empty() => {
+            let trial = Trial::start(Client::new(&args.urls, token)?, args.load, recorder).await?;
+            println!("the clients are at work for {}", humantime::format_duration(args.duration));
+            sleep(args.duration).await;
+            trial.finish().await?
+        }
+        _ => run_locally(args, dir, recorder).await?,
+    };
+    print_samples(&history);
+    println!("{}", check(&history).into_result()?);
+    Ok(())
+}
+
+async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Vec<Record>> {
+    let mut cluster = LocalCluster::start(local::Options {
+        binary: args.binary.clone(),
+        dir: Some(dir),
+        stores: args.stores.into(),
+        executors: args.executors.into(),
+        flags: vec!["--allow-faults".into()],
+        cores: None,
+    })?;
+    let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
+    let trial = Trial::start(Client::new(&cluster.urls(), &cluster.token)?, args.load, recorder).await?;
+    let clients = trial.clients.clone();
+    let mut injector = Injector::new(&mut cluster, &clients);
+    if kinds.contains(&Kind::Partition) {
+        injector.interpose_links().await?;
+    }
+    let beside = start_beside(&args.beside, injector.cluster)?;
+    inject(&mut injector, &trial, kinds, args).await?;
+    println!("healed; draining and reading out");
+    let history = trial.finish().await?;
+    if let Some(mut child) = beside {
+        let status = child.wait().await?;
+        ensure!(status.success(), "`{}` failed: {status}", args.beside.join(" "));
+    }
+    injector.check_health()?;
+    Ok(history)
+}
+
+async fn inject(injector: &mut Injector<'_>, trial: &Trial, kinds: &[Kind], args: &Args) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(args.load.seed);
+    let started = Instant::now();
+    while started.elapsed() < args.duration {
+        sleep(Duration::from_millis(rng.random_range(0..LONGEST_CALM_MS))).await;
+        injector.sample();
+        let round = Round::draw(&mut rng, kinds, injector.cluster, &trial.clients.spaces);
+        let (seconds, answers) = (started.elapsed().as_secs(), trial.clients.answers());
+        println!("{seconds:>5} s, {answers:>7} answers: {:?} for {:?}", round.faults, round.hold);
+        injector.play(&round).await?;
+    }
+    injector.wait_until_whole().await?;
+    end_load_faults(&trial.clients.client).await
+}
+
+fn start_beside(words: &[String], cluster: &LocalCluster) -> Result<Option<Child>> {
+    if words.is_empty() {
+        return Ok(None);
+    }
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(words).args(cluster.nodes.iter().flat_map(|node| ["--url", &node.url]));
+    Ok(Some(command.env("TIDEWELL_TOKEN", &cluster.token).kill_on_drop(true).spawn()?))
+}
+
+/// Shows whether each node's memory and data level off.
+fn print_samples(history: &[Record]) {
+    let mut nodes: BTreeMap<&str, Vec<(u64, u64)>> = BTreeMap::new();
+    for record in history {
+        if let Entry::Sample { node, resident_bytes, data_bytes } = &record.entry {
+            nodes.entry(node).or_default().push((resident_bytes / MIB, data_bytes / MIB));
+        }
+    }
+    for (node, samples) in nodes {
+        let peaks = samples.chunks(samples.len().div_ceil(PERIODS)).map(|period| {
+            period.iter().fold((0, 0), |peak, sample| (sample.0.max(peak.0), sample.1.max(peak.1)))
+        });
+        let (memory, data): (Vec<_>, Vec<_>) = peaks.unzip();
+        println!("{node}: peak MiB in successive periods: memory {memory:?}, data {data:?}");
+    }
+}

@@ -1,0 +1,46 @@
+//! One checked run: clients at work, whatever faults the caller plays meanwhile, and the verdict.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use super::clients::Clients;
+use super::readout::read_out;
+use super::recorder::Recorder;
+use super::workload::Workload;
+use crate::check::history::Record;
+use crate::client::Client;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    /// Decides the requests and the faults, though not their timing [default: a random one]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// How many spaces the clients use, half of them at any time
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
+    pub spaces: u16,
+    /// Requests a second
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub rate: u32,
+}
+
+pub struct Trial {
+    pub clients: Arc<Clients>,
+    workload: Workload,
+}
+
+impl Trial {
+    pub async fn start(client: Client, load: Load, recorder: Recorder) -> Result<Self> {
+        let spaces = (0..load.spaces).map(|index| format!("chaos-{}-{index}", load.seed).into()).collect();
+        let clients = Arc::new(Clients::new(client, spaces, recorder));
+        let workload = Workload::start(&clients, load.seed, load.rate).await?;
+        Ok(Self { clients, workload })
+    }
+
+    /// Stops the clients, demands that everything drains, and returns the whole history.
+    pub async fn finish(self) -> Result<Vec<Record>> {
+        self.workload.stop().await?;
+        read_out(&self.clients).await?;
+        self.clients.recorder.history()
+    }
+}

@@ -1,0 +1,139 @@
+//! Clients that post, commit, read and deploy at a steady rate, in the same few cells.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use super::clients::{Clients, Effort};
+use super::dice::{Dice, ROOMS};
+use super::until;
+use crate::check::history::{Commit, CommitAnswer, SeenDoc, Selection};
+use crate::check::script::{COLD_CELLS, Cell, PROGRAMS_PER_ROOM, cold_cell, program_name};
+
+/// While the cluster is down, further requests are not made.
+const MAX_IN_FLIGHT: usize = 500;
+/// How often one space goes to rest and another wakes.
+const SHIFT: Duration = Duration::from_secs(15);
+const SWEEP_GAP: Duration = Duration::from_millis(500);
+const WAIT: Duration = Duration::from_secs(1);
+
+pub struct Workload {
+    stop: watch::Sender<bool>,
+    task: JoinHandle<()>,
+}
+
+impl Workload {
+    /// Fills the spaces, then makes `rate` requests a second until it is stopped.
+    pub async fn start(clients: &Arc<Clients>, seed: u64, rate: u32) -> Result<Self> {
+        try_join_all(clients.spaces.iter().map(|space| furnish(clients, space, seed))).await?;
+        let (stop, stopped) = watch::channel(false);
+        Ok(Self { stop, task: tokio::spawn(drive(clients.clone(), seed, rate, stopped)) })
+    }
+
+    /// Returns once every request has been recorded.
+    pub async fn stop(self) -> Result<()> {
+        self.stop.send_replace(true);
+        Ok(self.task.await?)
+    }
+}
+
+async fn furnish(clients: &Clients, space: &str, seed: u64) -> Result<()> {
+    let is_new = clients.client.read(space, &["a/count"]).await?.seq == 0;
+    ensure!(is_new, "the space {space} is in use: give another seed");
+    let mut dice = Dice::new(clients, seed, 0);
+    for room in ROOMS {
+        let cells = (0..COLD_CELLS).map(|number| (cold_cell(room, Some(number)), new_value(&mut dice)));
+        let writes: BTreeMap<_, _> = cells.collect();
+        until("the first cells to be written", async || {
+            let commit = Commit { tag: clients.new_tag(), expect: BTreeMap::new(), writes: writes.clone() };
+            Ok(matches!(clients.commit(space, commit, Effort::Retrying).await, CommitAnswer::Committed(_)))
+        })
+        .await?;
+        for program in (0..PROGRAMS_PER_ROOM).map(|index| program_name(room, index)) {
+            until("a program to be installed", async || Ok(clients.deploy(space, &program).await)).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn drive(clients: Arc<Clients>, seed: u64, rate: u32, stopped: watch::Receiver<bool>) {
+    let is_running = move || stopped.has_changed().is_ok_and(|changed| !changed);
+    let mut requests = JoinSet::new();
+    for space in clients.spaces.clone() {
+        let (clients, is_running) = (clients.clone(), is_running.clone());
+        requests.spawn(async move {
+            while is_running() {
+                clients.sweep_failures(&space).await;
+                sleep(SWEEP_GAP).await;
+            }
+        });
+    }
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut ticks = interval(Duration::from_secs(1) / rate);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let started = Instant::now();
+    while is_running() {
+        ticks.tick().await;
+        while let Some(ended) = requests.try_join_next() {
+            ended.expect("a client panicked");
+        }
+        if requests.len() < MAX_IN_FLIGHT + clients.spaces.len() {
+            let (clients, seed) = (clients.clone(), rng.random());
+            let first_awake = (started.elapsed().as_secs() / SHIFT.as_secs()) as usize;
+            requests.spawn(async move { act(&clients, Dice::new(&clients, seed, first_awake)).await });
+        }
+    }
+    requests.join_all().await;
+}
+
+async fn act(clients: &Clients, mut dice: Dice<'_>) {
+    let (space, room) = (dice.space(), dice.room());
+    let effort = if dice.percent(85) { Effort::Retrying } else { Effort::Once };
+    match dice.rng.random_range(0..1_000) {
+        0..500 => post(clients, &mut dice, space, room, effort).await,
+        500..700 => commit(clients, &mut dice, space, room, effort).await,
+        700..995 => drop(clients.read(space, dice.selection(room), effort).await),
+        _ => drop(clients.deploy(space, &dice.program(room)).await),
+    }
+}
+
+/// Posts a script. Some clients then repeat it under its key, or read at once what it wrote.
+async fn post(clients: &Clients, dice: &mut Dice<'_>, space: &str, room: &str, effort: Effort) {
+    let (program, script) = (dice.program(room), dice.script(space, room, 0));
+    let wait = if dice.percent(50) { WAIT } else { Duration::ZERO };
+    clients.post(space, &program, &script, wait, effort).await;
+    if effort == Effort::Retrying && dice.percent(10) {
+        sleep(Duration::from_millis(dice.rng.random_range(0..3_000))).await;
+        clients.post(space, &program, &script, WAIT, effort).await;
+    } else if dice.percent(20) {
+        clients.read(space, dice.selection(room), Effort::Once).await;
+    }
+}
+
+/// Writes cells, blindly or on condition that others are still as they were just read.
+async fn commit(clients: &Clients, dice: &mut Dice<'_>, space: &str, room: &str, effort: Effort) {
+    let mut expect = BTreeMap::new();
+    if dice.percent(60) {
+        let ids = Selection::Ids(vec![dice.cell(room), dice.cell(room)]);
+        let Some(docs) = clients.read(space, ids, effort).await else { return };
+        expect.extend(docs.into_iter().map(|SeenDoc(id, version, _)| (id, version)));
+        sleep(Duration::from_millis(dice.rng.random_range(0..200))).await;
+    }
+    let writes = (0..dice.rng.random_range(1..4)).map(|_| (dice.cell(room), new_value(dice))).collect();
+    clients.commit(space, Commit { tag: clients.new_tag(), expect, writes }, effort).await;
+    if dice.percent(30) {
+        clients.read(space, dice.selection(room), Effort::Once).await;
+    }
+}
+
+fn new_value(dice: &mut Dice) -> Cell {
+    dice.percent(80).then(|| dice.rng.random())
+}

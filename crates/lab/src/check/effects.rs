@@ -1,0 +1,101 @@
+//! What committed runs sent, against what arrived.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::Seq;
+
+use super::events::Failures;
+use super::index::{Index, Plan, Run};
+use super::script::{Cause, Send, Tag, room_of, run_digest};
+use super::verdict::{Verdict, Violation};
+
+/// A delay is measured between two nodes' clocks, which may differ by this much.
+const CLOCK_SKEW_MS: u64 = 250;
+
+/// An effect of a committed run.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent<'a> {
+    pub by: Run<'a>,
+    pub send: &'a Send,
+    /// The run's digest when it sent it. A run of the same script that was withdrawn has another.
+    pub stamp: u32,
+}
+
+/// `sent` holds each space's effects in the order in which they were sent.
+pub fn check(index: &Index, sent: &[Sent], failures: &Failures, verdict: &mut Verdict) {
+    let by_tag: BTreeMap<Tag, &Sent> = sent.iter().map(|sent| (sent.send.script.tag, sent)).collect();
+    for (&tag, plan) in index.plans.iter().filter(|(_, plan)| plan.send.is_some()) {
+        if let Some(sent) = by_tag.get(&tag) {
+            check_arrival(index, plan, sent, failures, verdict);
+            check_reply(index, sent, verdict);
+        } else if !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag) {
+            let detail = format_args!("no committed run sent script {tag}; its runs: {:?}", index.runs(tag));
+            verdict.flag(Violation::PhantomEffect, plan.space, detail);
+        }
+    }
+    check_order(index, sent, verdict);
+}
+
+fn check_arrival(index: &Index, plan: &Plan, sent: &Sent, failures: &Failures, verdict: &mut Verdict) {
+    verdict.count(if sent.send.delay_ms > 0 { "delayed effects" } else { "effects" });
+    let tag = plan.script.tag;
+    let Some(Run { receipt, .. }) = index.runs(tag).first() else {
+        if !failures.excuses(plan) {
+            verdict.flag(Violation::EffectLost, plan.space, format_args!("{sent:?} never arrived"));
+        }
+        return;
+    };
+    let sender = format!("{}/{}", sent.by.space, sent.by.receipt.program);
+    if receipt.cause != (Cause::Script { tag, stamp: Some(sent.stamp) }) || receipt.sender != sender {
+        verdict.flag(Violation::PhantomEffect, plan.space, format_args!("{receipt:?} is not {sent:?}"));
+    }
+    let due = sent.by.receipt.accepted_at + sent.send.delay_ms;
+    if sent.send.delay_ms > 0 && receipt.accepted_at + CLOCK_SKEW_MS < due {
+        verdict.flag(Violation::EffectEarly, plan.space, format_args!("{receipt:?} was due at {due}"));
+    }
+}
+
+/// The reply carries the outcome of the effect's first attempt.
+fn check_reply(index: &Index, sent: &Sent, verdict: &mut Verdict) {
+    let tag = sent.send.script.tag;
+    let first_attempt = index.runs(tag).iter().find(|run| run.receipt.attempt == 1);
+    let cause = Cause::Reply { tag, result: first_attempt.map(|run| run_digest(tag, &run.receipt.saw)) };
+    let expected = sent.send.wants_reply.then_some((sent.by.space, &sent.by.receipt.program, &cause));
+    let replies = index.replies(tag);
+    replies.iter().for_each(|_| verdict.count("replies"));
+    if !replies.iter().map(|run| (run.space, &run.receipt.program, &run.receipt.cause)).eq(expected) {
+        let detail = format_args!("expected {expected:?} for {:?}, and got {replies:?}", sent.send);
+        verdict.flag(Violation::WrongReply, sent.by.space, detail);
+    }
+}
+
+/// The seqs that one target has given to one source's effects.
+#[derive(Default)]
+struct Arrivals<'a> {
+    /// The source's wave that is being looked at.
+    wave: Seq,
+    highest: Seq,
+    highest_before_wave: Seq,
+    /// Within a wave, only the order of one room's runs is known.
+    highest_by_room: BTreeMap<&'a str, Seq>,
+}
+
+fn check_order(index: &Index, sent: &[Sent], verdict: &mut Verdict) {
+    let mut pairs: BTreeMap<(&str, &str), Arrivals> = BTreeMap::new();
+    for sent in sent.iter().filter(|sent| sent.send.delay_ms == 0) {
+        let runs = index.runs(sent.send.script.tag);
+        let Some(run) = runs.first().filter(|run| run.receipt.attempt == 1) else { continue };
+        let arrivals = pairs.entry((sent.by.space, run.space)).or_default();
+        if arrivals.wave != sent.by.committed {
+            (arrivals.wave, arrivals.highest_before_wave) = (sent.by.committed, arrivals.highest);
+        }
+        let seq = run.receipt.seq;
+        let in_room = arrivals.highest_by_room.insert(room_of(&sent.by.receipt.program), seq);
+        let earlier = arrivals.highest_before_wave.max(in_room.unwrap_or(0));
+        if seq <= earlier {
+            let detail = format_args!("{sent:?} arrived at seq {seq}, but an earlier effect at {earlier}");
+            verdict.flag(Violation::EffectOrder, run.space, detail);
+        }
+        arrivals.highest = arrivals.highest.max(seq);
+    }
+}

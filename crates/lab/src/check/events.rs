@@ -1,0 +1,155 @@
+//! The fate of each event: one id, and one committed run or a visible failure that has a cause.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::Text;
+
+use super::history::{Accepted, Entry, Failure, Outcome, Record};
+use super::index::{Index, Plan};
+use super::script::{Cause, End, NOBODY, Tag, run_digest};
+use super::verdict::{Verdict, Violation};
+
+/// What the lists of failures showed.
+#[derive(Debug, Default)]
+pub struct Failures {
+    ever: BTreeSet<Tag>,
+    at_the_end: BTreeSet<Tag>,
+}
+
+impl Failures {
+    pub fn has_listed(&self, tag: Tag) -> bool {
+        self.ever.contains(&tag)
+    }
+
+    /// Whether a script that has no committed run is accounted for. Clients retry every failure but
+    /// the undeliverable ones, which they dismiss.
+    pub fn excuses(&self, plan: &Plan) -> bool {
+        let tag = plan.script.tag;
+        match plan.program {
+            NOBODY => self.ever.contains(&tag),
+            _ => plan.script.end == End::Reject || self.at_the_end.contains(&tag),
+        }
+    }
+}
+
+pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
+    let failures = check_failures(history, index, verdict);
+    check_ids(history, verdict);
+    index.plans.values().for_each(|plan| check_runs(index, plan, &failures, verdict));
+    for record in history {
+        let Entry::Post { script, answer: Some(answer), .. } = &record.entry else { continue };
+        verdict.count("accepted posts");
+        let plan = &index.plans[&script.tag];
+        if index.runs(script.tag).is_empty() && !failures.excuses(plan) {
+            verdict.flag(Violation::EventLost, plan.space, format_args!("{record:?} never committed"));
+        } else if !is_true(index, plan, answer) {
+            let detail = format_args!("the client got {answer:?} for {:?}", index.runs(script.tag));
+            verdict.flag(Violation::WrongOutcome, plan.space, detail);
+        }
+        if let Outcome::Failed { code } = &answer.outcome
+            && !has_cause(index, plan, code, record)
+        {
+            verdict.flag(Violation::NeedlessFailure, plan.space, format_args!("{record:?}"));
+        }
+    }
+    failures
+}
+
+fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
+    let mut failures = Failures::default();
+    for record in history {
+        let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
+        verdict.count(if failure.code == "load_failed" { "load failures" } else { "other failures" });
+        let plan = failure.tag.and_then(|tag| index.plans.get(&tag));
+        if !plan
+            .is_some_and(|plan| failure.code != "rejected" && has_cause(index, plan, &failure.code, record))
+        {
+            verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
+        }
+        failures.ever.extend(failure.tag);
+        if matches!(record.entry, Entry::FailureLeft(_)) {
+            failures.at_the_end.extend(failure.tag);
+        }
+    }
+    failures
+}
+
+fn has_cause(index: &Index, plan: &Plan, code: &str, seen_in: &Record) -> bool {
+    match code {
+        "handler_threw" => plan.script.end == End::ThrowOnce,
+        "rejected" => plan.script.end == End::Reject,
+        "undeliverable" => plan.program == NOBODY,
+        "load_failed" => index.loads_may_have_failed(&seen_in.space, plan.posted, seen_in.answered),
+        _ => false,
+    }
+}
+
+fn check_runs(index: &Index, plan: &Plan, failures: &Failures, verdict: &mut Verdict) {
+    let runs = index.runs(plan.script.tag);
+    if runs.len() + usize::from(failures.at_the_end.contains(&plan.script.tag)) > 1 {
+        let violation = if plan.send.is_some() { Violation::EffectDoubled } else { Violation::EventDoubled };
+        verdict.flag(violation, plan.space, format_args!("more than one outcome; the runs are {runs:?}"));
+    }
+    for run in runs {
+        let may_commit = match plan.script.end {
+            End::Return => true,
+            End::Reject => false,
+            End::ThrowOnce => run.receipt.attempt > 1,
+        };
+        let is_in_place = (run.space, run.receipt.program.as_str()) == (plan.space, plan.program);
+        if !may_commit || !is_in_place || plan.send.is_none() != (run.receipt.sender == "user") {
+            verdict.flag(Violation::PhantomRun, run.space, format_args!("{run:?} does not fit {plan:?}"));
+        }
+        if run.receipt.attempt > 1 && !failures.ever.contains(&plan.script.tag) {
+            verdict.flag(Violation::PhantomRun, run.space, format_args!("nobody retried {run:?}"));
+        }
+    }
+}
+
+/// Whether an answer to a post fits the run that committed. A retry gives an event a new seq.
+fn is_true(index: &Index, plan: &Plan, answer: &Accepted) -> bool {
+    let Some(run) = index.runs(plan.script.tag).first() else {
+        return !matches!(answer.outcome, Outcome::Done { .. });
+    };
+    let was_retried = run.receipt.attempt > 1;
+    let is_same_seq = answer.seq == run.receipt.seq || was_retried && answer.seq < run.receipt.seq;
+    is_same_seq
+        && match answer.outcome {
+            Outcome::Pending => true,
+            Outcome::Failed { .. } => was_retried,
+            Outcome::Done { result, committed } => {
+                (result, committed) == (run_digest(plan.script.tag, &run.receipt.saw), run.committed)
+            }
+        }
+}
+
+/// A script has one id wherever it is seen, and no id is that of two runs.
+fn check_ids(history: &[Record], verdict: &mut Verdict) {
+    let mut ids: BTreeMap<Tag, &Text> = BTreeMap::new();
+    let mut causes: BTreeMap<&Text, &Cause> = BTreeMap::new();
+    for record in history {
+        let (tag, id) = match &record.entry {
+            Entry::Post { script, answer: Some(answer), .. } => (script.tag, &answer.id),
+            Entry::Failure(Failure { tag: Some(tag), id, .. })
+            | Entry::FailureLeft(Failure { tag: Some(tag), id, .. }) => (*tag, id),
+            Entry::RunReceipt { receipt, .. } => {
+                if let Some(other) =
+                    causes.insert(&receipt.id, &receipt.cause).filter(|&it| *it != receipt.cause)
+                {
+                    let detail = format_args!("{receipt:?} has the id of {other:?}");
+                    verdict.flag(Violation::UnstableId, &record.space, detail);
+                }
+                let Cause::Script { tag, .. } = receipt.cause else { continue };
+                (tag, &receipt.id)
+            }
+            _ => continue,
+        };
+        if let Some(other) = ids.insert(tag, id).filter(|&other| other != id) {
+            verdict.flag(
+                Violation::UnstableId,
+                &record.space,
+                format_args!("script {tag} is {other} and {id}"),
+            );
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The record of a run: one JSON line for each thing that a client sent and got.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewell_model::{Seq, Text};
+
+use super::script::{Cell, Range, Receipt, Script, Tag};
+
+/// On the recorder's own monotonic clock. No node's clock orders anything.
+pub type Micros = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Empty if it is about the whole cluster.
+    pub space: Text,
+    /// Before the first attempt.
+    pub sent: Micros,
+    /// After the last attempt.
+    pub answered: Micros,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// A repeat under the same key has the same script. Without an answer it may have been accepted.
+    Post {
+        program: Text,
+        script: Script,
+        answer: Option<Accepted>,
+    },
+    Commit {
+        commit: Commit,
+        answer: CommitAnswer,
+    },
+    Read {
+        selection: Selection,
+        seq: Seq,
+        docs: Vec<SeenDoc>,
+    },
+    /// Without a seq it may take effect at any later time.
+    Deploy {
+        program: Text,
+        release: u32,
+        seq: Option<Seq>,
+    },
+    /// An entry in the list of failures.
+    Failure(Failure),
+    /// An answer that none of the above can hold.
+    Surprise {
+        request: String,
+        code: Text,
+        answer: String,
+    },
+
+    /// Loads in this space were made to fail, at most for this span of time.
+    LoadsFailed,
+    /// Any fault, for people to read.
+    Fault(String),
+    Sample {
+        node: Text,
+        resident_bytes: u64,
+        data_bytes: u64,
+    },
+
+    /// From the read-out: a run's receipt, and its version, which is the seq of its wave.
+    RunReceipt {
+        committed: Seq,
+        receipt: Receipt,
+    },
+    /// From the read-out: the receipt that each direct commit writes.
+    CommitReceipt {
+        committed: Seq,
+        tag: Tag,
+    },
+    /// From the read-out: a failure that is still listed.
+    FailureLeft(Failure),
+    /// The cluster drained and was read out in full.
+    Complete,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Accepted {
+    pub id: Text,
+    pub seq: Seq,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Pending,
+    Done { result: u32, committed: Seq },
+    Failed { code: Text },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub tag: Tag,
+    pub expect: BTreeMap<Text, Seq>,
+    pub writes: BTreeMap<Text, Cell>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitAnswer {
+    Committed(Seq),
+    /// A 412, with no earlier attempt that might still arrive.
+    Mismatch,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Selection {
+    Ids(Vec<Text>),
+    List(Range),
+}
+
+/// A document's id, version and value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeenDoc(pub Text, pub Seq, pub Cell);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub id: Text,
+    /// `None` if its payload is no script.
+    pub tag: Option<Tag>,
+    pub code: Text,
+    pub message: String,
+}
+
+pub fn read(path: &Path) -> Result<Vec<Record>> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    let parse = |(index, line): (usize, std::io::Result<String>)| {
+        serde_json::from_str(&line?).with_context(|| format!("{}, line {}", path.display(), index + 1))
+    };
+    BufReader::new(file).lines().enumerate().map(parse).collect()
+}

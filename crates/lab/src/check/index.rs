@@ -1,0 +1,92 @@
+//! A history, arranged by space and by tag.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::{Seq, Text};
+
+use super::history::{Entry, Micros, Record};
+use super::script::{Cause, Receipt, Script, Send, Step, Tag};
+
+/// A run that committed.
+#[derive(Clone, Copy, Debug)]
+pub struct Run<'a> {
+    pub space: &'a str,
+    pub committed: Seq,
+    pub receipt: &'a Receipt,
+}
+
+/// A script that a client wrote, whether or not it ever came to run.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan<'a> {
+    pub space: &'a str,
+    pub program: &'a str,
+    pub script: &'a Script,
+    /// The step of another script that sends it, unless a client posted it.
+    pub send: Option<&'a Send>,
+    /// When the post that holds it was first sent.
+    pub posted: Micros,
+}
+
+#[derive(Debug, Default)]
+pub struct Index<'a> {
+    pub spaces: BTreeMap<&'a str, Vec<&'a Record>>,
+    pub plans: BTreeMap<Tag, Plan<'a>>,
+    runs: BTreeMap<Tag, Vec<Run<'a>>>,
+    replies: BTreeMap<Tag, Vec<Run<'a>>>,
+    /// The spans in which each space's loads were made to fail.
+    load_faults: BTreeMap<&'a Text, Vec<(Micros, Micros)>>,
+}
+
+impl<'a> Index<'a> {
+    pub fn new(history: &'a [Record]) -> Self {
+        let mut index = Self::default();
+        for record in history {
+            let space = record.space.as_str();
+            index.spaces.entry(space).or_default().push(record);
+            match &record.entry {
+                Entry::Post { program, script, .. } => {
+                    index.plan(Plan { space, program, script, send: None, posted: record.sent });
+                }
+                Entry::RunReceipt { committed, receipt } => {
+                    let run = Run { space, committed: *committed, receipt };
+                    match receipt.cause {
+                        Cause::Script { tag, .. } => index.runs.entry(tag).or_default().push(run),
+                        Cause::Reply { tag, .. } => index.replies.entry(tag).or_default().push(run),
+                        Cause::Change { .. } => {}
+                    }
+                }
+                Entry::LoadsFailed => {
+                    index.load_faults.entry(&record.space).or_default().push((record.sent, record.answered));
+                }
+                _ => {}
+            }
+        }
+        index
+    }
+
+    fn plan(&mut self, plan: Plan<'a>) {
+        let known = self.plans.entry(plan.script.tag).or_insert(plan);
+        known.posted = known.posted.min(plan.posted);
+        for step in &plan.script.steps {
+            if let Step::Send(send) = step {
+                let Send { space, program, script, .. } = &**send;
+                self.plan(Plan { space, program, script, send: Some(send), posted: plan.posted });
+            }
+        }
+    }
+
+    /// The committed runs of a script.
+    pub fn runs(&self, tag: Tag) -> &[Run<'a>] {
+        self.runs.get(&tag).map_or(&[], Vec::as_slice)
+    }
+
+    /// The committed runs that took a script's reply.
+    pub fn replies(&self, tag: Tag) -> &[Run<'a>] {
+        self.replies.get(&tag).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a fault may have failed one of the space's loads between those times.
+    pub fn loads_may_have_failed(&self, space: &Text, from: Micros, until: Micros) -> bool {
+        self.load_faults.get(space).into_iter().flatten().any(|&(start, end)| start <= until && from <= end)
+    }
+}

@@ -1,0 +1,62 @@
+//! Tests a record of what clients sent and got against the promises in `docs/guarantees.md`.
+//!
+//! Nothing is searched for. Every run and commit leaves a receipt, whose version says where the system
+//! claims to have put it. The checker replays them in that order on a plain map, and demands that
+//! every read fits and that the order agrees with real time. A false claim can only fail the check.
+
+mod effects;
+mod events;
+pub mod history;
+mod index;
+mod releases;
+mod replay;
+pub mod script;
+mod state;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod triggers;
+mod verdict;
+
+use std::path::PathBuf;
+
+use self::history::{Entry, Record};
+use self::index::Index;
+pub use self::verdict::{Verdict, Violation};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A file that `tidewell-lab chaos` wrote
+    history: PathBuf,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    println!("{}", check(&history::read(&args.history)?).into_result()?);
+    Ok(())
+}
+
+pub fn check(history: &[Record]) -> Verdict {
+    let mut verdict = Verdict::default();
+    let index = Index::new(history);
+    for record in history {
+        if let Entry::Surprise { code, .. } = &record.entry
+            && !(code == "load_failed"
+                && index.loads_may_have_failed(&record.space, record.sent, record.answered))
+        {
+            verdict.flag(Violation::UnexpectedAnswer, &record.space, format_args!("{record:?}"));
+        }
+    }
+    if !history.iter().any(|record| record.entry == Entry::Complete) {
+        verdict.flag(
+            Violation::Incomplete,
+            "all spaces",
+            format_args!("the record ends before its read-out"),
+        );
+        return verdict;
+    }
+    let failures = events::check(history, &index, &mut verdict);
+    let spaces = index.spaces.keys();
+    let sent: Vec<_> = spaces.flat_map(|space| replay::replay(&index, space, &mut verdict)).collect();
+    effects::check(&index, &sent, &failures, &mut verdict);
+    verdict
+}

@@ -1,0 +1,91 @@
+// Runs the script in each event's payload, and leaves a receipt that says what the run saw.
+// script.rs has the shapes, and state.rs the same logic as a sequential model.
+import { program } from "tidewell";
+
+const ROOM = "$ROOM";
+const EDITION = Number("$EDITION");
+const EDITIONS = 3;
+const COLD_CELLS = 200;
+const ABSENT = 0xffffffff;
+
+type Context = any;
+type Cell = number | null | undefined;
+type Range = { prefix: string; after: string | null; limit: number; reverse: boolean };
+type Send = { space: string; program: string; delayMs: number; cancelled: boolean; wantsReply: boolean; script: Script };
+type Step = { get: string } | { getMany: string[] } | { list: Range } | { set: string } | { delete: string } | { send: Send };
+type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
+
+function mix(digest: number, cell: Cell): number {
+  const product = Math.imul(digest ^ (cell ?? ABSENT), 0x9e3779b1);
+  return (product ^ (product >>> 15)) >>> 0;
+}
+
+const digestOf = (cells: Cell[]): number => cells.reduce(mix, 1);
+const values = (docs: { value: number }[]): Cell[] => docs.map((doc) => doc.value);
+const cold = (pointer: Cell): string => `${ROOM}/cell/cold/${String((pointer ?? 0) % COLD_CELLS).padStart(3, "0")}`;
+const nextNumber = (ctx: Context): number => (ctx.get(`${ROOM}/count`) ?? 0) + 1;
+
+/** 0 if the code and the config are not from the same deploy. */
+const release = (ctx: Context): number => (ctx.config.release % EDITIONS === EDITION ? ctx.config.release : 0);
+
+function sign(ctx: Context, name: string, cause: object, saw: Cell[] = [], number = nextNumber(ctx)): void {
+  const { id, seq, attempt, acceptedAt, source } = ctx.event;
+  const sender = source.kind === "effect" ? `${source.space}/${source.program}` : source.kind;
+  const receipt = { program: ctx.program, release: release(ctx), number, cause, saw, id, seq, attempt, acceptedAt, sender };
+  ctx.set(`${ROOM}/count`, number);
+  ctx.set(`receipt/run/${ROOM}/${number}/${name}`, receipt);
+}
+
+function send(ctx: Context, { space, program, delayMs, cancelled, wantsReply, script }: Send, stamp: number): void {
+  const key = String(script.tag);
+  const options = { ...(delayMs > 0 && { delayMs, key }), ...(wantsReply && { replyTo: "_reply", context: script.tag }) };
+  ctx.send(`${space}/${program}/_run`, { ...script, stamp }, options);
+  if (cancelled) ctx.cancel(key);
+}
+
+function run(ctx: Context, { tag, steps, end, stamp }: Script): number {
+  // Half of the runs have read the count by the time they wait for a load, so that it can go stale.
+  const number = tag % 2 === 0 ? nextNumber(ctx) : undefined;
+  const saw: Cell[] = [];
+  let digest = mix(1, tag);
+  const see = (cell: Cell) => {
+    saw.push(cell ?? null);
+    digest = mix(digest, cell);
+  };
+  for (const step of steps) {
+    if ("get" in step) see(ctx.get(step.get));
+    else if ("getMany" in step) see(digestOf(ctx.getMany(step.getMany)));
+    else if ("list" in step) {
+      const { prefix, after, limit, reverse } = step.list;
+      see(digestOf(values(ctx.list(prefix, { after: after ?? undefined, limit, reverse }))));
+    } else if ("set" in step) ctx.set(step.set, digest);
+    else if ("delete" in step) ctx.delete(step.delete);
+    else send(ctx, step.send, digest);
+  }
+  sign(ctx, String(tag), { script: { tag, stamp } }, saw, number);
+  if (end === "reject") ctx.reject("as_planned");
+  if (end === "throwOnce" && ctx.event.attempt === 1) throw new Error("as planned");
+  return digest;
+}
+
+export default program({
+  on: {
+    run,
+    _run: run,
+    _reply(ctx: Context, { context, result }: { context: number; result?: number }) {
+      sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
+    },
+  },
+  derive: {
+    release,
+    all: (ctx: Context) => digestOf(values(ctx.list(`${ROOM}/cell/hot/`))),
+    parity: (ctx: Context) => ctx.get(`@${ctx.program}/all`) % 2,
+    chase: (ctx: Context) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
+    either: (ctx: Context) => (ctx.get(`@${ctx.program}/parity`) ? ctx.get(`@${ROOM}.0/chase`) : mix(1, ctx.get(cold(1)))),
+  },
+  onChange: {
+    "$ROOM/cell/watched/": (ctx: Context, { id, before, after }: { id: string; before: Cell; after: Cell }) => {
+      sign(ctx, "change", { change: { id, before, after } });
+    },
+  },
+});

@@ -1,0 +1,154 @@
+//! What the clients ask programs to do, and the receipts that runs leave. `program.ts` is the other side.
+//!
+//! A space has several rooms. A room has its own programs and cells, which are documents that hold a
+//! number. Its runs count themselves, so their order is known even within one wave. Rooms share
+//! nothing, so a conflict can withdraw one room's runs and keep another's.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tidewell_model::{Seq, Text, UnixMs};
+
+pub const PROGRAMS_PER_ROOM: usize = 2;
+pub const COLD_CELLS: u32 = 200;
+/// Successive releases differ in their source as well as their config.
+const EDITIONS: u32 = 3;
+/// A program that is never installed.
+pub const NOBODY: &str = "nobody";
+pub const RUN_RECEIPTS: &str = "receipt/run/";
+pub const COMMIT_RECEIPTS: &str = "receipt/commit/";
+
+/// Names a script or a commit. No two in a history share one.
+pub type Tag = u32;
+/// `None` is absence.
+pub type Cell = Option<u32>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    pub tag: Tag,
+    pub steps: Vec<Step>,
+    pub end: End,
+}
+
+/// Each read goes into the run's digest, which is what it writes, stamps its sends with and returns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Step {
+    Get(Text),
+    GetMany(Vec<Text>),
+    List(Range),
+    Set(Text),
+    Delete(Text),
+    Send(Box<Send>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Range {
+    pub prefix: Text,
+    pub after: Option<Text>,
+    pub limit: usize,
+    pub reverse: bool,
+}
+
+impl Range {
+    pub fn first(limit: usize, prefix: impl Into<Text>) -> Self {
+        Self { prefix: prefix.into(), after: None, limit, reverse: false }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Send {
+    pub space: Text,
+    pub program: Text,
+    pub delay_ms: u64,
+    /// The sender cancels it again at once.
+    pub cancelled: bool,
+    pub wants_reply: bool,
+    pub script: Script,
+}
+
+impl Send {
+    pub fn at_once(space: &str, program: &str, script: Script) -> Self {
+        let (space, program) = (space.into(), program.into());
+        Self { space, program, delay_ms: 0, cancelled: false, wants_reply: false, script }
+    }
+}
+
+/// How a run ends, after all its writes and sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum End {
+    Return,
+    Reject,
+    /// Throws in the first attempt, and returns in a retry.
+    ThrowOnce,
+}
+
+/// A document that a run writes about itself, so it exists only if the run committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Receipt {
+    pub program: Text,
+    pub release: u32,
+    /// Its place among the runs of its room, from 1.
+    pub number: u32,
+    pub cause: Cause,
+    /// The answer to each read.
+    pub saw: Vec<Cell>,
+    pub id: Text,
+    pub seq: Seq,
+    pub attempt: u32,
+    pub accepted_at: UnixMs,
+    /// `space/program` for an effect, otherwise the kind of the event's source.
+    pub sender: Text,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Cause {
+    Script {
+        tag: Tag,
+        stamp: Option<u32>,
+    },
+    /// `result` is `None` for an error.
+    Reply {
+        tag: Tag,
+        result: Option<u32>,
+    },
+    Change {
+        id: Text,
+        before: Cell,
+        after: Cell,
+    },
+}
+
+pub fn mix(digest: u32, cell: Cell) -> u32 {
+    let product = (digest ^ cell.unwrap_or(u32::MAX)).wrapping_mul(0x9e37_79b1);
+    product ^ (product >> 15)
+}
+
+/// A run's digest once it has seen these cells.
+pub fn run_digest(tag: Tag, saw: &[Cell]) -> u32 {
+    saw.iter().copied().fold(mix(1, Some(tag)), mix)
+}
+
+pub fn program_name(room: &str, index: usize) -> Text {
+    format!("{room}.{index}").into()
+}
+
+/// The room of a program or of a document.
+pub fn room_of(name: &str) -> &str {
+    name.split(['.', '/']).next().unwrap_or(name)
+}
+
+pub fn cold_cell(room: &str, pointer: Cell) -> Text {
+    format!("{room}/cell/cold/{:03}", pointer.unwrap_or(0) % COLD_CELLS).into()
+}
+
+/// The body of the request that installs a release of a program.
+pub fn deployment(program: &str, release: u32) -> Value {
+    let source = include_str!("program.ts")
+        .replace("$ROOM", room_of(program))
+        .replace("$EDITION", &(release % EDITIONS).to_string());
+    json!({ "source": source, "config": { "release": release }, "acceptFrom": ["*"] })
+}

@@ -1,0 +1,280 @@
+//! One small history that keeps every promise, and each way of breaking it.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::Seq;
+
+use super::history::*;
+use super::script::*;
+use super::{Violation, check};
+
+const HOT: &str = "a/cell/hot/0";
+const WATCHED: &str = "a/cell/watched/0";
+
+/// Entries by name, one after another in time.
+#[derive(Clone)]
+struct Story(Vec<(&'static str, Record)>);
+
+fn script(tag: Tag, steps: Vec<Step>, end: End) -> Script {
+    Script { tag, steps, end }
+}
+
+fn send(tag: Tag, change: impl FnOnce(&mut Send)) -> Step {
+    let mut send = Send::at_once("two", "a.0", script(tag, vec![], End::Return));
+    change(&mut send);
+    Step::Send(send.into())
+}
+
+fn post(script: Script, seq: Seq, outcome: Outcome) -> Entry {
+    let answer = Accepted { id: format!("one-{seq}").into(), seq, outcome };
+    Entry::Post { program: "a.0".into(), script, answer: Some(answer) }
+}
+
+fn commit(tag: Tag, expect: &[(&str, Seq)], id: &str, answer: CommitAnswer) -> Entry {
+    let expect = expect.iter().map(|&(id, version)| (id.into(), version)).collect();
+    Entry::Commit { commit: Commit { tag, expect, writes: BTreeMap::from([(id.into(), Some(7))]) }, answer }
+}
+
+fn read(seq: Seq, id: &str, version: Seq, value: u32) -> Entry {
+    let docs = vec![SeenDoc(id.into(), version, Some(value))];
+    Entry::Read { selection: Selection::Ids(vec![id.into()]), seq, docs }
+}
+
+fn failure(id: &str, tag: Tag, code: &str) -> Failure {
+    Failure { id: id.into(), tag: Some(tag), code: code.into(), message: String::new() }
+}
+
+impl Story {
+    fn sound() -> Self {
+        let mut story = Self(Vec::new());
+        let deploy =
+            |program: &str, seq| Entry::Deploy { program: program.into(), release: 1, seq: Some(seq) };
+        story.add("deploy", "one", deploy("a.0", 1));
+        story.add("", "one", deploy("a.1", 2));
+        story.add("", "two", deploy("a.0", 1));
+        story.add("commit", "one", commit(1, &[(HOT, 0)], HOT, CommitAnswer::Committed(3)));
+        story.add("commit receipt", "one", Entry::CommitReceipt { committed: 3, tag: 1 });
+        story.add("read", "one", read(3, HOT, 3, 7));
+        story.add("mismatch", "one", commit(2, &[(HOT, 0)], HOT, CommitAnswer::Mismatch));
+
+        let digest = run_digest(10, &[Some(7)]);
+        let sends = [
+            send(11, |send| send.wants_reply = true),
+            send(12, |_| {}),
+            send(13, |send| send.delay_ms = 900),
+        ];
+        let steps = [Step::Get(HOT.into()), Step::Set(HOT.into())].into_iter().chain(sends).collect();
+        let done = Outcome::Done { result: digest, committed: 5 };
+        story.add("post", "one", post(script(10, steps, End::Return), 4, done));
+        story.run("run", "one", 4, 1, Cause::Script { tag: 10, stamp: None }).saw = vec![Some(7)];
+        story.add("derived read", "one", read(5, "@a.1/all", 5, mix(1, Some(digest))));
+        for (name, tag, number) in [("effect", 11, 1), ("second effect", 12, 2), ("delayed effect", 13, 3)] {
+            let receipt = story.run(
+                name,
+                "two",
+                2 * Seq::from(number),
+                number,
+                Cause::Script { tag, stamp: Some(digest) },
+            );
+            (receipt.sender, receipt.accepted_at) = ("one/a.0".into(), 900);
+        }
+        story.run("reply", "one", 6, 2, Cause::Reply { tag: 11, result: Some(run_digest(11, &[])) });
+
+        story.add("second post", "one", post(script(20, vec![], End::Return), 8, Outcome::Pending));
+        story.run("second run", "one", 8, 3, Cause::Script { tag: 20, stamp: None });
+        let thrower = script(30, vec![send(31, |_| {})], End::ThrowOnce);
+        story.add("thrower", "one", post(thrower, 10, Outcome::Failed { code: "handler_threw".into() }));
+        story.add("failure", "one", Entry::FailureLeft(failure("one-10", 30, "handler_threw")));
+
+        story.add("", "one", commit(3, &[], WATCHED, CommitAnswer::Unknown));
+        story.add("", "one", Entry::CommitReceipt { committed: 12, tag: 3 });
+        let change = Cause::Change { id: WATCHED.into(), before: None, after: Some(7) };
+        story.run("", "one", 13, 4, change.clone());
+        story.run("trigger", "one", 15, 5, change).program = "a.1".into();
+        story.add("complete", "", Entry::Complete);
+        story
+    }
+
+    fn add(&mut self, name: &'static str, space: &str, entry: Entry) {
+        let sent = 10 * self.0.len() as Micros;
+        self.0.push((name, Record { space: space.into(), sent, answered: sent + 5, entry }));
+    }
+
+    /// A run that commits right after its event is accepted.
+    fn run(&mut self, name: &'static str, space: &str, seq: Seq, number: u32, cause: Cause) -> &mut Receipt {
+        let (program, id, sender) = ("a.0".into(), format!("{space}-{seq}").into(), "user".into());
+        let receipt = Receipt {
+            program,
+            release: 1,
+            number,
+            cause,
+            saw: vec![],
+            id,
+            seq,
+            attempt: 1,
+            accepted_at: 0,
+            sender,
+        };
+        self.add(name, space, Entry::RunReceipt { committed: seq + 1, receipt });
+        self.receipt(name)
+    }
+
+    fn record(&mut self, name: &str) -> &mut Record {
+        &mut self.0.iter_mut().rfind(|(known, _)| *known == name).unwrap().1
+    }
+
+    fn set(&mut self, name: &str, entry: Entry) {
+        self.record(name).entry = entry;
+    }
+
+    fn receipt(&mut self, name: &str) -> &mut Receipt {
+        let Entry::RunReceipt { receipt, .. } = &mut self.record(name).entry else {
+            panic!("{name} is no run")
+        };
+        receipt
+    }
+
+    fn remove(&mut self, name: &str) {
+        self.0.retain(|(known, _)| *known != name);
+    }
+
+    /// The same event runs once more, after everything else.
+    fn run_again(&mut self, name: &str, number: u32) {
+        let (space, receipt) = (self.record(name).space.clone(), self.receipt(name).clone());
+        self.add("", &space, Entry::RunReceipt { committed: 99, receipt: Receipt { number, ..receipt } });
+    }
+
+    fn violations(self) -> Vec<Violation> {
+        let history: Vec<_> = self.0.into_iter().map(|(_, record)| record).collect();
+        check(&history).violations.into_keys().collect()
+    }
+}
+
+#[track_caller]
+fn finds(violation: Violation, breakage: impl FnOnce(&mut Story)) {
+    let mut story = Story::sound();
+    breakage(&mut story);
+    let found = story.violations();
+    assert!(found.contains(&violation), "expected {violation:?}, found {found:?}");
+}
+
+#[test]
+fn a_sound_history_passes() {
+    assert_eq!(Story::sound().violations(), []);
+}
+
+#[test]
+fn lost_doubled_and_phantom_events_are_found() {
+    finds(Violation::EventLost, |story| story.remove("second run"));
+    finds(Violation::EventLost, |story| story.remove("failure"));
+    finds(Violation::EventDoubled, |story| story.run_again("second run", 6));
+    finds(Violation::PhantomRun, |story| story.remove("second post"));
+    finds(Violation::PhantomRun, |story| {
+        story.remove("failure");
+        story.run("", "one", 20, 6, Cause::Script { tag: 30, stamp: None });
+    });
+    finds(Violation::WrongOutcome, |story| {
+        let done = Outcome::Done { result: 0, committed: 9 };
+        story.set("second post", post(script(20, vec![], End::Return), 8, done));
+    });
+}
+
+#[test]
+fn a_run_that_saw_a_placeholder_an_old_state_or_old_code_is_found() {
+    finds(Violation::WrongRunRead, |story| story.receipt("run").saw = vec![None]);
+    finds(Violation::WrongRunRead, |story| story.receipt("second run").number = 2);
+    finds(Violation::WrongRelease, |story| {
+        story.add("", "one", Entry::Deploy { program: "a.1".into(), release: 2, seq: Some(14) });
+    });
+}
+
+#[test]
+fn lost_doubled_and_phantom_effects_are_found() {
+    finds(Violation::EffectLost, |story| story.remove("delayed effect"));
+    finds(Violation::EffectDoubled, |story| story.run_again("second effect", 4));
+    finds(Violation::PhantomEffect, |story| {
+        story.run("", "two", 20, 4, Cause::Script { tag: 31, stamp: Some(0) }).sender = "one/a.0".into();
+    });
+    finds(Violation::PhantomEffect, |story| {
+        story.receipt("second effect").cause =
+            Cause::Script { tag: 12, stamp: Some(run_digest(10, &[None])) };
+    });
+    finds(Violation::EffectEarly, |story| story.receipt("delayed effect").accepted_at = 100);
+    finds(Violation::UnstableId, |story| story.receipt("second effect").id = "two-2".into());
+    finds(Violation::UnstableId, |story| story.receipt("run").id = "other".into());
+}
+
+#[test]
+fn events_and_effects_out_of_order_are_found() {
+    finds(Violation::EventOrder, |story| {
+        let Entry::RunReceipt { committed, .. } = &mut story.record("reply").entry else { unreachable!() };
+        *committed = 11;
+    });
+    finds(Violation::EffectOrder, |story| {
+        let (first, second) =
+            (story.receipt("effect").cause.clone(), story.receipt("second effect").cause.clone());
+        story.receipt("effect").cause = second;
+        story.receipt("second effect").cause = first;
+    });
+}
+
+#[test]
+fn wrong_replies_and_triggers_are_found() {
+    finds(Violation::WrongReply, |story| story.remove("reply"));
+    finds(Violation::WrongReply, |story| story.run_again("reply", 6));
+    finds(Violation::WrongReply, |story| {
+        story.receipt("reply").cause = Cause::Reply { tag: 11, result: None }
+    });
+    finds(Violation::WrongTrigger, |story| story.remove("trigger"));
+    finds(Violation::WrongTrigger, |story| story.run_again("trigger", 6));
+}
+
+#[test]
+fn a_load_failure_is_excused_only_by_a_fault_while_the_event_was_pending() {
+    let with_fault_until = |until: &str| {
+        let mut story = Story::sound();
+        story.set("failure", Entry::FailureLeft(failure("one-10", 30, "load_failed")));
+        let answered = story.record(until).answered;
+        story.0.push(("", Record { space: "one".into(), sent: 0, answered, entry: Entry::LoadsFailed }));
+        story.violations()
+    };
+    assert_eq!(with_fault_until("thrower"), []);
+    assert_eq!(with_fault_until("second run"), [Violation::NeedlessFailure]);
+}
+
+#[test]
+fn wrong_commits_are_found() {
+    finds(Violation::CommitLost, |story| story.remove("commit receipt"));
+    finds(Violation::CommitDoubled, |story| {
+        story.set("commit receipt", Entry::CommitReceipt { committed: 50, tag: 1 })
+    });
+    finds(Violation::WrongCondition, |story| {
+        story.set("commit", commit(1, &[(HOT, 2)], HOT, CommitAnswer::Committed(3)));
+    });
+    finds(Violation::WrongCondition, |story| {
+        story.set("mismatch", commit(2, &[(HOT, 3)], HOT, CommitAnswer::Mismatch));
+    });
+    finds(Violation::WrongCondition, |story| {
+        story.add("", "one", Entry::CommitReceipt { committed: 50, tag: 2 })
+    });
+}
+
+#[test]
+fn stale_torn_and_future_reads_are_found() {
+    finds(Violation::WrongRead, |story| story.set("read", read(3, HOT, 3, 8)));
+    finds(Violation::WrongRead, |story| story.set("derived read", read(5, "@a.1/all", 3, mix(1, Some(7)))));
+    finds(Violation::RealTimeOrder, |story| story.set("derived read", read(3, HOT, 3, 7)));
+    finds(Violation::RealTimeOrder, |story| story.set("read", read(5, HOT, 5, run_digest(10, &[Some(7)]))));
+}
+
+#[test]
+fn an_unfinished_record_or_an_odd_answer_does_not_pass() {
+    finds(Violation::Incomplete, |story| story.remove("complete"));
+    finds(Violation::UnexpectedAnswer, |story| {
+        story.add(
+            "",
+            "one",
+            Entry::Surprise { request: "POST".into(), code: "not_found".into(), answer: "404".into() },
+        );
+    });
+}

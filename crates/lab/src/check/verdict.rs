@@ -1,0 +1,88 @@
+//! What the checker found.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// The first cases of a kind show its cause. Later ones mostly follow from them.
+const EXAMPLES: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Violation {
+    /// An accepted event neither committed nor failed visibly.
+    EventLost,
+    EventDoubled,
+    /// A run committed that nobody asked for, or that threw or was rejected.
+    PhantomRun,
+    /// A run saw something other than the state that its commit follows.
+    WrongRunRead,
+    /// A run used code or a config that was not installed when it committed.
+    WrongRelease,
+    /// A client was told an outcome that is not the event's.
+    WrongOutcome,
+    /// A program's events were not handled in acceptance order.
+    EventOrder,
+    /// An event failed with no cause.
+    NeedlessFailure,
+    EffectLost,
+    EffectDoubled,
+    /// An effect arrived that no committed run sent.
+    PhantomEffect,
+    EffectOrder,
+    EffectEarly,
+    /// An event had two ids, or two events had one.
+    UnstableId,
+    /// A reply was missing, doubled or wrong.
+    WrongReply,
+    /// An `onChange` run was missing, doubled or wrong.
+    WrongTrigger,
+    CommitLost,
+    CommitDoubled,
+    /// A conditional commit was taken or refused wrongly.
+    WrongCondition,
+    /// A client's read is not the state at its seq.
+    WrongRead,
+    /// A request was ordered before one that had been answered when it began.
+    RealTimeOrder,
+    UnexpectedAnswer,
+    /// The record has no read-out, as when the cluster never drained.
+    Incomplete,
+}
+
+#[derive(Debug, Default)]
+pub struct Verdict {
+    /// How many of each thing were checked, so that an idle run cannot pass for a sound one.
+    pub checked: BTreeMap<&'static str, u64>,
+    /// How often each was found, and the first cases.
+    pub violations: BTreeMap<Violation, (u64, Vec<String>)>,
+}
+
+impl Verdict {
+    pub(super) fn count(&mut self, what: &'static str) {
+        *self.checked.entry(what).or_default() += 1;
+    }
+
+    pub(super) fn flag(&mut self, violation: Violation, space: &str, detail: fmt::Arguments) {
+        let (count, examples) = self.violations.entry(violation).or_default();
+        *count += 1;
+        if examples.len() < EXAMPLES {
+            examples.push(format!("{space}: {detail}"));
+        }
+    }
+
+    pub fn into_result(self) -> anyhow::Result<Self> {
+        anyhow::ensure!(self.violations.is_empty(), "{self}");
+        Ok(self)
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let checked: Vec<_> = self.checked.iter().map(|(what, count)| format!("{count} {what}")).collect();
+        writeln!(f, "checked {}", checked.join(", "))?;
+        for (violation, (count, examples)) in &self.violations {
+            writeln!(f, "{violation:?}, {count} times:")?;
+            examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        f.write_str(if self.violations.is_empty() { "no promise was broken" } else { "PROMISES WERE BROKEN" })
+    }
+}
