@@ -1,0 +1,218 @@
+//! The gateway over a cluster that follows a script, for what a real one cannot be made to do on cue.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
+use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::program::Code;
+use tidewell_model::request::{Docs, Holder, Refusal, Request, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{ApiError, ErrorCode, Json, Message, NodeId, Now};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+const STORE: NodeId = NodeId(1);
+const EXECUTOR: NodeId = NodeId(2);
+const POST: &str = "POST /v1/spaces/s/programs/p/streams/add";
+/// The cluster's clock runs this much faster than the real one, so that timeouts pass quickly.
+const CLOCK_SPEED: u64 = 20;
+
+/// Answers each message with the script's next entry. Those after its end are lost.
+#[derive(Default)]
+struct Cluster {
+    script: Mutex<VecDeque<Result<Response, Refusal>>>,
+    received: Mutex<Vec<(NodeId, Message)>>,
+    gateway: OnceLock<Weak<Gateway>>,
+    first_loss: OnceLock<Instant>,
+}
+
+impl Backend for Cluster {
+    fn send(&self, to: NodeId, message: Message) {
+        let (Message::Call { id, .. } | Message::Query { id, .. } | Message::ClearFaults { id, .. }) =
+            message
+        else {
+            panic!("a gateway sends only calls");
+        };
+        self.received.lock().push((to, message));
+        let answer = self.script.lock().pop_front();
+        if let Some(answer) = answer {
+            self.gateway.get().unwrap().upgrade().unwrap().on_reply(id, answer);
+        } else {
+            self.first_loss.get_or_init(Instant::now);
+        }
+    }
+
+    /// It stands still until a message is lost, so that a slow machine causes no timeout.
+    fn now(&self) -> Now {
+        Now {
+            mono: self.first_loss.get().map_or(0, |at| at.elapsed().as_millis() as u64 * CLOCK_SPEED),
+            wall: 0,
+        }
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        Arc::default()
+    }
+
+    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>> {
+        Box::pin(std::future::pending())
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        Err("still recovering".into())
+    }
+
+    fn compile(&self, _: &str) -> Result<Code, CompileError> {
+        unreachable!("these tests deploy nothing")
+    }
+}
+
+struct Rig {
+    cluster: Arc<Cluster>,
+    address: SocketAddr,
+    token: String,
+}
+
+impl Rig {
+    async fn new<const N: usize>(allow_faults: bool, script: [Result<Response, Refusal>; N]) -> Self {
+        let cluster = Arc::new(Cluster { script: Mutex::new(script.into()), ..Cluster::default() });
+        let token_key = TokenKey::from_cluster_secret(b"a secret for tests");
+        let token = token_key.sign(&Claims::admin(1));
+        let config = Config { boot: 7, token_key, allow_faults };
+        let gateway = Gateway::new(config, cluster.clone(), Default::default());
+        cluster.gateway.set(Arc::downgrade(&gateway)).unwrap();
+        let (range, replicas) = (HashRange::ALL, vec![STORE]);
+        gateway.learn(&Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(STORE) });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(gateway.serve(listener));
+        Self { cluster, address, token }
+    }
+
+    /// `rest` is further header lines, and then the body if there is one.
+    async fn exchange(&self, line: &str, rest: &str) -> String {
+        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        let head =
+            format!("{line} HTTP/1.1\r\nAuthorization: Bearer {}\r\nConnection: close\r\n", self.token);
+        stream.write_all(format!("{head}{rest}\r\n").as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        reply
+    }
+
+    fn received(&self) -> Vec<(NodeId, Message)> {
+        self.cluster.received.lock().clone()
+    }
+}
+
+fn event(result: Option<u32>) -> Result<Response, Refusal> {
+    let id = EventId::Local { space: "s".parse().unwrap(), seq: 4 };
+    Ok(Response::Event(EventStatus { id, seq: 4, finished: result.map(|result| (Ok(Json::of(&result)), 5)) }))
+}
+
+#[track_caller]
+fn assert_has(reply: &str, parts: &[&str]) {
+    assert!(parts.iter().all(|part| reply.contains(part)), "expected {parts:?} in {reply}");
+}
+
+#[tokio::test]
+async fn a_wait_posts_once_and_then_asks_in_slices() {
+    let busy = Err(ApiError::new(ErrorCode::Overloaded, "busy").into());
+    let rig = Rig::new(false, [event(None), event(None), busy, event(Some(9))]).await;
+    let reply = rig.exchange(&format!("{POST}?wait=600"), "").await;
+    assert_has(&reply, &["200 OK", r#"{"id":"s~4","seq":4,"status":"done","result":9,"commitSeq":5}"#]);
+    let kinds = rig.received().into_iter().map(|(_, message)| match message {
+        Message::Call { request: Request::Post { wait: 500, .. }, .. } => "post",
+        Message::Call { request: Request::Event { wait: 500, .. }, .. } => "event",
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(kinds.collect::<Vec<_>>(), ["post", "event", "event", "event"]);
+}
+
+#[tokio::test]
+async fn an_accepted_event_is_reported_so_although_the_cluster_falls_silent() {
+    let rig = Rig::new(false, [event(None)]).await;
+    assert_has(&rig.exchange(&format!("{POST}?wait=1"), "").await, &["202 Accepted", r#""id":"s~4""#]);
+}
+
+#[tokio::test]
+async fn a_post_of_unknown_fate_is_sent_again_only_with_a_key() {
+    let rig = Rig::new(false, [Err(Refusal::Unsure), event(None)]).await;
+    assert_has(&rig.exchange(POST, "Idempotency-Key: k\r\n").await, &["202 Accepted"]);
+    assert_eq!(rig.received().len(), 2);
+
+    let rig = Rig::new(false, [Err(Refusal::Unsure), event(None)]).await;
+    assert_has(&rig.exchange(POST, "").await, &["503", "retry-after: 1", r#""retryable":true"#]);
+    assert_eq!(rig.received().len(), 1);
+}
+
+#[tokio::test]
+async fn a_silent_cluster_gives_503() {
+    let rig = Rig::new(false, []).await;
+    assert_has(&rig.exchange("GET /v1/spaces/s/docs/a", "").await, &["503", r#""code":"unavailable""#]);
+    assert_has(&rig.exchange("GET /readyz", "").await, &["503", "still recovering"]);
+}
+
+#[tokio::test]
+async fn a_derived_read_asks_the_store_again_when_the_lease_has_moved() {
+    let holder = |epoch| Ok(Response::AskExecutor(Holder { node: EXECUTOR, boot: 1, epoch, seq: 3 }));
+    let docs = Ok(Response::Docs(Docs { seq: 3, docs: Vec::new(), more: false }));
+    let rig = Rig::new(false, [holder(1), Err(Refusal::Elsewhere(None)), holder(2), docs]).await;
+    let reply = rig.exchange("GET /v1/spaces/s/docs?prefix=@p/", "").await;
+    assert_has(&reply, &[r#"{"seq":3,"docs":[],"next":null}"#]);
+    let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
+    assert_eq!(targets, [STORE, EXECUTOR, STORE, EXECUTOR]);
+}
+
+#[tokio::test]
+async fn clearing_faults_visits_every_shard_and_needs_the_flag() {
+    let script = || [9, 99, u64::MAX].map(|last| Ok(Response::FaultsCleared(last)));
+    let rig = Rig::new(true, script()).await;
+    assert_has(&rig.exchange("DELETE /v1/faults", "").await, &["200 OK"]);
+    let hashes = rig.received().into_iter().map(|(_, message)| match message {
+        Message::ClearFaults { hash, .. } => hash,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(hashes.collect::<Vec<_>>(), [0, 10, 100]);
+
+    let rig = Rig::new(false, script()).await;
+    for line in ["DELETE /v1/faults", "POST /v1/faults"] {
+        assert_has(&rig.exchange(line, "").await, &["403", "--allow-faults"]);
+    }
+    assert_eq!(rig.received(), []);
+}
+
+#[tokio::test]
+async fn a_huge_body_is_refused_before_it_is_sent() {
+    let rig = Rig::new(false, []).await;
+    assert_has(&rig.exchange(POST, "Content-Length: 5000000000\r\n").await, &["413", "the limit is 262144"]);
+    assert_eq!(rig.received(), []);
+}
+
+#[tokio::test]
+async fn a_chunked_body_is_joined_and_bounded() {
+    let chunked = |chunks: &[&str]| {
+        let body: String = chunks.iter().map(|chunk| format!("{:x}\r\n{chunk}\r\n", chunk.len())).collect();
+        format!("Transfer-Encoding: chunked\r\n\r\n{body}0\r\n")
+    };
+    let rig = Rig::new(false, [event(None)]).await;
+    assert_has(&rig.exchange(POST, &chunked(&[" ".repeat(100_000).as_str(); 20])).await, &["413"]);
+    assert_has(&rig.exchange(POST, &chunked(&["\u{feff}[1,", " 2]"])).await, &["202"]);
+    let [(_, Message::Call { request: Request::Post { payload, .. }, .. })] = &rig.received()[..] else {
+        panic!("{:?}", rig.received());
+    };
+    assert_eq!(payload.to_string(), "[1,2]");
+}
+
+#[tokio::test]
+async fn a_huge_head_is_refused() {
+    let rig = Rig::new(false, []).await;
+    assert_has(&rig.exchange(POST, &format!("Padding: {}\r\n", "x".repeat(200_000))).await, &["431"]);
+}
