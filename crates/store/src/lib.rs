@@ -1,7 +1,16 @@
-//! The rules of a shard.
+//! The rules of a shard. They run on its leader alone, against a transaction whose writes the
+//! followers apply as bytes. Nothing here does I/O or reads a clock.
+//!
+//! - `format`: the keys and rows that are stored.
+//! - `rules`: what each request does to one space, as an edit that takes effect whole or not at all.
+//! - `shard`: what the leader keeps in memory: leases to watch, turns, waiters, and work that falls due.
+//! - `serve`: everything that only reads, answered from a snapshot on any thread.
 
 mod context;
 mod executors;
+mod format;
+mod problem;
+mod rules;
 mod serve;
 mod shard;
 mod stats;

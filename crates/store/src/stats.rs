@@ -2,20 +2,43 @@
 
 use tidewell_model::SpaceHash;
 
-/// Counts since the shard was opened. They include work that has yet to commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters {
-    pub events_posted: u64,
-    pub events_done: u64,
-    pub events_failed: u64,
-    pub effects_accepted: u64,
-    pub direct_commits: u64,
-    pub waves_committed: u64,
-    pub waves_refused: u64,
-    pub turns_taken: u64,
-    pub leases_granted: u64,
-    pub leases_revoked: u64,
-    pub overload_refusals: u64,
+macro_rules! counters {
+    ($($name:ident: $help:literal,)*) => {
+        /// Counts since the shard was opened. They include work that has yet to commit.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct Counters {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        impl Counters {
+            /// Each counter's name, description and value.
+            pub fn named(&self) -> [(&'static str, &'static str, u64); [$($help),*].len()] {
+                [$((stringify!($name), $help, self.$name)),*]
+            }
+        }
+
+        impl std::ops::Add for Counters {
+            type Output = Self;
+
+            fn add(self, other: Self) -> Self {
+                Self { $($name: self.$name + other.$name),* }
+            }
+        }
+    };
+}
+
+counters! {
+    events_posted: "Events accepted from clients",
+    events_done: "Events that their handlers completed or rejected",
+    events_failed: "Events and effects that were listed as failures",
+    effects_accepted: "Outbox rows taken in by their target space",
+    direct_commits: "Direct writes by clients",
+    waves_committed: "Waves that committed",
+    waves_refused: "Waves refused for a conflict or as invalid",
+    turns_taken: "Times that an executor made direct writes wait",
+    leases_granted: "Leases granted",
+    leases_revoked: "Leases taken from their holders",
+    overload_refusals: "Requests refused because of a backlog",
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,0 +1,73 @@
+//! The one row that every write to a space rewrites.
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::request::Holder;
+use tidewell_model::wave::WaveFate;
+use tidewell_model::{Epoch, Millis, Seq, UnixMs};
+
+use crate::executors::Lessee;
+
+/// All that a new leader needs to know about a space, and the floors from which its queues are read.
+/// The default is a space that has never been written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub seq: Seq,
+    pub epoch: Epoch,
+    pub lease: Option<Lessee>,
+    /// The last wave of this epoch.
+    pub last_wave: Option<WaveFate>,
+
+    pub pending_events: u64,
+    /// The seq of the oldest pending event, if there is one.
+    pub first_event: Seq,
+
+    /// The weight of the change rows that no wave has consumed.
+    pub change_weight: u64,
+    /// No change row is left at or below this seq.
+    pub change_floor: Seq,
+    /// The last unconsumed change that may bear on derived values, or 0.
+    pub derived_change: Seq,
+    pub stale_count: u64,
+    pub deriving_programs: u64,
+    pub triggering_programs: u64,
+
+    pub outbox_rows: u64,
+    pub timers: u64,
+    /// No timer is due before this.
+    pub next_timer: Option<UnixMs>,
+
+    // The last number given to a row of each kind.
+    pub last_timer: u64,
+    pub last_failure: u64,
+    pub last_log: u64,
+
+    /// The shard's age clock at the last write.
+    pub age: Millis,
+    /// No key or receipt has an earlier stamp.
+    pub oldest_stamp: Option<Millis>,
+    pub has_faults: bool,
+}
+
+impl Header {
+    /// Whether the space must have a lease holder.
+    pub fn has_work(&self) -> bool {
+        self.pending_events > 0 || self.outbox_rows > 0 || self.derived_change > 0
+    }
+
+    /// Whether the holder has something left to do. It may give up stale values that it cannot compute.
+    pub fn is_busy(&self) -> bool {
+        self.has_work() || (self.lease.is_some() && self.stale_count > 0)
+    }
+
+    pub fn derived_values_are_current(&self) -> bool {
+        self.derived_change == 0 && self.stale_count == 0
+    }
+
+    pub fn is_leased_at(&self, epoch: Epoch) -> bool {
+        self.lease.is_some() && self.epoch == epoch
+    }
+
+    pub fn holder(&self) -> Option<Holder> {
+        self.lease.map(|Lessee { node, boot }| Holder { node, boot, epoch: self.epoch, seq: self.seq })
+    }
+}

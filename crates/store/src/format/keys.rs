@@ -1,0 +1,145 @@
+//! Keys: the space's hash, its name, the tag of a family of rows, and the row's own key.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use tidewell_model::event::EventId;
+use tidewell_model::storage::Table;
+use tidewell_model::{CodeHash, DocId, Name, SpaceHash, Text};
+
+/// The rows of one kind in a space: each a `Row`, under a `Key`.
+pub struct Family<Key, Row> {
+    pub table: Table,
+    pub tag: u8,
+    /// What errors call such a row.
+    pub kind: &'static str,
+    types: PhantomData<fn(Key) -> Row>,
+}
+
+impl<Key, Row> Family<Key, Row> {
+    pub const fn new(table: Table, tag: u8, kind: &'static str) -> Self {
+        Self { table, tag, kind, types: PhantomData }
+    }
+}
+
+/// What all of a space's keys start with, and the whole key of its header.
+#[derive(Clone, Debug)]
+pub struct SpacePrefix(Bytes);
+
+impl SpacePrefix {
+    pub fn of(space: &Name) -> Self {
+        let mut bytes = space.space_hash().to_be_bytes().to_vec();
+        space.write(&mut bytes);
+        Self(bytes.into())
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    /// `part` is a row's key, or the start of several.
+    pub fn key(&self, tag: u8, part: &impl KeyPart) -> Vec<u8> {
+        let mut key = Vec::with_capacity(self.0.len() + 1 + part.size());
+        key.extend_from_slice(&self.0);
+        key.push(tag);
+        part.write(&mut key);
+        key
+    }
+}
+
+pub fn space_of_header_key(key: &[u8]) -> Option<Name> {
+    name_in(key.get(size_of::<SpaceHash>()..)?)
+}
+
+/// The name that a row's key consists of.
+pub fn name_in(key: &[u8]) -> Option<Name> {
+    Name::new(str::from_utf8(key.strip_suffix(&[0])?).ok()?).ok()
+}
+
+/// The number that a row's key starts with.
+pub fn number_in(key: &[u8]) -> Option<u64> {
+    key.first_chunk().copied().map(u64::from_be_bytes)
+}
+
+/// The first key after all those that start with `prefix`, which must hold a byte below 255.
+pub fn successor(mut prefix: Vec<u8>) -> Vec<u8> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("a space's name is ASCII");
+    prefix.truncate(last + 1);
+    prefix[last] += 1;
+    prefix
+}
+
+/// Part of a key, written so that byte order is the value's order.
+pub trait KeyPart {
+    fn size(&self) -> usize;
+    fn write(&self, key: &mut Vec<u8>);
+}
+
+/// Parts that are written as they are. One whose length varies must come last.
+macro_rules! plain_key_part {
+    ($type:ty, |$value:ident| $bytes:expr) => {
+        impl KeyPart for $type {
+            fn size(&self) -> usize {
+                let $value = self;
+                $bytes.len()
+            }
+            fn write(&self, key: &mut Vec<u8>) {
+                let $value = self;
+                key.extend_from_slice(&$bytes[..]);
+            }
+        }
+    };
+}
+
+plain_key_part!((), |_unit| b"");
+plain_key_part!(u8, |byte| [*byte]);
+plain_key_part!(u16, |number| number.to_be_bytes());
+plain_key_part!(u64, |number| number.to_be_bytes());
+plain_key_part!(CodeHash, |hash| hash.0);
+plain_key_part!(DocId, |id| id.as_bytes());
+plain_key_part!(Text, |text| text.as_bytes());
+plain_key_part!(&[u8], |bytes| bytes);
+
+/// No name holds a zero byte, so one ends it.
+impl KeyPart for Name {
+    fn size(&self) -> usize {
+        self.len() + 1
+    }
+
+    fn write(&self, key: &mut Vec<u8>) {
+        key.extend_from_slice(self.as_bytes());
+        key.push(0);
+    }
+}
+
+/// A local id is written without its space, so check that first.
+impl KeyPart for EventId {
+    fn size(&self) -> usize {
+        match self {
+            Self::Local { seq, .. } => 1 + seq.size(),
+            Self::Effect { source, target, number } => source.size() + target.size() + number.size(),
+        }
+    }
+
+    fn write(&self, key: &mut Vec<u8>) {
+        match self {
+            Self::Local { seq, .. } => (0u8, *seq).write(key),
+            Self::Effect { source, target, number } => {
+                source.write(key);
+                target.write(key);
+                number.write(key);
+            }
+        }
+    }
+}
+
+impl<First: KeyPart, Second: KeyPart> KeyPart for (First, Second) {
+    fn size(&self) -> usize {
+        self.0.size() + self.1.size()
+    }
+
+    fn write(&self, key: &mut Vec<u8>) {
+        self.0.write(key);
+        self.1.write(key);
+    }
+}

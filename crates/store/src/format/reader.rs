@@ -1,0 +1,110 @@
+//! Typed reads of one space's rows.
+
+use serde::de::DeserializeOwned;
+use tidewell_model::Name;
+use tidewell_model::storage::{Scan, Table, View};
+
+use super::{Family, Header, KeyPart, SpacePrefix, decode, successor};
+use crate::problem::{Problem, Result};
+
+/// Some of a family's rows, by their own keys.
+#[derive(Clone, Debug, Default)]
+pub struct Span {
+    prefix: Vec<u8>,
+    start: Vec<u8>,
+    end: Option<Vec<u8>>,
+    reverse: bool,
+}
+
+fn bytes_of(part: &impl KeyPart) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(part.size() + 1);
+    part.write(&mut bytes);
+    bytes
+}
+
+impl Span {
+    pub fn all() -> Self {
+        Self::default()
+    }
+
+    pub fn under(prefix: &impl KeyPart) -> Self {
+        Self { prefix: bytes_of(prefix), ..Self::all() }
+    }
+
+    pub fn from(self, first: &impl KeyPart) -> Self {
+        Self { start: bytes_of(first), ..self }
+    }
+
+    pub fn after(mut self, key: Option<&impl KeyPart>) -> Self {
+        if let Some(key) = key {
+            self.start = bytes_of(key);
+            self.start.push(0);
+        }
+        self
+    }
+
+    pub fn before(self, key: Option<&impl KeyPart>) -> Self {
+        Self { end: key.map(bytes_of), ..self }
+    }
+
+    pub fn reversed(self, reverse: bool) -> Self {
+        Self { reverse, ..self }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub view: &'a dyn View,
+    pub space: &'a Name,
+    pub prefix: &'a SpacePrefix,
+}
+
+impl Reader<'_> {
+    pub fn header(&self) -> Result<Header> {
+        match self.view.get(Table::Spaces, self.prefix.bytes())? {
+            Some(bytes) => decode(&bytes).ok_or(Problem::Malformed("header of a space")),
+            None => Ok(Header::default()),
+        }
+    }
+
+    pub fn get<K: KeyPart, R: DeserializeOwned>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
+        let bytes = self.view.get(family.table, &self.prefix.key(family.tag, key))?;
+        bytes.map(|bytes| family.decode(&bytes)).transpose()
+    }
+
+    /// Visits each row's own key and its bytes, for as long as `visit` returns true.
+    pub fn scan<K, R>(
+        &self,
+        family: &Family<K, R>,
+        span: &Span,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool>,
+    ) -> Result<()> {
+        let whole_key = |part: &[u8]| self.prefix.key(family.tag, &part);
+        let start = whole_key(span.start.as_slice().max(span.prefix.as_slice()));
+        let mut end = successor(whole_key(&span.prefix));
+        if let Some(bound) = &span.end {
+            end = end.min(whole_key(bound));
+        }
+        if start >= end {
+            return Ok(());
+        }
+        let shared = self.prefix.bytes().len() + 1;
+        let scan = Scan { table: family.table, start: &start, end: Some(&end), reverse: span.reverse };
+        let mut last = Ok(true);
+        self.view.scan(scan, &mut |key, row| {
+            last = visit(&key[shared..], row);
+            matches!(last, Ok(true))
+        })?;
+        last.map(drop)
+    }
+}
+
+impl<K, R: DeserializeOwned> Family<K, R> {
+    pub fn decode(&self, bytes: &[u8]) -> Result<R> {
+        decode(bytes).ok_or_else(|| self.malformed())
+    }
+
+    pub fn malformed(&self) -> Problem {
+        Problem::Malformed(self.kind)
+    }
+}

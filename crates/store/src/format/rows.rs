@@ -1,0 +1,125 @@
+//! Every family of rows, and the row types that the model does not already define.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
+use tidewell_model::feed::Change;
+use tidewell_model::load::Versioned;
+use tidewell_model::outbox::{Letter, OutboxRow};
+use tidewell_model::program::{Code, Manifest, Program};
+use tidewell_model::request::{LoadFault, LogEntry};
+use tidewell_model::storage::Table::{Data, History, Queues};
+use tidewell_model::wave::GraphNode;
+use tidewell_model::{CodeHash, DocId, Millis, Name, Seq, Text, UnixMs};
+
+use super::Family;
+
+pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
+pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
+pub const GRAPH: Family<DocId, GraphNode> = Family::new(Data, b'g', "graph node");
+pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
+pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
+pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
+/// By source: the number of the last outbox row taken from it.
+pub const MARKS: Family<Name, u64> = Family::new(Data, b'm', "delivery mark");
+/// By target.
+pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
+pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
+pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
+/// By program, then [`timer_name`].
+pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
+pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
+
+pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
+pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
+/// By target and number.
+pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
+pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
+
+/// By the length of the user's name, that name, and the key.
+pub const KEYS: Family<(u16, (Text, Text)), KeyUse> = Family::new(History, b'k', "idempotency key");
+pub const RECEIPTS: Family<EventId, Receipt> = Family::new(History, b'r', "outcome");
+/// By a line's number modulo [`LOG_LINES`].
+pub const LOGS: Family<u64, LogEntry> = Family::new(History, b'l', "log line");
+
+pub const LOG_LINES: u64 = 1_000;
+
+/// Where the value with this id, or those under this prefix, lie.
+pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
+    if id.starts_with('@') { &DERIVED } else { &DOCS }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Installed {
+    /// The seq of its first deploy. Timers set earlier belong to a removed program of the same name.
+    pub since: Seq,
+    pub program: Program,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CodeUse {
+    pub programs: u64,
+    pub manifest: Manifest,
+}
+
+/// The outbox for one target holds the rows `delivered + 1 ..= last`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OutboxEnds {
+    pub delivered: u64,
+    pub last: u64,
+}
+
+/// A failure, with what a retry needs besides.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailureRow {
+    pub failure: Failure,
+    pub source: Source,
+    pub key: Option<Text>,
+}
+
+/// When a timer is due, and its number.
+pub type TimerKey = (UnixMs, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timer {
+    pub set_at: Seq,
+    pub sender: Name,
+    pub key: Option<Text>,
+    pub target: Name,
+    pub hops: u8,
+    pub letter: Letter,
+}
+
+/// Names a timer among its program's: by the program's key, or else by its number.
+pub fn timer_name(key: Option<&Text>, number: u64) -> (u8, Text) {
+    key.map_or_else(|| (0, number.to_string().into()), |key| (1, key.clone()))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub prefix: Text,
+    pub mode: LoadFault,
+    pub injected_at: UnixMs,
+}
+
+// The two kinds of row that expire both start with their stamp, a reading of the shard's age clock.
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyUse {
+    pub stamp: Millis,
+    /// A hash of the request.
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    /// The event's or the commit's seq, or the message that a commit was refused with.
+    pub answer: Result<Seq, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub stamp: Millis,
+    pub seq: Seq,
+    pub user: Option<Text>,
+    /// `None` while a retry is pending.
+    pub finished: Option<(Outcome, Seq)>,
+}

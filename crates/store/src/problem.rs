@@ -1,0 +1,51 @@
+//! Why a request could not be carried out.
+
+use tidewell_model::storage::ReadError;
+use tidewell_model::{ApiError, ErrorCode};
+
+pub type Result<T> = std::result::Result<T, Problem>;
+
+#[derive(Debug)]
+pub enum Problem {
+    /// The rules forbid it.
+    Refused(ApiError),
+    /// This copy's disk failed. Another copy may do better.
+    Disk(ReadError),
+    /// A row of this kind was read, but makes no sense.
+    Malformed(&'static str),
+}
+
+impl Problem {
+    pub fn refused(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self::Refused(ApiError::new(code, message))
+    }
+
+    pub fn not_found(message: impl Into<String>) -> Self {
+        Self::refused(ErrorCode::NotFound, message)
+    }
+
+    /// The error to show once no other copy is left to try.
+    pub fn into_error(self) -> ApiError {
+        match self {
+            Self::Refused(error) => error,
+            Self::Disk(error) => ApiError::new(ErrorCode::LoadFailed, error.to_string()),
+            Self::Malformed(kind) => {
+                ApiError::new(ErrorCode::LoadFailed, format!("a stored {kind} is malformed"))
+            }
+        }
+    }
+}
+
+impl From<ReadError> for Problem {
+    fn from(error: ReadError) -> Self {
+        Self::Disk(error)
+    }
+}
+
+/// For a row that is about to be replaced or deleted, where a malformed one must not stand in the way.
+pub fn absent_if_malformed<T>(row: Result<Option<T>>) -> Result<Option<T>> {
+    match row {
+        Err(Problem::Malformed(_)) => Ok(None),
+        other => other,
+    }
+}

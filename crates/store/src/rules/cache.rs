@@ -1,0 +1,105 @@
+//! The rows of one space that its leader keeps decoded, so that a post or a wave reads no engine.
+//! All of it is a copy of stored state, and may be dropped between any two requests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewell_model::event::Event;
+use tidewell_model::{HashMap, Name, Seq};
+
+use super::changes::Touched;
+use super::queue::event_weight;
+use super::triggers::Triggers;
+use crate::format::rows::{Installed, OutboxEnds};
+
+/// A space may exchange effects with thousands of others, most of them rarely.
+const PARTNERS: usize = 64;
+const PARTNER_BYTES: usize = 64;
+const PROGRAM_BYTES: usize = 384;
+
+#[derive(Debug, Default)]
+pub struct Cache {
+    /// Some of the pending events.
+    events: BTreeMap<Seq, Box<Event>>,
+    programs: HashMap<Name, Arc<Installed>>,
+    /// The size of those two.
+    row_bytes: usize,
+    pub(super) marks: Partners<u64>,
+    pub(super) outbox_ends: Partners<OutboxEnds>,
+    /// All unconsumed changes, once they have been needed.
+    pub(super) changes: Option<Changes>,
+    pub(super) triggers: Option<Triggers>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Changes {
+    pub rows: VecDeque<Touched>,
+    pub bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Partners<T>(HashMap<Name, T>);
+
+impl<T: Copy> Partners<T> {
+    pub fn get(&self, space: &Name) -> Option<T> {
+        self.0.get(space).copied()
+    }
+
+    pub fn set(&mut self, space: &Name, value: T) {
+        if self.0.len() >= PARTNERS && !self.0.contains_key(space) {
+            self.0.clear();
+        }
+        self.0.insert(space.clone(), value);
+    }
+}
+
+fn program_weight(row: &Installed) -> usize {
+    let program = &row.program;
+    let names = program.manifest.streams.len() + program.manifest.derived.len() + program.accept_from.len();
+    PROGRAM_BYTES + program.config.byte_len() + names * size_of::<Name>()
+}
+
+impl Cache {
+    pub fn bytes(&self) -> usize {
+        self.row_bytes
+            + (self.marks.0.len() + self.outbox_ends.0.len()) * PARTNER_BYTES
+            + self.changes.as_ref().map_or(0, |changes| changes.bytes)
+            + self.triggers.as_ref().map_or(0, Triggers::bytes)
+    }
+
+    pub(super) fn keep_event(&mut self, event: &Event, limit: usize) {
+        if self.row_bytes < limit {
+            self.row_bytes += event_weight(event);
+            self.events.insert(event.seq, Box::new(event.clone()));
+        }
+    }
+
+    pub(super) fn event(&self, seq: Seq) -> Option<&Event> {
+        self.events.get(&seq).map(Box::as_ref)
+    }
+
+    pub(super) fn take_event(&mut self, seq: Seq) -> Option<Event> {
+        let event = self.events.remove(&seq)?;
+        self.row_bytes -= event_weight(&event);
+        Some(*event)
+    }
+
+    /// The oldest pending event's seq, if all `pending` of them are here.
+    pub(super) fn first_event(&self, pending: u64) -> Option<Seq> {
+        self.events.keys().next().copied().filter(|_| self.events.len() as u64 == pending)
+    }
+
+    pub(super) fn program(&self, name: &Name) -> Option<Arc<Installed>> {
+        self.programs.get(name).cloned()
+    }
+
+    pub(super) fn set_program(&mut self, name: &Name, row: Option<Arc<Installed>>, limit: usize) {
+        if let Some(old) = self.programs.remove(name) {
+            self.row_bytes -= program_weight(&old);
+        }
+        if let Some(row) = row.filter(|_| self.row_bytes < limit) {
+            self.row_bytes += program_weight(&row);
+            self.programs.insert(name.clone(), row);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! One request's change to one space.
+//!
+//! An edit works on a copy of the header and collects its writes, so one that fails is simply dropped
+//! and leaves nothing behind. It does change the space's cache, which is dropped with it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_model::event::EventStatus;
+use tidewell_model::feed::FeedItem;
+use tidewell_model::storage::Table;
+use tidewell_model::{HashMap, Millis, Name, Now, Seq};
+
+use super::Cache;
+use super::outbox::Outgoing;
+use crate::format::{Family, Header, KeyPart, Reader, encode};
+use crate::problem::{Problem, Result};
+use crate::{Counters, Executors};
+
+/// What an edit needs to know of the world outside its space.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub now: Now,
+    /// The shard's age clock: see the `expiry` module.
+    pub age: Millis,
+    pub retention: Millis,
+    /// The most that one space may cache.
+    pub cache_bytes: usize,
+    pub executors: &'a Executors,
+}
+
+/// `None` deletes.
+pub type RawWrite = (Table, Bytes, Option<Bytes>);
+
+pub struct Edit<'a> {
+    pub(super) setting: Setting<'a>,
+    /// The space as it was before this edit.
+    pub stored: Reader<'a>,
+    pub header: Header,
+    pub(super) cache: &'a mut Cache,
+    pub(super) counters: Counters,
+    pub(super) outgoing: BTreeMap<Name, Outgoing>,
+    pub(super) items: Vec<FeedItem>,
+    pub(super) finished: Vec<EventStatus>,
+    /// Sends the holder a feed even if the seq has not risen.
+    pub(super) repeat_feed: bool,
+    pub(super) nudge: bool,
+    before: Header,
+    writes: Vec<RawWrite>,
+    /// Where each key was last written, among the first `indexed` writes. Most edits never need it.
+    index: HashMap<(Table, Bytes), usize>,
+    indexed: usize,
+}
+
+/// An edit that succeeded, for the shard to apply.
+pub struct Edited {
+    pub header: Header,
+    pub writes: Vec<RawWrite>,
+    /// What to tell the holder, if anything.
+    pub feed: Option<Vec<FeedItem>>,
+    pub nudge: bool,
+    pub finished: Vec<EventStatus>,
+    pub counters: Counters,
+}
+
+impl<'a> Edit<'a> {
+    pub fn new(
+        setting: Setting<'a>,
+        stored: Reader<'a>,
+        header: Header,
+        cache: &'a mut Cache,
+        counters: Counters,
+    ) -> Self {
+        Self {
+            setting,
+            stored,
+            header,
+            cache,
+            counters,
+            outgoing: BTreeMap::new(),
+            items: Vec::new(),
+            finished: Vec::new(),
+            repeat_feed: false,
+            nudge: false,
+            before: header,
+            writes: Vec::new(),
+            index: HashMap::default(),
+            indexed: 0,
+        }
+    }
+
+    /// Completes the edit. Work gets a holder here, in the write that brings it.
+    pub fn finish(mut self) -> Edited {
+        self.flush_outbox();
+        if self.header.has_work() {
+            self.ensure_holder();
+        }
+        if self.header != self.before || !self.writes.is_empty() {
+            self.header.age = self.setting.age;
+            self.writes.push((Table::Spaces, self.stored.prefix.bytes().clone(), Some(encode(&self.header))));
+        }
+        let has_news = self.has_raised_seq() || self.header.epoch > self.before.epoch;
+        Edited {
+            header: self.header,
+            writes: self.writes,
+            feed: (has_news || self.repeat_feed).then_some(self.items),
+            nudge: self.nudge,
+            finished: self.finished,
+            counters: self.counters,
+        }
+    }
+
+    /// Gives the edit up, and forgets whatever it may have put into the cache.
+    pub fn abort(self, problem: &Problem) {
+        if !self.writes.is_empty() || !matches!(problem, Problem::Refused(_)) {
+            *self.cache = Cache::default();
+        }
+    }
+
+    pub(super) fn space(&self) -> &'a Name {
+        self.stored.space
+    }
+
+    pub(super) fn next_seq(&mut self) -> Seq {
+        self.header.seq += 1;
+        self.header.seq
+    }
+
+    pub(super) fn has_raised_seq(&self) -> bool {
+        self.header.seq > self.before.seq
+    }
+
+    /// Reads a row as this edit has left it so far.
+    pub(super) fn get<K: KeyPart, R: DeserializeOwned>(
+        &mut self,
+        family: &Family<K, R>,
+        key: &K,
+    ) -> Result<Option<R>> {
+        for (at, (table, key, _)) in self.writes.iter().enumerate().skip(self.indexed) {
+            self.index.insert((*table, key.clone()), at);
+        }
+        self.indexed = self.writes.len();
+        match self.index.get(&(family.table, self.whole_key(family, key))) {
+            Some(&at) => self.writes[at].2.as_ref().map(|bytes| family.decode(bytes)).transpose(),
+            None => self.stored.get(family, key),
+        }
+    }
+
+    pub(super) fn put<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
+        self.writes.push((family.table, self.whole_key(family, key), Some(encode(row))));
+    }
+
+    pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
+        self.writes.push((family.table, self.whole_key(family, key), None));
+    }
+
+    /// Deletes a row by the key that a scan gave.
+    pub(super) fn delete_scanned<K, R>(&mut self, family: &Family<K, R>, key: &[u8]) {
+        self.writes.push((family.table, self.whole_key(family, &key), None));
+    }
+
+    pub(super) fn written_bytes(&self) -> usize {
+        self.writes.iter().map(|(_, key, row)| key.len() + row.as_ref().map_or(0, Bytes::len)).sum()
+    }
+
+    fn whole_key<K, R>(&self, family: &Family<K, R>, key: &impl KeyPart) -> Bytes {
+        self.stored.prefix.key(family.tag, key).into()
+    }
+}

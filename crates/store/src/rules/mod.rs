@@ -1,0 +1,28 @@
+//! What each request does to one space. Every rule is a method of [`Edit`].
+
+mod cache;
+mod changes;
+mod commit;
+mod deliver;
+mod deploy;
+mod edit;
+mod expiry;
+mod faults;
+mod idempotency;
+mod lease;
+mod logs;
+mod outbox;
+mod outcomes;
+mod post;
+mod queue;
+mod timers;
+mod triggers;
+mod wave;
+
+pub use cache::Cache;
+pub use deploy::no_such_program;
+pub use edit::{Edit, Setting};
+pub use expiry::Sweep;
+pub use outcomes::{find_event, no_such_event};
+pub use post::Post;
+pub use queue::{decode_event, event_weight};

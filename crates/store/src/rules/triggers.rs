@@ -1,0 +1,170 @@
+//! `onChange`: the events that a commit causes, queued by that same commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidewell_model::event::Source;
+use tidewell_model::wave::{DerivedValue, is_under};
+use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
+
+use super::Edit;
+use crate::format::rows::{Installed, PROGRAMS, values_of};
+use crate::format::{Span, decode, name_in};
+use crate::problem::{Problem, Result, absent_if_malformed};
+
+/// The most that one commit's events may weigh, so that its log entry fits into a message.
+const MAX_WEIGHT: usize = 32 << 20;
+const EVENT_WEIGHT: usize = 128;
+const TRIGGER_BYTES: usize = 64;
+
+/// The `onChange` prefixes of a space's programs.
+#[derive(Debug, Default)]
+pub(super) struct Triggers {
+    /// By length first, so that matching an id costs one look-up for each length in use.
+    programs: BTreeMap<usize, BTreeMap<Text, BTreeSet<Name>>>,
+    count: usize,
+}
+
+impl Triggers {
+    pub fn bytes(&self) -> usize {
+        self.count * TRIGGER_BYTES
+    }
+
+    pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
+        for prefix in prefixes {
+            let programs = self.programs.entry(prefix.len()).or_default().entry(prefix.clone()).or_default();
+            self.count += usize::from(programs.insert(program.clone()));
+        }
+    }
+
+    pub fn remove(&mut self, program: &Name, prefixes: &[Text]) {
+        for prefix in prefixes {
+            let Some(of_length) = self.programs.get_mut(&prefix.len()) else { continue };
+            let Some(programs) = of_length.get_mut(prefix) else { continue };
+            self.count -= usize::from(programs.remove(program));
+            if programs.is_empty() {
+                of_length.remove(prefix);
+            }
+        }
+    }
+
+    fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (&'a Text, &'a Name)> {
+        self.programs
+            .range(..=id.len())
+            .filter_map(|(&length, of_length)| of_length.get_key_value(id.get(..length)?))
+            .filter(|(prefix, _)| is_under(id, prefix))
+            .flat_map(|(prefix, programs)| programs.iter().map(move |program| (prefix, program)))
+    }
+}
+
+struct Firing {
+    program: Name,
+    prefix: Text,
+    payload: Json,
+    hops: u8,
+}
+
+/// The triggers that one commit has fired so far.
+#[derive(Default)]
+pub(super) struct Firings {
+    fired: Vec<Firing>,
+    weight: usize,
+    /// The first that did not fit. It stands for all that follow.
+    overflow: Option<Firing>,
+}
+
+fn overflow_message() -> String {
+    format!("one commit's onChange events exceed the limit of {} MiB", MAX_WEIGHT >> 20)
+}
+
+impl Firings {
+    pub fn is_empty(&self) -> bool {
+        self.fired.is_empty()
+    }
+
+    pub fn check_limit(&self) -> Result<()> {
+        match self.overflow {
+            Some(_) => Err(Problem::refused(ErrorCode::LimitExceeded, overflow_message())),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A derived value that holds an error is shown as absent.
+#[derive(Serialize)]
+struct Payload<'a> {
+    id: &'a DocId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    before: Option<&'a Json>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    after: Option<&'a Json>,
+}
+
+impl Edit<'_> {
+    /// Notes the triggers that fire if `id` gets the value `new`. Each id is written once a commit.
+    pub(super) fn match_triggers(
+        &mut self,
+        id: &DocId,
+        new: Option<&DerivedValue>,
+        hops: u8,
+        firings: &mut Firings,
+    ) -> Result<()> {
+        if self.header.triggering_programs == 0 || firings.overflow.is_some() {
+            return Ok(());
+        }
+        let stored = self.stored;
+        let mut matching = self.triggers()?.matching(id).peekable();
+        if matching.peek().is_none() {
+            return Ok(());
+        }
+        let old = absent_if_malformed(stored.get(values_of(id), id))?;
+        let before = old.as_ref().and_then(|old| old.value.as_ref().ok());
+        let after = new.and_then(|new| new.as_ref().ok());
+        if before == after {
+            return Ok(());
+        }
+        let payload = Json::of(&Payload { id, before, after });
+        // A derived value's first value comes of installing its program, which must not fire that program.
+        let installed = id.derived_parts().filter(|_| old.is_none()).map(|(program, _)| program);
+        for (prefix, program) in matching.filter(|(_, program)| installed != Some(program.as_str())) {
+            let firing =
+                Firing { program: program.clone(), prefix: prefix.clone(), payload: payload.clone(), hops };
+            firings.weight += EVENT_WEIGHT + prefix.len() + payload.byte_len();
+            if firings.weight > MAX_WEIGHT {
+                firings.overflow = Some(firing);
+                break;
+            }
+            firings.fired.push(firing);
+        }
+        Ok(())
+    }
+
+    pub(super) fn fire(&mut self, firings: Firings) -> Result<()> {
+        for Firing { program, prefix, payload, hops } in firings.fired {
+            let mut event = self.new_event(program, prefix, payload, Source::Change);
+            event.hops = hops;
+            self.accept(event)?;
+        }
+        // A wave cannot be refused for this, or it would be sent again for ever.
+        if let Some(Firing { program, prefix, payload, .. }) = firings.overflow {
+            let event = self.new_event(program, prefix, payload, Source::Change);
+            let message = overflow_message() + "; this one and those after it did not run";
+            self.conclude(event, Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message))))?;
+        }
+        Ok(())
+    }
+
+    fn triggers(&mut self) -> Result<&Triggers> {
+        if self.cache.triggers.is_none() {
+            let mut triggers = Triggers::default();
+            self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
+                if let Some((name, row)) = name_in(key).zip(decode::<Installed>(row)) {
+                    triggers.add(&name, &row.program.manifest.triggers);
+                }
+                Ok(true)
+            })?;
+            self.cache.triggers = Some(triggers);
+        }
+        Ok(self.cache.triggers.get_or_insert_default())
+    }
+}

@@ -1,0 +1,106 @@
+//! Clients' reads.
+
+use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::load::Page;
+use tidewell_model::request::{Docs, Response, Selection};
+use tidewell_model::{DocId, ErrorCode, Name, Text};
+
+use super::Snapshot;
+use super::pages::PAGE_BYTES;
+use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, LOG_LINES, LOGS, MARKS, PROGRAMS, values_of};
+use crate::format::{Span, decode, encoded_size, number_in};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::{find_event, no_such_event, no_such_program};
+
+/// A read of named ids cannot be cut into pages.
+const MAX_READ_BYTES: usize = 32 << 20;
+
+pub fn involves_derived_values(selection: &Selection) -> bool {
+    match selection {
+        Selection::Ids(ids) => ids.iter().any(DocId::is_derived),
+        Selection::List { range, .. } => range.prefix.starts_with('@'),
+    }
+}
+
+impl Snapshot<'_> {
+    pub(super) fn read(&self, selection: &Selection) -> Result<Option<Response>> {
+        // A write may have committed since the leader found them current.
+        if involves_derived_values(selection) && !self.header.derived_values_are_current() {
+            return Ok(self.header.holder().map(Response::AskExecutor));
+        }
+        let mut read = Docs { seq: self.header.seq, docs: Vec::new(), more: false };
+        match selection {
+            Selection::Ids(ids) => {
+                let mut bytes = 0;
+                for id in ids {
+                    let doc = self.rows.get(values_of(id), id)?;
+                    bytes += encoded_size(&doc);
+                    if bytes > MAX_READ_BYTES {
+                        let message = format!("one read returns at most {} MiB", MAX_READ_BYTES >> 20);
+                        return Err(Problem::refused(ErrorCode::LimitExceeded, message));
+                    }
+                    read.docs.push((id.clone(), doc));
+                }
+            }
+            Selection::List { range, limit } => {
+                let page = self.values(values_of(&range.prefix), range, false, *limit)?;
+                read.docs.extend(page.items.into_iter().map(|(id, doc)| (id, Some(doc))));
+                read.more = page.more;
+            }
+        }
+        Ok(Some(Response::Docs(read)))
+    }
+
+    pub(super) fn event(&self, id: &EventId, only_for: Option<&Text>) -> Result<Response> {
+        let status = match find_event(self.rows, id, only_for)? {
+            None if only_for.is_none() => self.pending_effect(id)?,
+            status => status,
+        };
+        status.map(Response::Event).ok_or_else(|| no_such_event(id))
+    }
+
+    /// Searches the queue: this is asked too rarely to write an index row for every effect.
+    fn pending_effect(&self, id: &EventId) -> Result<Option<EventStatus>> {
+        let EventId::Effect { source, target, number } = id else { return Ok(None) };
+        if self.header.pending_events == 0
+            || target != self.rows.space
+            || self.rows.get(&MARKS, source)?.unwrap_or(0) < *number
+        {
+            return Ok(None);
+        }
+        let mut found = None;
+        self.rows.scan(&EVENTS, &Span::all().from(&self.header.first_event), |_, row| {
+            found = EVENTS.decode(row).ok().filter(|event| event.id == *id);
+            Ok(found.is_none())
+        })?;
+        Ok(found.map(|event| EventStatus { id: event.id, seq: event.seq, finished: None }))
+    }
+
+    pub(super) fn program(&self, name: &Name) -> Result<Response> {
+        let program = self.rows.get(&PROGRAMS, name)?.ok_or_else(|| no_such_program(name))?.program;
+        let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
+        Ok(Response::Program { program, source: code.source.clone() })
+    }
+
+    pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {
+        let page = self.page(&FAILURES, &Span::all().after(Some(&after)), limit, |key, row| {
+            Ok(number_in(key).zip(decode::<FailureRow>(row).map(|row| row.failure)))
+        });
+        page.map(Response::Failures)
+    }
+
+    pub(super) fn logs(&self, after: u64, limit: u32) -> Result<Response> {
+        let last = self.header.last_log;
+        let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
+        for number in after.min(last).max(last.saturating_sub(LOG_LINES)) + 1..=last {
+            page.more = page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES;
+            if page.more {
+                break;
+            }
+            let entry = absent_if_malformed(self.rows.get(&LOGS, &(number % LOG_LINES)))?;
+            bytes += encoded_size(&entry);
+            page.items.extend(entry);
+        }
+        Ok(Response::Logs(page))
+    }
+}

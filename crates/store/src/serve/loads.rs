@@ -1,0 +1,131 @@
+//! Executors' loads.
+
+use tidewell_model::event::Event;
+use tidewell_model::feed::Change;
+use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page};
+use tidewell_model::outbox::{OutboxRow, OutboxSpan};
+use tidewell_model::request::Response;
+use tidewell_model::wave::{GraphNode, IdRange};
+use tidewell_model::{DocId, Json, Name, Seq};
+
+use super::faults::{Faults, Injected};
+use super::pages::{PAGE_BYTES, id_in};
+use super::{Notes, Snapshot};
+use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of};
+use crate::format::{Span, decode, encoded_size, name_in, number_in};
+use crate::problem::Result;
+use crate::rules::decode_event;
+
+fn empty<T>() -> Result<Page<T>> {
+    Ok(Page { items: Vec::new(), more: false })
+}
+
+impl Snapshot<'_> {
+    pub(super) fn load_batch(&self, batch: &LoadBatch, notes: &mut Notes) -> Result<Option<Response>> {
+        let header = &self.header;
+        if header.epoch < batch.epoch {
+            return Ok(None);
+        }
+        if !header.is_leased_at(batch.epoch) {
+            return Ok(Some(Response::Superseded));
+        }
+        let faults = Faults::of(self)?;
+        let delay = faults.shared_delay(&batch.loads);
+        let (mut loaded, mut bytes) = (Vec::new(), 0);
+        for load in &batch.loads {
+            let item = match faults.on(load) {
+                Injected::Fail => Ok(Loaded::Unreadable),
+                Injected::Outage => Ok(Loaded::Unavailable),
+                // It must not hold back the loads that it shares a batch with.
+                Injected::Delay(own) if own > delay => Ok(Loaded::Unavailable),
+                Injected::Delay(_) => self.load(load),
+            };
+            let item = match item.inspect_err(|problem| notes.note(problem)) {
+                Ok(item) => item,
+                // It will come again, as the first of its batch.
+                Err(_) if !loaded.is_empty() => break,
+                Err(_) if self.is_last_copy => Loaded::Unreadable,
+                Err(problem) => return Err(problem),
+            };
+            bytes += encoded_size(&item);
+            loaded.push(item);
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        notes.delay = delay;
+        let outbox_rows = header.outbox_rows + header.timers;
+        Ok(Some(Response::Loaded(LoadReply {
+            seq: header.seq,
+            last_wave: header.last_wave,
+            outbox_rows,
+            loaded,
+        })))
+    }
+
+    fn load(&self, load: &Load) -> Result<Loaded> {
+        match load {
+            Load::Doc(id) => self.rows.get(values_of(id), id).map(Loaded::Doc),
+            Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
+            Load::Code(hash) => self.rows.get(&CODE, hash).map(Loaded::Code),
+            Load::Programs { after } => self.programs(after.as_ref(), u32::MAX).map(Loaded::Programs),
+            Load::Graph { after } => self.graph(after.as_ref()).map(Loaded::Graph),
+            Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
+            Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
+            Load::OutboxSpans { after } => self.outbox_spans(after.as_ref()).map(Loaded::OutboxSpans),
+            Load::OutboxRows { target, after, limit } => {
+                self.outbox_rows(target, *after, *limit).map(Loaded::OutboxRows)
+            }
+        }
+    }
+
+    fn range(&self, range: &IdRange, reverse: bool, limit: u32) -> Result<Page<(DocId, Seq, Json)>> {
+        let Page { items, more } = self.values(&DOCS, range, reverse, limit)?;
+        let items = items
+            .into_iter()
+            .map(|(id, doc)| Ok((id, doc.version, doc.value.map_err(|_| DOCS.malformed())?)));
+        Ok(Page { items: items.collect::<Result<_>>()?, more })
+    }
+
+    /// A malformed node is served as stale, so that computing it again mends it.
+    fn graph(&self, after: Option<&DocId>) -> Result<Page<(DocId, GraphNode)>> {
+        self.page(&GRAPH, &Span::all().after(after), u32::MAX, |key, row| {
+            Ok(id_in(key)
+                .map(|id| (id, decode(row).unwrap_or(GraphNode { inputs: Vec::new(), stale: true }))))
+        })
+    }
+
+    fn changes(&self, after: Seq) -> Result<Page<Change>> {
+        if self.header.change_weight == 0 {
+            return empty();
+        }
+        let span = Span::all().after(Some(&after.max(self.header.change_floor)));
+        self.page(&CHANGES, &span, u32::MAX, |_, row| CHANGES.decode(row).map(Some))
+    }
+
+    pub(super) fn events(&self, after: Seq, limit: u32) -> Result<Page<Event>> {
+        if self.header.pending_events == 0 {
+            return empty();
+        }
+        let span = Span::all().from(&after.saturating_add(1).max(self.header.first_event));
+        self.page(&EVENTS, &span, limit, |key, row| {
+            Ok(number_in(key).map(|seq| decode_event(self.rows.space, seq, row)))
+        })
+    }
+
+    pub(super) fn outbox_spans(&self, after: Option<&Name>) -> Result<Page<OutboxSpan>> {
+        if self.header.outbox_rows == 0 {
+            return empty();
+        }
+        self.page(&OUTBOX_ENDS, &Span::all().after(after), u32::MAX, |key, row| {
+            let found = name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last));
+            Ok(found.map(|(target, OutboxEnds { delivered, last })| OutboxSpan { target, delivered, last }))
+        })
+    }
+
+    fn outbox_rows(&self, target: &Name, after: u64, limit: u32) -> Result<Page<OutboxRow>> {
+        let floor = self.rows.get(&OUTBOX_ENDS, target)?.unwrap_or_default().delivered;
+        let span = Span::under(target).after(Some(&(target.clone(), after.max(floor))));
+        self.page(&OUTBOX, &span, limit, |_, row| OUTBOX.decode(row).map(Some))
+    }
+}

@@ -1,0 +1,96 @@
+//! Answers the requests that only read, each from one committed snapshot.
+//!
+//! What this copy cannot read is passed to the next, and is called unreadable only by the last. A
+//! copy that is behind, or down, makes the asker try again; it never counts as having failed.
+
+mod clients;
+mod faults;
+mod loads;
+mod pages;
+
+use tidewell_model::message::ReadJob;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::storage::{ReadError, View};
+use tidewell_model::{Message, Millis, NodeId, Now};
+
+pub(crate) use self::clients::involves_derived_values;
+use crate::format::{Header, Reader, SpacePrefix};
+use crate::problem::{Problem, Result};
+
+#[derive(Debug)]
+pub struct Served {
+    pub to: NodeId,
+    pub message: Message,
+    /// An injected fault holds the message back for this long.
+    pub delay: Millis,
+    /// This copy's disk failed a read.
+    pub read_error: Option<ReadError>,
+}
+
+/// One space in a snapshot.
+#[derive(Clone, Copy)]
+struct Snapshot<'a> {
+    rows: Reader<'a>,
+    header: Header,
+    now: Now,
+    is_last_copy: bool,
+}
+
+/// What serving a job gives besides its answer.
+#[derive(Default)]
+struct Notes {
+    delay: Millis,
+    read_error: Option<ReadError>,
+}
+
+impl Notes {
+    fn note(&mut self, problem: &Problem) {
+        if let Problem::Disk(error) = problem {
+            self.read_error = Some(error.clone());
+        }
+    }
+}
+
+/// Answers a job, from an [`crate::Action::Read`] or a [`Message::Reread`], on any copy of the shard.
+pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
+    let mut notes = Notes::default();
+    let result = match answer(&job, snapshot, now, &mut notes) {
+        Ok(response) => response.ok_or(Refusal::Unsure),
+        Err(Problem::Refused(error)) => Err(error.into()),
+        Err(problem) => {
+            notes.note(&problem);
+            if let Some(to) = job.other_copies.pop() {
+                if let Request::Load(batch) = &mut job.request {
+                    // Only the first load has failed here, so only it may be judged by the others.
+                    batch.loads.truncate(1);
+                }
+                let message = Message::Reread(Box::new(job));
+                return Served { to, message, delay: 0, read_error: notes.read_error };
+            }
+            Err(problem.into_error().into())
+        }
+    };
+    let message = Message::Reply { id: job.id, result };
+    Served { to: job.asker, message, delay: notes.delay, read_error: notes.read_error }
+}
+
+/// `None` if this snapshot cannot answer, but a later one may.
+fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result<Option<Response>> {
+    let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
+    let snapshot = Snapshot { rows, header: rows.header()?, now, is_last_copy: job.other_copies.is_empty() };
+    if snapshot.header.seq < job.min_seq {
+        return Ok(None);
+    }
+    match &job.request {
+        Request::Load(batch) => snapshot.load_batch(batch, notes),
+        Request::Read(selection) => snapshot.read(selection),
+        Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
+        Request::Program(name) => snapshot.program(name).map(Some),
+        Request::Programs { after, limit } => {
+            snapshot.programs(after.as_ref(), *limit).map(|page| Some(Response::Programs(page)))
+        }
+        Request::Failures { after, limit } => snapshot.failures(*after, *limit).map(Some),
+        Request::Logs { after, limit } => snapshot.logs(*after, *limit).map(Some),
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,62 @@
+//! Pages of rows, bounded in count and size.
+
+use tidewell_model::load::{Page, Versioned};
+use tidewell_model::program::Program;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, Name};
+
+use super::Snapshot;
+use crate::format::rows::{Installed, PROGRAMS};
+use crate::format::{Family, Span, decode, name_in};
+use crate::problem::Result;
+
+/// A page, or a reply of several, ends with the item that takes it past this size.
+pub(super) const PAGE_BYTES: usize = 2 << 20;
+
+pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
+    DocId::new(str::from_utf8(key).ok()?).ok()
+}
+
+impl Snapshot<'_> {
+    /// `item` makes an item of a row's key and bytes, or leaves the row out.
+    pub(super) fn page<K, R, T>(
+        &self,
+        family: &Family<K, R>,
+        span: &Span,
+        limit: u32,
+        mut item: impl FnMut(&[u8], &[u8]) -> Result<Option<T>>,
+    ) -> Result<Page<T>> {
+        let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
+        self.rows.scan(family, span, |key, row| {
+            page.more = page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES;
+            if !page.more
+                && let Some(item) = item(key, row)?
+            {
+                bytes += key.len() + row.len();
+                page.items.push(item);
+            }
+            Ok(!page.more)
+        })?;
+        Ok(page)
+    }
+
+    pub(super) fn values(
+        &self,
+        family: &Family<DocId, Versioned>,
+        range: &IdRange,
+        reverse: bool,
+        limit: u32,
+    ) -> Result<Page<(DocId, Versioned)>> {
+        let span = Span::under(&range.prefix).after(range.above.as_ref()).before(range.below.as_ref());
+        self.page(family, &span.reversed(reverse), limit, |key, row| {
+            Ok(Some((id_in(key).ok_or_else(|| family.malformed())?, family.decode(row)?)))
+        })
+    }
+
+    /// A malformed program is left out, so its events fail and the other programs run.
+    pub(super) fn programs(&self, after: Option<&Name>, limit: u32) -> Result<Page<(Name, Program)>> {
+        self.page(&PROGRAMS, &Span::all().after(after), limit, |key, row| {
+            Ok(name_in(key).zip(decode::<Installed>(row).map(|row| row.program)))
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! What a leader does unasked. Each chore looks only at what is due, and does a bounded amount of it.
+
+use tidewell_model::{Millis, Name};
+
+use super::leases::Due;
+use super::{Shard, report};
+use crate::Context;
+use crate::executors::Health;
+use crate::problem::Result;
+use crate::rules::{Edit, Sweep};
+
+const GRANTS_PER_TICK: usize = 512;
+const TIMERS_PER_TICK: usize = 1_000;
+const SWEPT_ROWS_PER_TICK: usize = 2_000;
+/// What starting on a space costs, counted in timers or rows.
+const COST_OF_A_SPACE: usize = 8;
+const RETRY_AFTER: Millis = 1_000;
+/// While rows wait to expire, the age clock is written down this many times in each retention.
+const AGE_RECORDS: Millis = 16;
+
+impl Shard {
+    pub fn tick(&mut self, context: &mut Context<'_>) {
+        let now = context.now.mono;
+        self.meter.tick(now);
+        self.waiters.time_out(now, &mut context.out.held);
+        for space in self.turns.lapse(now) {
+            self.end_turn(context, &space);
+        }
+        self.check_holders(context);
+        self.nudge_quiet_spaces(context);
+        self.fire_timers(context);
+        self.sweep(context);
+    }
+
+    /// Runs a rule that nobody waits for.
+    fn chore<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Option<T> {
+        self.edit(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
+    }
+
+    fn move_lease(&mut self, context: &mut Context<'_>, space: &Name) {
+        self.leases.count_move(space);
+        if let Err(problem) = self.revoke(context, space) {
+            report(context, space, problem);
+        }
+    }
+
+    fn check_holders(&mut self, context: &mut Context<'_>) {
+        let (now, executors) = (context.now.mono, context.executors);
+        let Some(holders) = self.leases.holders_to_check(now) else { return };
+        let mut moving = Vec::new();
+        for holder in holders {
+            match executors.health(holder, now, self.opened_at) {
+                Health::Well => {}
+                Health::Crowded => moving.extend(self.leases.one_to_shed(holder, now)),
+                Health::Gone => moving.extend(self.leases.movable(holder, now, GRANTS_PER_TICK)),
+            }
+        }
+        // With nobody to take them, leases stay where they are: their holder may yet come back.
+        if !executors.can_grant(now) {
+            return;
+        }
+        for space in moving {
+            self.move_lease(context, &space);
+        }
+        for space in self.leases.homeless(GRANTS_PER_TICK) {
+            // Every edit grants a lease if there is work.
+            self.chore(context, &space, |_| Ok(()));
+        }
+    }
+
+    fn nudge_quiet_spaces(&mut self, context: &mut Context<'_>) {
+        let now = context.now.mono;
+        while let Some((space, due)) = self.leases.next_due(now) {
+            if due == Due::Move && context.executors.can_grant(now) {
+                self.move_lease(context, &space);
+            } else {
+                self.chore(context, &space, |edit| {
+                    edit.nudge();
+                    Ok(())
+                });
+            }
+        }
+    }
+
+    fn fire_timers(&mut self, context: &mut Context<'_>) {
+        let mut budget = TIMERS_PER_TICK;
+        while budget > 0
+            && let Some(space) = self.timers.first_due(context.now.wall)
+        {
+            let fire = |edit: &mut Edit<'_>| edit.fire_timers(&mut budget).map(|()| edit.header.next_timer);
+            let next = self.chore(context, &space, fire).unwrap_or(Some(context.now.wall + RETRY_AFTER));
+            // One that has more to fire goes behind the others that are due.
+            self.timers.set(&space, next.map(|next| next.max(context.now.wall)));
+            budget = budget.saturating_sub(COST_OF_A_SPACE);
+        }
+    }
+
+    fn sweep(&mut self, context: &mut Context<'_>) {
+        let age = self.age(context.now);
+        let mut budget = SWEPT_ROWS_PER_TICK;
+        while budget > 0 {
+            let next = self.sweeping.take().or_else(|| Some((self.sweeps.first_due(age)?, Sweep::default())));
+            let Some((space, sweep)) = next else { break };
+            match self.chore(context, &space, |edit| Ok((edit.sweep(sweep, &mut budget)?, edit.header))) {
+                Some((Some(unfinished), _)) => self.sweeping = Some((space, unfinished)),
+                Some((None, header)) => {
+                    let due = header.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention));
+                    self.sweeps.set(&space, due);
+                }
+                None => self.sweeps.set(&space, Some(age + RETRY_AFTER)),
+            }
+            budget = budget.saturating_sub(COST_OF_A_SPACE);
+        }
+        if age > self.age_recorded + self.config.retention / AGE_RECORDS
+            && let Some(space) = self.sweeps.first_due(Millis::MAX - 1)
+        {
+            self.age_recorded = age;
+            self.chore(context, &space, |edit| {
+                edit.record_age();
+                Ok(())
+            });
+        }
+    }
+}

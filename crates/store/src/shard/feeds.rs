@@ -1,0 +1,74 @@
+//! Packing a space's feed items into messages: one for each batch, unless that would be too large.
+
+use tidewell_model::feed::{Feed, FeedItem};
+use tidewell_model::request::Holder;
+use tidewell_model::{Message, Name, Seq};
+
+use crate::Action;
+use crate::format::encoded_size;
+use crate::rules::event_weight;
+
+/// A feed that has reached this size is not added to.
+const FEED_BYTES: usize = 1 << 20;
+
+/// Where a space's last feed was put among the held actions. It may have been sent since.
+#[derive(Debug, Default)]
+pub struct OpenFeed {
+    index: usize,
+    bytes: usize,
+}
+
+impl OpenFeed {
+    /// Adds what happened in `after + 1 ..= holder.seq`.
+    pub fn push(
+        &mut self,
+        held: &mut Vec<Action>,
+        space: &Name,
+        holder: Holder,
+        after: Seq,
+        items: Vec<FeedItem>,
+        nudge: bool,
+    ) {
+        let mut feed = self.continuing(held, space, holder, after);
+        for item in items {
+            // An event starts a new seq, so a feed can end just before one.
+            if let FeedItem::Event(event) = &item
+                && self.bytes >= FEED_BYTES
+            {
+                feed.through = event.seq - 1;
+                feed = self.continuing(held, space, holder, event.seq - 1);
+            }
+            self.bytes += match &item {
+                FeedItem::Event(event) => event_weight(event),
+                other => encoded_size(other),
+            };
+            feed.items.push(item);
+        }
+        feed.through = holder.seq;
+        feed.nudge |= nudge;
+    }
+
+    /// A held feed that ends at `after` and has room.
+    fn continuing<'a>(
+        &mut self,
+        held: &'a mut Vec<Action>,
+        space: &Name,
+        holder: Holder,
+        after: Seq,
+    ) -> &'a mut Feed {
+        let Holder { node, boot, epoch, .. } = holder;
+        let can_continue = self.bytes < FEED_BYTES
+            && matches!(held.get(self.index), Some(Action::Send(_, Message::Feed(feed)))
+                if (&feed.space, feed.epoch, feed.through) == (space, epoch, after));
+        if !can_continue {
+            *self = Self { index: held.len(), bytes: 0 };
+            let (space, items) = (space.clone(), Vec::new());
+            let feed = Feed { space, holder: boot, epoch, after, through: after, items, nudge: false };
+            held.push(Action::Send(node, Message::Feed(feed)));
+        }
+        match &mut held[self.index] {
+            Action::Send(_, Message::Feed(feed)) => feed,
+            _ => unreachable!("the feed was just found or added"),
+        }
+    }
+}

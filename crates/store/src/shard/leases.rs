@@ -1,0 +1,206 @@
+//! Watching that every space with work has a holder that gets on with it.
+//!
+//! Beats show that a process lives, and nudges that a space in it does. Nudges are counted, not timed,
+//! so a pause of the store itself costs no executor its lease. A space that moves again and again
+//! without committing waits longer each time, so that it cannot take down one executor after another.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewell_model::wave::Verdict;
+use tidewell_model::{Epoch, HashMap, Millis, Name};
+
+use crate::executors::Lessee;
+use crate::format::Header;
+
+const CHECK_HOLDERS_EVERY: Millis = 20;
+const NUDGE_EVERY: Millis = 250;
+const UNANSWERED_NUDGES: u32 = 8;
+const MOVE_BACKOFF: Millis = 250;
+const MAX_DOUBLINGS: u32 = 5;
+const STUCK_AFTER: Millis = 30_000;
+/// A crowded holder loses one lease of this shard at a time, and only one that it has had for long.
+const SHED_EVERY: Millis = 1_000;
+const SHED_AFTER: Millis = 30_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Due {
+    Nudge,
+    Move,
+}
+
+/// A space that has a lease, or work.
+#[derive(Debug, Default)]
+struct Watch {
+    epoch: Epoch,
+    granted_at: Millis,
+    /// It has a holder, which has something to do.
+    busy: bool,
+    check_at: Option<Millis>,
+    /// When the holder is next asked for a sign of life.
+    nudge_at: Millis,
+    unanswered: u32,
+    /// When its work began, or last shrank.
+    advanced_at: Millis,
+    /// Since its last committed wave.
+    moves: u32,
+}
+
+impl Watch {
+    fn heard(&mut self, now: Millis) {
+        (self.nudge_at, self.unanswered) = (now + NUDGE_EVERY, 0);
+    }
+
+    fn doublings(&self) -> u32 {
+        self.moves.min(MAX_DOUBLINGS)
+    }
+
+    fn may_move(&self, now: Millis) -> bool {
+        self.moves == 0 || now >= self.granted_at + (MOVE_BACKOFF << self.doublings())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Leases {
+    watches: HashMap<Name, Watch>,
+    by_holder: BTreeMap<Lessee, BTreeSet<Name>>,
+    /// Spaces with work that no executor could take.
+    homeless: BTreeSet<Name>,
+    stalled: BTreeSet<Name>,
+    /// In order of time, since all are set the same interval ahead.
+    checks: VecDeque<(Millis, Name)>,
+    next_holder_check: Millis,
+    next_shed: Millis,
+}
+
+impl Leases {
+    pub fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+        if old.lease != new.lease {
+            self.change_holder(space, old.lease, new.lease);
+        }
+        let is_homeless = |header: &Header| header.lease.is_none() && header.has_work();
+        match (is_homeless(old), is_homeless(new)) {
+            (false, true) => drop(self.homeless.insert(space.clone())),
+            (true, false) => drop(self.homeless.remove(space)),
+            _ => {}
+        }
+        if new.lease.is_some() {
+            self.track_progress(space, old, new, now);
+        } else if old.lease.is_some() {
+            self.watches.remove(space);
+            self.stalled.remove(space);
+        }
+    }
+
+    fn change_holder(&mut self, space: &Name, old: Option<Lessee>, new: Option<Lessee>) {
+        if let Some(old) = old
+            && let Some(spaces) = self.by_holder.get_mut(&old)
+            && spaces.remove(space)
+            && spaces.is_empty()
+        {
+            self.by_holder.remove(&old);
+        }
+        if let Some(new) = new {
+            self.by_holder.entry(new).or_default().insert(space.clone());
+        }
+    }
+
+    fn track_progress(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+        let watch = self.watches.entry(space.clone()).or_default();
+        let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
+        let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
+        let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
+        if was_granted {
+            (watch.epoch, watch.granted_at) = (new.epoch, now);
+        }
+        if was_granted || has_begun || new_wave.is_some() {
+            watch.heard(now);
+        }
+        if has_committed {
+            watch.moves = 0;
+        }
+        if has_begun || has_committed || new.outbox_rows < old.outbox_rows {
+            watch.advanced_at = now;
+            self.stalled.remove(space);
+        }
+        watch.busy = new.is_busy();
+        if watch.busy && watch.check_at.is_none() {
+            watch.check_at = Some(now + NUDGE_EVERY);
+            self.checks.push_back((now + NUDGE_EVERY, space.clone()));
+        }
+    }
+
+    pub fn nudge_all_at(&mut self, now: Millis) {
+        for (check_at, space) in &mut self.checks {
+            let watch = self.watches.get_mut(space).expect("a new leader has dropped no watch");
+            (*check_at, watch.check_at, watch.nudge_at) = (now, Some(now), now);
+        }
+    }
+
+    pub fn on_alive(&mut self, space: &Name, epoch: Epoch, now: Millis) {
+        if let Some(watch) = self.watches.get_mut(space).filter(|watch| watch.epoch == epoch) {
+            watch.heard(now);
+        }
+    }
+
+    /// The next space whose holder has been quiet although it has work.
+    pub fn next_due(&mut self, now: Millis) -> Option<(Name, Due)> {
+        loop {
+            let (at, space) = self.checks.pop_front_if(|(at, _)| *at <= now)?;
+            let Some(watch) = self.watches.get_mut(&space).filter(|watch| watch.check_at == Some(at)) else {
+                continue;
+            };
+            watch.check_at = watch.busy.then_some(now + NUDGE_EVERY);
+            let Some(next_check) = watch.check_at else { continue };
+            self.checks.push_back((next_check, space.clone()));
+            if now >= watch.advanced_at + STUCK_AFTER {
+                self.stalled.insert(space.clone());
+            }
+            if now >= watch.nudge_at {
+                let has_waited_enough = watch.unanswered >= UNANSWERED_NUDGES << watch.doublings();
+                watch.unanswered = watch.unanswered.saturating_add(1);
+                return Some((space, if has_waited_enough { Due::Move } else { Due::Nudge }));
+            }
+        }
+    }
+
+    pub fn holders_to_check(&mut self, now: Millis) -> Option<Vec<Lessee>> {
+        (now >= self.next_holder_check).then(|| {
+            self.next_holder_check = now + CHECK_HOLDERS_EVERY;
+            self.by_holder.keys().copied().collect()
+        })
+    }
+
+    fn held_by(&self, holder: Lessee) -> impl Iterator<Item = (&Name, &Watch)> {
+        self.by_holder.get(&holder).into_iter().flatten().map(|space| (space, &self.watches[space]))
+    }
+
+    /// Up to `limit` of a holder's spaces that are not backing off.
+    pub fn movable(&self, holder: Lessee, now: Millis, limit: usize) -> Vec<Name> {
+        let movable = self.held_by(holder).filter(|(_, watch)| watch.may_move(now));
+        movable.map(|(space, _)| space.clone()).take(limit).collect()
+    }
+
+    pub fn one_to_shed(&mut self, holder: Lessee, now: Millis) -> Option<Name> {
+        if now < self.next_shed {
+            return None;
+        }
+        self.next_shed = now + SHED_EVERY;
+        let found =
+            self.held_by(holder).find(|(_, watch)| watch.busy && now >= watch.granted_at + SHED_AFTER);
+        found.map(|(space, _)| space.clone())
+    }
+
+    pub fn count_move(&mut self, space: &Name) {
+        if let Some(watch) = self.watches.get_mut(space) {
+            watch.moves = watch.moves.saturating_add(1);
+        }
+    }
+
+    pub fn homeless(&self, limit: usize) -> Vec<Name> {
+        self.homeless.iter().take(limit).cloned().collect()
+    }
+
+    pub fn stuck(&self) -> usize {
+        self.homeless.len() + self.stalled.len()
+    }
+}

@@ -1,0 +1,272 @@
+//! A shard, while this node leads it.
+//!
+//! All that it keeps in memory is either a copy of stored state, or may be lost at no cost but time.
+//! So a new leader needs nothing but the spaces' headers.
+
+mod agenda;
+mod chores;
+mod feeds;
+mod leases;
+mod meter;
+mod requests;
+mod residents;
+mod turns;
+mod waiters;
+
+use std::collections::BTreeSet;
+
+use tidewell_model::request::Refusal;
+use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::{Message, Millis, Name, NodeId, Now};
+
+use self::agenda::Agenda;
+use self::leases::Leases;
+use self::meter::Meter;
+use self::residents::Residents;
+use self::turns::Turns;
+use self::waiters::Waiters;
+use crate::context::Asker;
+use crate::format::{Header, Reader, decode, space_of_header_key};
+use crate::problem::{Problem, Result};
+use crate::rules::{Edit, Setting, Sweep};
+use crate::{Action, Config, Context, Stats};
+
+#[derive(Debug)]
+pub struct Shard {
+    config: Config,
+    range: HashRange,
+    opened_at: Millis,
+    /// The age clock's reading at `opened_at`, and the last one that was written down.
+    age_at_open: Millis,
+    age_recorded: Millis,
+    residents: Residents,
+    leases: Leases,
+    turns: Turns,
+    waiters: Waiters,
+    /// By the wall clock.
+    timers: Agenda,
+    /// By the age clock.
+    sweeps: Agenda,
+    sweeping: Option<(Name, Sweep)>,
+    with_faults: BTreeSet<Name>,
+    meter: Meter,
+    /// The counters, and the sums over all headers.
+    totals: Stats,
+}
+
+fn headers_in(view: &dyn View, range: HashRange) -> std::result::Result<Vec<(Name, Header)>, ReadError> {
+    let end = range.last.checked_add(1).map(u64::to_be_bytes);
+    let (start, end) = (&range.first.to_be_bytes(), end.as_ref().map(|end| &end[..]));
+    let mut headers = Vec::new();
+    view.scan(Scan { table: Table::Spaces, start, end, reverse: false }, &mut |key, row| {
+        match (space_of_header_key(key), decode(row)) {
+            (Some(space), Some(header)) => headers.push((space, header)),
+            (space, _) => tracing::error!(?space, "the header of a space is malformed"),
+        }
+        true
+    })?;
+    Ok(headers)
+}
+
+impl Shard {
+    /// `view` must hold every entry of earlier terms.
+    pub fn open(
+        config: Config,
+        range: HashRange,
+        view: &dyn View,
+        now: Now,
+    ) -> std::result::Result<Self, ReadError> {
+        let headers = headers_in(view, range)?;
+        let age = headers.iter().map(|(_, header)| header.age).max().unwrap_or(0);
+        let mut shard = Self {
+            config,
+            range,
+            opened_at: now.mono,
+            age_at_open: age,
+            age_recorded: age,
+            residents: Residents::new(config.cache_bytes),
+            leases: Leases::default(),
+            turns: Turns::default(),
+            waiters: Waiters::default(),
+            timers: Agenda::default(),
+            sweeps: Agenda::default(),
+            sweeping: None,
+            with_faults: BTreeSet::new(),
+            meter: Meter::new(now.mono),
+            totals: Stats::default(),
+        };
+        for (space, header) in &headers {
+            shard.track(space, &Header::default(), header, now.mono);
+        }
+        // The last leader may have failed between a commit and its feed.
+        shard.leases.nudge_all_at(now.mono);
+        Ok(shard)
+    }
+
+    /// Takes a `Call`, a `ClearFaults` or an `Alive`.
+    pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
+        match message {
+            Message::Call { id, space, request } => {
+                let (asker, hash) = (Asker { node: from, id }, space.space_hash());
+                if !self.range.contains(hash) {
+                    return redirect(context, asker);
+                }
+                self.meter.count(hash);
+                self.call(context, asker, &space, request);
+            }
+            Message::ClearFaults { id, hash } if self.range.contains(hash) => {
+                self.clear_faults(context, Asker { node: from, id });
+            }
+            Message::ClearFaults { id, .. } => redirect(context, Asker { node: from, id }),
+            Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),
+            _ => {}
+        }
+    }
+
+    /// Gives up the spaces above `range`. After an error the node must stop leading.
+    pub fn shrink(
+        &mut self,
+        context: &mut Context<'_>,
+        range: HashRange,
+    ) -> std::result::Result<(), ReadError> {
+        if range.last >= self.range.last {
+            return Ok(());
+        }
+        let departing = HashRange { first: range.last + 1, last: self.range.last };
+        self.range = range;
+        for (space, header) in headers_in(context.txn, departing)? {
+            self.track(&space, &header, &Header::default(), context.now.mono);
+        }
+        let departs = |space: &Name| departing.contains(space.space_hash());
+        self.residents.remove_where(departs);
+        self.sweeping.take_if(|(space, _)| departs(space));
+        self.meter = Meter::new(context.now.mono);
+        let farewells = self.send_away(departs);
+        context.out.immediate.extend(farewells);
+        Ok(())
+    }
+
+    /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
+    pub fn close(mut self) -> Vec<(NodeId, Message)> {
+        let sends = self.send_away(|_| true).into_iter().filter_map(|action| match action {
+            Action::Send(to, message) => Some((to, message)),
+            Action::Read(_) => None,
+        });
+        sends.collect()
+    }
+
+    fn send_away(&mut self, departs: impl Fn(&Name) -> bool) -> Vec<Action> {
+        let queued =
+            self.turns.remove_where(&departs).into_iter().map(|asker| (asker, Refusal::Elsewhere(None)));
+        let waiting = self.waiters.remove_where(&departs).into_iter().map(|asker| (asker, Refusal::Unsure));
+        queued.chain(waiting).map(|(asker, refusal)| asker.reply(Err(refusal))).collect()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            stuck_spaces: self.leases.stuck() as u64,
+            load: self.meter.rate(),
+            split_at: self.meter.median_split(),
+            cache_bytes: self.residents.bytes() as u64,
+            ..self.totals
+        }
+    }
+
+    fn age(&self, now: Now) -> Millis {
+        self.age_at_open + now.mono.saturating_sub(self.opened_at)
+    }
+
+    fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {
+        let header = self.residents.load(context.txn, space)?.header;
+        self.residents.evict();
+        Ok(header)
+    }
+
+    /// Runs a rule on a space. If it succeeds, its writes, feed and replies to waiters all follow.
+    fn edit<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let setting = Setting {
+            now: context.now,
+            age: self.age(context.now),
+            retention: self.config.retention,
+            cache_bytes: self.config.cache_bytes / 2,
+            executors: context.executors,
+        };
+        let resident = self.residents.load(context.txn, space)?;
+        let (before, cached_before) = (resident.header, resident.cache.bytes());
+        let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
+        let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
+        let (value, edited) = match rule(&mut edit) {
+            Ok(value) => (value, edit.finish()),
+            Err(problem) => {
+                edit.abort(&problem);
+                let cached = resident.cache.bytes();
+                self.residents.resize(cached_before, cached);
+                return Err(problem);
+            }
+        };
+        for (table, key, row) in edited.writes {
+            match row {
+                Some(row) => context.txn.put(table, key, row),
+                None => context.txn.delete(table, key),
+            }
+        }
+        resident.header = edited.header;
+        if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
+            resident.feed.push(&mut context.out.held, space, holder, before.seq, items, edited.nudge);
+        }
+        let cached = resident.cache.bytes();
+        self.residents.resize(cached_before, cached);
+        self.totals.counters = edited.counters;
+        self.track(space, &before, &edited.header, context.now.mono);
+        for status in edited.finished {
+            self.waiters.finish(space, status, &mut context.out.held);
+        }
+        Ok(value)
+    }
+
+    /// Keeps all that is known across spaces in step with one space's header.
+    fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+        let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
+        adjust(&mut self.totals.spaces, |header| u64::from(*header != Header::default()));
+        adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
+        adjust(&mut self.totals.pending_events, |header| header.pending_events);
+        adjust(&mut self.totals.pending_effects, |header| header.outbox_rows);
+        self.age_recorded = self.age_recorded.max(new.age);
+        self.leases.track(space, old, new, now);
+        if old.next_timer != new.next_timer {
+            self.timers.set(space, new.next_timer);
+        }
+        if old.oldest_stamp != new.oldest_stamp {
+            self.sweeps.set(space, new.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention)));
+        }
+        match (old.has_faults, new.has_faults) {
+            (false, true) => drop(self.with_faults.insert(space.clone())),
+            (true, false) => drop(self.with_faults.remove(space)),
+            _ => {}
+        }
+    }
+}
+
+fn redirect(context: &mut Context<'_>, asker: Asker) {
+    context.out.immediate.push(asker.reply(Err(Refusal::Elsewhere(Some(context.route.clone())))));
+}
+
+/// Reports a problem to the node, and says what the asker is to be told.
+fn report(context: &mut Context<'_>, space: &Name, problem: Problem) -> Refusal {
+    match problem {
+        Problem::Disk(error) => {
+            context.out.read_errors.push(error);
+            Refusal::Elsewhere(None)
+        }
+        Problem::Malformed(kind) => {
+            tracing::error!(%space, kind, "a stored row is malformed");
+            problem.into_error().into()
+        }
+        Problem::Refused(error) => error.into(),
+    }
+}

@@ -1,0 +1,241 @@
+//! Which rule or reader each request goes to.
+
+use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::message::ReadJob;
+use tidewell_model::request::{InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
+use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::{Epoch, ErrorCode, Millis, Name, Seq, Text};
+
+use super::{Shard, report};
+use crate::context::Asker;
+use crate::problem::{Problem, Result};
+use crate::rules::{Edit, Post, find_event};
+use crate::serve::involves_derived_values;
+use crate::{Action, Context};
+
+/// A request being answered.
+struct Call<'a, 'b> {
+    context: &'a mut Context<'b>,
+    asker: Asker,
+    space: &'a Name,
+}
+
+/// `None` if the answer will come later, or from a reader.
+type Answer = Result<Option<Response>>;
+
+impl Shard {
+    pub(super) fn call(&mut self, context: &mut Context<'_>, asker: Asker, space: &Name, request: Request) {
+        let answer = self.answer(&mut Call { context, asker, space }, request);
+        if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
+            self.totals.counters.overload_refusals += 1;
+        }
+        if let Some(result) = answer.map_err(|problem| report(context, space, problem)).transpose() {
+            context.out.held.push(asker.reply(result));
+        }
+    }
+
+    fn answer(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
+        match request {
+            Request::Commit(_)
+            | Request::Deploy { .. }
+            | Request::Upgrade { .. }
+            | Request::RemoveProgram(_)
+                if self.turns.is_taken(call.space) =>
+            {
+                self.turns.enqueue(call.space, call.asker, request).map(|()| None)
+            }
+            Request::Commit(commit) => {
+                let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
+                verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)
+            }
+            Request::Deploy { program, code, config, accept_from } => {
+                self.run(call, |edit| edit.deploy(program, code, config, accept_from))
+            }
+            Request::Upgrade { from, to } => self.run(call, |edit| edit.upgrade(from, &to)),
+            Request::RemoveProgram(name) => {
+                self.run(call, |edit| edit.remove_program(name).map(Response::Committed))
+            }
+
+            Request::Post { program, stream, payload, user, key, wait } => {
+                let post = Post { program, stream, payload, user, key };
+                let status = self.edit(call.context, call.space, |edit| edit.post(post))?;
+                Ok(self.answer_or_wait(call, status, wait))
+            }
+            Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
+            Request::RetryFailure(id) => self.run(call, |edit| edit.retry_failure(&id).map(Response::Event)),
+            Request::DismissFailure(id) => {
+                self.run(call, |edit| edit.dismiss_failure(&id).map(Response::Committed))
+            }
+
+            Request::Read(selection) => self.read(call, selection),
+            Request::Program(_)
+            | Request::Programs { .. }
+            | Request::Failures { .. }
+            | Request::Logs { .. } => self.pass_to_reader(call, request),
+            Request::Status => self.status(call),
+            Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
+                self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
+            }
+            Request::InjectFault(InjectedFault::Evict) => {
+                self.revoke(call.context, call.space).map(|()| Some(Response::Done))
+            }
+
+            Request::Wave(wave) => self.wave(call, &wave),
+            Request::Load(ref batch) => {
+                // Its epoch and `min_seq` guard it, so it need not wait for leadership to be confirmed.
+                let job = self.read_job(call, batch.min_seq, request);
+                call.context.out.immediate.push(job);
+                Ok(None)
+            }
+            Request::TakeTurn { epoch } => self.take_turn(call, epoch),
+            Request::Release { epoch, seen } => self.release(call, epoch, seen),
+            Request::Deliver { source, rows } => {
+                self.run(call, |edit| edit.deliver(&source, rows).map(Response::Delivered))
+            }
+            Request::Trim { marks } => self.run(call, |edit| edit.trim(&marks).map(|()| Response::Done)),
+        }
+    }
+
+    fn run(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<Response>,
+    ) -> Answer {
+        self.edit(call.context, call.space, rule).map(Some)
+    }
+
+    fn answer_or_wait(&mut self, call: &Call<'_, '_>, status: EventStatus, wait: Millis) -> Option<Response> {
+        if wait == 0 || status.finished.is_some() || self.waiters.is_full() {
+            return Some(Response::Event(status));
+        }
+        self.waiters.add(call.space, call.asker, status, call.context.now.mono.saturating_add(wait));
+        None
+    }
+
+    fn event(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        id: EventId,
+        only_for: Option<Text>,
+        wait: Millis,
+    ) -> Answer {
+        if wait > 0 {
+            let find = |edit: &mut Edit<'_>| find_event(edit.stored, &id, only_for.as_ref());
+            if let Some(status) = self.edit(call.context, call.space, find)? {
+                return Ok(self.answer_or_wait(call, status, wait));
+            }
+        }
+        self.pass_to_reader(call, Request::Event { id, only_for, wait })
+    }
+
+    fn read(&mut self, call: &mut Call<'_, '_>, selection: Selection) -> Answer {
+        if !involves_derived_values(&selection)
+            || self.header(call.context, call.space)?.derived_values_are_current()
+        {
+            return self.pass_to_reader(call, Request::Read(selection));
+        }
+        self.run(call, |edit| {
+            edit.ensure_holder();
+            let message = "derived values are out of date, and no executor is available to compute them";
+            let holder =
+                edit.header.holder().ok_or_else(|| Problem::refused(ErrorCode::Unavailable, message))?;
+            Ok(Response::AskExecutor(holder))
+        })
+    }
+
+    fn pass_to_reader(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
+        let seq = self.header(call.context, call.space)?.seq;
+        let job = self.read_job(call, seq, request);
+        call.context.out.held.push(job);
+        Ok(None)
+    }
+
+    fn read_job(&self, call: &Call<'_, '_>, min_seq: Seq, request: Request) -> Action {
+        let Asker { node: asker, id } = call.asker;
+        let mut other_copies = call.context.route.replicas.clone();
+        other_copies.retain(|&copy| copy != self.config.node);
+        // Each attempt tries them in another order, so that a dead copy cannot hide a good one.
+        let turn = xxhash_rust::xxh3::xxh3_64(&id.number.to_le_bytes()) as usize % other_copies.len().max(1);
+        other_copies.rotate_left(turn);
+        Action::Read(ReadJob { asker, id, space: call.space.clone(), request, min_seq, other_copies })
+    }
+
+    fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
+        let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
+        self.run(call, |edit| {
+            Ok(Response::Status(SpaceStatus {
+                seq: edit.header.seq,
+                executor: edit.header.lease.map(|lessee| lessee.node),
+                epoch: edit.header.epoch,
+                leader,
+                replicas,
+                pending_events: edit.header.pending_events,
+                pending_effects: edit.header.outbox_rows,
+                oldest_pending_ms: edit.oldest_pending_ms()?,
+            }))
+        })
+    }
+
+    fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
+        let judged = self.edit(call.context, call.space, |edit| {
+            edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
+        })?;
+        let Some(verdict) = judged else { return Ok(Some(Response::Superseded)) };
+        if verdict == Some(Verdict::Committed)
+            && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)
+        {
+            self.end_turn(call.context, call.space);
+        }
+        Ok(Some(Response::Done))
+    }
+
+    fn take_turn(&mut self, call: &mut Call<'_, '_>, epoch: Epoch) -> Answer {
+        let header = self.header(call.context, call.space)?;
+        if !header.is_leased_at(epoch) {
+            return Ok(Some(Response::Superseded));
+        }
+        self.totals.counters.turns_taken += u64::from(!self.turns.is_taken(call.space));
+        Ok(Some(Response::Turn(self.turns.take(
+            call.space,
+            header.seq,
+            call.asker.id,
+            call.context.now.mono,
+        ))))
+    }
+
+    fn release(&mut self, call: &mut Call<'_, '_>, epoch: Epoch, seen: Seq) -> Answer {
+        if !self.header(call.context, call.space)?.is_leased_at(epoch) {
+            return Ok(Some(Response::Superseded));
+        }
+        if !self.edit(call.context, call.space, |edit| edit.release(seen))? {
+            return Ok(Some(Response::Done));
+        }
+        self.end_turn(call.context, call.space);
+        Ok(Some(Response::Released))
+    }
+
+    pub(super) fn revoke(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {
+        self.edit(context, space, |edit| edit.revoke())?;
+        self.end_turn(context, space);
+        Ok(())
+    }
+
+    /// Lets all the direct writes through that have waited for the space's turn to end.
+    pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
+        for (asker, request) in self.turns.end(space) {
+            self.call(context, asker, space, request);
+        }
+    }
+
+    pub(super) fn clear_faults(&mut self, context: &mut Context<'_>, asker: Asker) {
+        let cleared: std::result::Result<(), Refusal> =
+            self.with_faults.clone().iter().try_for_each(|space| {
+                let cleared = self.edit(context, space, |edit| {
+                    edit.clear_faults();
+                    Ok(())
+                });
+                cleared.map_err(|problem| report(context, space, problem))
+            });
+        context.out.held.push(asker.reply(cleared.map(|()| Response::FaultsCleared(self.range.last))));
+    }
+}

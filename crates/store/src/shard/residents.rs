@@ -1,0 +1,92 @@
+//! The spaces whose header and rows the leader holds in memory, within a bound.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use tidewell_model::storage::View;
+use tidewell_model::{HashMap, Name};
+
+use super::feeds::OpenFeed;
+use crate::format::{Header, Reader, SpacePrefix};
+use crate::problem::Result;
+use crate::rules::Cache;
+
+/// With the empty parts of its cache, and its places in the map and the queue.
+const RESIDENT_BYTES: usize = size_of::<Resident>() + 512;
+
+#[derive(Debug)]
+pub struct Resident {
+    pub prefix: SpacePrefix,
+    pub header: Header,
+    pub cache: Cache,
+    pub feed: OpenFeed,
+    was_used: bool,
+}
+
+#[derive(Debug)]
+pub struct Residents {
+    by_name: HashMap<Name, Box<Resident>>,
+    /// The order of eviction. A space that has been used again goes round once more.
+    queue: VecDeque<Name>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl Residents {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { by_name: HashMap::default(), queue: VecDeque::new(), bytes: 0, max_bytes }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
+        match self.by_name.entry(space.clone()) {
+            Entry::Occupied(entry) => {
+                let resident = entry.into_mut();
+                resident.was_used = true;
+                Ok(resident)
+            }
+            Entry::Vacant(entry) => {
+                let prefix = SpacePrefix::of(space);
+                let header = Reader { view, space, prefix: &prefix }.header()?;
+                self.bytes += RESIDENT_BYTES;
+                self.queue.push_back(space.clone());
+                let (cache, feed) = Default::default();
+                Ok(entry.insert(Box::new(Resident { prefix, header, cache, feed, was_used: false })))
+            }
+        }
+    }
+
+    /// Notes that a resident's cache has changed in size.
+    pub fn resize(&mut self, old_bytes: usize, new_bytes: usize) {
+        self.bytes = self.bytes + new_bytes - old_bytes;
+        self.evict();
+    }
+
+    pub fn evict(&mut self) {
+        while self.bytes > self.max_bytes
+            && let Some(space) = self.queue.pop_front()
+        {
+            let resident = self.by_name.get_mut(&space).expect("every queued space is resident");
+            if std::mem::take(&mut resident.was_used) {
+                self.queue.push_back(space);
+            } else {
+                self.remove(&space);
+            }
+        }
+    }
+
+    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
+        for space in std::mem::take(&mut self.queue) {
+            if departs(&space) { self.remove(&space) } else { self.queue.push_back(space) }
+        }
+    }
+
+    fn remove(&mut self, space: &Name) {
+        if let Some(resident) = self.by_name.remove(space) {
+            self.bytes -= RESIDENT_BYTES + resident.cache.bytes();
+        }
+    }
+}

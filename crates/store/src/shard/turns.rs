@@ -1,0 +1,114 @@
+//! Turns: direct writes wait, so that a wave which keeps losing to them can commit.
+//!
+//! Writers cannot starve, because a turn lapses, and all that waited go through before the next can
+//! begin. The executor cannot, because each turn that lapses makes its next one twice as long.
+//! Waves are checked all the same, so a turn that is lost with its leader costs only a retry.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::message::CallId;
+use tidewell_model::request::Request;
+use tidewell_model::{ErrorCode, Millis, Name, Seq};
+
+use crate::context::Asker;
+use crate::problem::{Problem, Result};
+
+const FIRST_TURN: Millis = 2_000;
+const MAX_DOUBLINGS: u32 = 3;
+/// How long the end of a turn bears on the next.
+const MEMORY: Millis = 30_000;
+/// For one space, and for all of a shard's.
+const SPACE_QUEUE_BYTES: usize = 16 << 20;
+const SHARD_QUEUE_BYTES: usize = 64 << 20;
+const REQUEST_BYTES: usize = 1_024;
+
+#[derive(Debug)]
+struct Turn {
+    seq: Seq,
+    lapses_at: Millis,
+    doublings: u32,
+    queue: Vec<(Asker, Request)>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Ending {
+    Lapsed {
+        doublings: u32,
+    },
+    /// By the wave of this call.
+    Used(CallId),
+}
+
+#[derive(Debug, Default)]
+pub struct Turns {
+    taken: BTreeMap<Name, Turn>,
+    /// When and how each space's last turn ended.
+    past: BTreeMap<Name, (Millis, Ending)>,
+    bytes: usize,
+}
+
+impl Turns {
+    pub fn is_taken(&self, space: &Name) -> bool {
+        self.taken.contains_key(space)
+    }
+
+    /// Notes a committed wave that had seen this much. Returns whether the space's turn must end.
+    pub fn use_up(&mut self, space: &Name, seen: Seq, call: CallId, now: Millis) -> bool {
+        let is_used = self.taken.get(space).is_some_and(|turn| seen >= turn.seq);
+        if is_used {
+            self.past.insert(space.clone(), (now, Ending::Used(call)));
+        }
+        is_used
+    }
+
+    /// Returns the seq after which no direct write commits. Asking again does not extend a turn.
+    pub fn take(&mut self, space: &Name, seq: Seq, call: CallId, now: Millis) -> Seq {
+        let doublings = match self.past.get(space) {
+            // A late copy of the request for the last turn: no wave would come to end this one.
+            Some((_, Ending::Used(wave))) if (CallId { number: 0, ..*wave }..*wave).contains(&call) => {
+                return seq;
+            }
+            Some((_, Ending::Lapsed { doublings })) => MAX_DOUBLINGS.min(doublings + 1),
+            _ => 0,
+        };
+        let turn =
+            Turn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings, queue: Vec::new(), bytes: 0 };
+        self.taken.entry(space.clone()).or_insert(turn).seq
+    }
+
+    pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request) -> Result<()> {
+        let turn = self.taken.get_mut(space).expect("only a turn makes a write wait");
+        if turn.bytes >= SPACE_QUEUE_BYTES || self.bytes >= SHARD_QUEUE_BYTES {
+            let message = "too many direct writes are waiting for the space's handlers";
+            return Err(Problem::refused(ErrorCode::Overloaded, message));
+        }
+        let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
+        turn.bytes += bytes;
+        self.bytes += bytes;
+        turn.queue.push((asker, request));
+        Ok(())
+    }
+
+    /// Returns the writes that waited.
+    pub fn end(&mut self, space: &Name) -> Vec<(Asker, Request)> {
+        let Some(turn) = self.taken.remove(space) else { return Vec::new() };
+        self.bytes -= turn.bytes;
+        turn.queue
+    }
+
+    /// The spaces whose turns must end now.
+    pub fn lapse(&mut self, now: Millis) -> Vec<Name> {
+        self.past.retain(|_, (at, _)| now < *at + MEMORY);
+        let lapsing = self.taken.iter().filter(|(_, turn)| now >= turn.lapses_at).map(|(space, turn)| {
+            self.past.insert(space.clone(), (now, Ending::Lapsed { doublings: turn.doublings }));
+            space.clone()
+        });
+        lapsing.collect()
+    }
+
+    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) -> Vec<Asker> {
+        let spaces: Vec<Name> = self.taken.keys().filter(|space| departs(space)).cloned().collect();
+        spaces.iter().flat_map(|space| self.end(space)).map(|(asker, _)| asker).collect()
+    }
+}
