@@ -39,12 +39,6 @@ pub struct Clients {
     answers: AtomicU64,
 }
 
-struct Exchange {
-    response: Option<Response>,
-    /// An attempt that got no final answer may yet take effect.
-    is_in_doubt: bool,
-}
-
 impl Clients {
     pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder) -> Self {
         Self { client, recorder, spaces, last_tag: 0.into(), answers: 0.into() }
@@ -59,21 +53,19 @@ impl Clients {
         self.answers.load(Ordering::Relaxed)
     }
 
-    async fn exchange(&self, request: &Request, effort: Effort) -> Exchange {
+    async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
         let started = Instant::now();
-        let mut is_in_doubt = false;
         loop {
             let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
-            match timeout(patience, self.client.send(self.client.next_node(), request)).await {
-                Ok(Ok(response)) if !response.is_retryable() => {
-                    self.answers.fetch_add(1, Ordering::Relaxed);
-                    return Exchange { response: Some(response), is_in_doubt };
-                }
-                Ok(Err(error)) => is_in_doubt |= error.may_have_been_sent,
-                Ok(Ok(_)) | Err(_) => is_in_doubt = true,
+            let attempt = timeout(patience, self.client.send(self.client.next_node(), request));
+            if let Ok(Ok(response)) = attempt.await
+                && !response.is_retryable()
+            {
+                self.answers.fetch_add(1, Ordering::Relaxed);
+                return Some(response);
             }
             if effort == Effort::Once || started.elapsed() > RETRY_FOR {
-                return Exchange { response: None, is_in_doubt };
+                return None;
             }
             sleep(BACKOFF).await;
         }
@@ -108,7 +100,7 @@ impl Clients {
         let request = keyed(Request::event(space, program, "run"), script.tag, effort);
         let request = request.json(&json!(script)).wait(wait);
         let sent = self.recorder.now();
-        let response = self.exchange(&request, effort).await.response;
+        let response = self.exchange(&request, effort).await;
         let answer = self.understand((space, sent, &request), response, accepted);
         let entry = Entry::Post { program: program.into(), script: script.clone(), answer: answer.clone() };
         self.recorder.record(space, sent, entry);
@@ -124,9 +116,8 @@ impl Clients {
         let request = keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
             .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
         let sent = self.recorder.now();
-        let Exchange { response, is_in_doubt } = self.exchange(&request, effort).await;
+        let response = self.exchange(&request, effort).await;
         let answer = self.understand((space, sent, &request), response, |response| match response.status {
-            412 if is_in_doubt => Some(CommitAnswer::Unknown),
             412 => Some(CommitAnswer::Mismatch),
             _ => seq_in(response).map(CommitAnswer::Committed),
         });
@@ -148,7 +139,7 @@ impl Clients {
             }
         };
         let sent = self.recorder.now();
-        let response = self.exchange(&request, effort).await.response;
+        let response = self.exchange(&request, effort).await;
         let (seq, docs) = self.understand((space, sent, &request), response, cells_in)?;
         self.recorder.record(space, sent, Entry::Read { selection, seq, docs: docs.clone() });
         Some(docs)
@@ -178,7 +169,7 @@ impl Clients {
                 _ => Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id)),
             };
             self.recorder.record(space, sent, Entry::Failure(failure));
-            if self.exchange(&request, Effort::Once).await.response.is_none() {
+            if self.exchange(&request, Effort::Once).await.is_none() {
                 return;
             }
         }

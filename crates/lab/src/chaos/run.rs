@@ -42,12 +42,15 @@ pub struct Args {
     pub stores: u16,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
     pub executors: u16,
+    /// Each node's budget for caches and buffers. A small one keeps them full
+    #[arg(long, value_name = "SIZE", default_value = "256MiB")]
+    pub memory: String,
     /// The `tidewell` binary [default: the one beside this program]
     #[arg(long)]
     pub binary: Option<PathBuf>,
     /// A node of a running cluster whose faults come from elsewhere; repeat it. No fault is injected
     #[arg(long = "url", value_delimiter = ',', requires = "token")]
-    #[arg(conflicts_with_all = ["faults", "stores", "executors", "binary", "beside"])]
+    #[arg(conflicts_with_all = ["faults", "stores", "executors", "memory", "binary", "beside"])]
     pub urls: Vec<String>,
     /// That cluster's admin token
     #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true)]
@@ -92,7 +95,7 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
         dir: Some(dir),
         stores: args.stores.into(),
         executors: args.executors.into(),
-        flags: vec!["--allow-faults".into()],
+        flags: vec!["--allow-faults".into(), "--memory".into(), args.memory.clone()],
         cores: None,
     })?;
     let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };

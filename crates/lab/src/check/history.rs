@@ -110,7 +110,7 @@ pub struct Commit {
 #[serde(rename_all = "snake_case")]
 pub enum CommitAnswer {
     Committed(Seq),
-    /// A 412, with no earlier attempt that might still arrive.
+    /// A 412, which is final: not even a late copy of the request may commit under its key.
     Mismatch,
     Unknown,
 }
