@@ -1,1 +1,84 @@
-//! Compiling and running programs.
+//! Compiles and runs users' programs.
+//!
+//! The engine is QuickJS-ng compiled to WebAssembly, so a program can reach nothing but its own
+//! memory and one host function. In the order in which a program meets them:
+//!
+//! - `compile` strips types in a child process and finds the manifest.
+//! - `runner` starts, pauses and resumes runs, and charges their CPU time.
+//! - `course` takes one run from code to outcome, through a cached snapshot of the evaluated module.
+//! - `machine` is an instance of the guest, and the reset that makes it clean again.
+//! - `calls` answers the guest: all of `ctx`, and every limit but time and memory.
+//! - `value` moves JSON across.
+
+mod abi;
+mod calls;
+mod compile;
+mod course;
+mod machine;
+mod mailbox;
+mod runner;
+mod stack;
+mod ticker;
+mod value;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tidewell_model::limits;
+use tidewell_model::program::Code;
+
+pub use compile::CompileError;
+pub use runner::{Paused, SandboxRunner};
+
+const _: () = assert!(abi::VALUE_NESTING == limits::VALUE_NESTING);
+const _: () = assert!(abi::INITIAL_MEMORY_BYTES + limits::RUN_MEMORY_BYTES <= abi::MAX_MEMORY_BYTES);
+
+#[derive(Clone)]
+pub struct Config {
+    /// Seeds programs' random numbers. The same on every node of a cluster.
+    pub secret: [u8; 32],
+    /// How many runners will be in use. They share `paused_bytes` equally.
+    pub threads: usize,
+    /// The memory for evaluated modules. A small one takes about 10 KB.
+    pub code_cache_bytes: usize,
+    /// No run starts while those that are paused hold more memory than this.
+    pub paused_bytes: usize,
+}
+
+impl Config {
+    pub fn new(secret: [u8; 32], threads: usize) -> Self {
+        Self { secret, threads, code_cache_bytes: 128 << 20, paused_bytes: 256 << 20 }
+    }
+}
+
+/// What all of a process's runs share. Clones are cheap.
+#[derive(Clone)]
+pub struct Sandbox(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    blueprint: machine::Blueprint,
+    modules: course::Modules,
+    ticker: ticker::Ticker,
+    workers: compile::Workers,
+}
+
+impl Sandbox {
+    pub fn new(config: Config) -> Result<Self> {
+        let blueprint = machine::Blueprint::new(config.secret)?;
+        let ticker = ticker::Ticker::start(blueprint.engine())?;
+        let modules = course::Modules::new(config.code_cache_bytes);
+        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers: Default::default() })))
+    }
+
+    /// Strips the source's types, and evaluates it under a run's limits to find what it exports.
+    /// Blocks: for about a millisecond as a rule, and for some seconds at worst.
+    pub fn compile(&self, source: &str) -> Result<Code, CompileError> {
+        compile::compile(self, source)
+    }
+
+    /// Make one for each thread that runs programs.
+    pub fn runner(&self) -> SandboxRunner {
+        SandboxRunner::new(self.0.clone())
+    }
+}

@@ -1,0 +1,52 @@
+//! Builds the guest: compiles the engine and its glue to WebAssembly, runs its initialisation, adds
+//! the write barrier, and compiles the result to machine code.
+
+#[path = "../src/abi.rs"]
+mod abi;
+mod barrier;
+mod clang;
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use wasmtime::{Config, Engine, Linker, Module, OptLevel, RegallocAlgorithm, Store};
+
+fn main() -> Result<()> {
+    println!("cargo::rerun-if-changed=guest");
+    let out = PathBuf::from(env::var("OUT_DIR")?);
+    let wasm = clang::build_guest(&out)?;
+    let image = initialised_memory(&wasm).context("initialising the engine")?;
+    let wasm = barrier::rewrite(&wasm, &image)?;
+    Ok(fs::write(out.join("guest.cwasm"), precompile(&wasm)?)?)
+}
+
+/// The guest's memory once the engine is set up and the prelude has run.
+fn initialised_memory(wasm: &[u8]) -> Result<Vec<u8>> {
+    let mut config = Config::new();
+    config.cranelift_opt_level(OptLevel::None).cranelift_regalloc_algorithm(RegallocAlgorithm::SinglePass);
+    let engine = Engine::new(&config)?;
+    let module = Module::new(&engine, wasm)?;
+    let mut store = Store::new(&engine, ());
+    let mut linker = Linker::new(&engine);
+    linker.define_unknown_imports_as_traps(&module)?;
+    let instance = linker.instantiate(&mut store, &module)?;
+    for name in ["_initialize", "initialize"] {
+        instance.get_typed_func::<(), ()>(&mut store, name)?.call(&mut store, ())?;
+    }
+    let memory = instance.get_memory(&mut store, "memory").context("the guest exports no memory")?;
+    Ok(memory.data(&store).to_vec())
+}
+
+fn precompile(wasm: &[u8]) -> Result<Vec<u8>> {
+    let mut config = abi::engine_config();
+    // Naming the target keeps this machine's own CPU features out, for the binary may run elsewhere.
+    config.target(&env::var("TARGET")?)?;
+    if env::var("CARGO_CFG_TARGET_ARCH")? == "x86_64" {
+        for feature in ["has_sse3", "has_ssse3", "has_sse41", "has_sse42", "has_popcnt"] {
+            // SAFETY: loading the module checks these (x86-64-v2) against the CPU that will run it.
+            unsafe { config.cranelift_flag_enable(feature) };
+        }
+    }
+    Ok(Engine::new(&config)?.precompile_module(wasm)?)
+}

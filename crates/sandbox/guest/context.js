@@ -1,0 +1,83 @@
+// `ctx`. Memory is reset after each run, so these objects serve one run and can be made in advance.
+
+/** An object of options, refused if it has a key that would be ignored. */
+function options(given, method, known) {
+  if (typeof given !== "object" || given === null) throw new TypeError(`the options of ${method} must be an object`);
+  for (const key in given) {
+    if (!known.includes(key)) throw new TypeError(`${method} has no option "${key}"; it has ${known.join(", ")}`);
+  }
+  return given;
+}
+
+class Secret {
+  #name;
+  constructor(name) {
+    this.#name = name;
+  }
+  /** A secret crosses to the host as `[name]`. An array in a payload must not pass for one. */
+  static pass(value) {
+    if (value instanceof Secret) return [value.#name];
+    return typeof value === "object" || value === undefined ? null : String(value);
+  }
+  toString() {
+    throw new TypeError("a secret can only be the whole URL of a request, or the whole value of a header");
+  }
+  toJSON() {
+    return this.toString();
+  }
+}
+
+const [askSpace, askProgram, askConfig, askEvent, getMany, list, nextId, nextValue, send, request] = [
+  Call.Space, Call.Program, Call.Config, Call.Event, Call.GetMany, Call.List, Call.NextId, Call.NextValue,
+  Call.Send, Call.Request,
+].map(host);
+const LIST_OPTIONS = ["after", "limit", "reverse"];
+const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
+const REQUEST_OPTIONS = ["method", "headers", "body", "replyTo", "context"];
+let space, program, config, event;
+
+// A derived value gets the same object. The host refuses it what only handlers may do.
+const ctx = {
+  get space() {
+    return (space ??= askSpace());
+  },
+  get program() {
+    return (program ??= askProgram());
+  },
+  get config() {
+    return (config ??= askConfig());
+  },
+  get event() {
+    return (event ??= askEvent());
+  },
+  get: host(Call.Get),
+  getMany(ids) {
+    const values = [];
+    for (let left = getMany(ids); left > 0; left--) values.push(nextValue());
+    return values;
+  },
+  list(prefix, given = {}) {
+    const { after, limit, reverse } = options(given, "ctx.list", LIST_OPTIONS);
+    const entries = [];
+    for (let left = list(prefix, after, limit, !!reverse); left > 0; left--) {
+      entries.push({ id: nextId(), value: nextValue() });
+    }
+    return entries;
+  },
+  set: host(Call.Set),
+  delete: host(Call.Delete),
+  send(address, payload, given) {
+    if (given === undefined) return send(address, payload);
+    const { delayMs, key, replyTo, context } = options(given, "ctx.send", SEND_OPTIONS);
+    send(address, payload, delayMs, key, replyTo, context);
+  },
+  cancel: host(Call.Cancel),
+  reject: host(Call.Reject),
+  request(url, given = {}) {
+    const { method, headers, body, replyTo, context } = options(given, "ctx.request", REQUEST_OPTIONS);
+    const pairs = Symbol.iterator in (headers ?? {}) ? [...headers] : Object.entries(headers ?? {});
+    const passed = pairs.filter((pair) => pair[1] !== undefined).flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
+    request(Secret.pass(url), method, passed, body, replyTo, context);
+  },
+  secret: (name) => new Secret(name),
+};

@@ -1,0 +1,165 @@
+// The guest's entry points, and its one way out. The engine is included, not linked, because moving
+// values quickly needs its internals.
+
+#include "quickjs.c"
+
+#include "abi.h"
+
+static JSRuntime *rt;
+static JSContext *ctx;
+
+#include "tape_in.h"
+#include "tape_out.h"
+
+#define EXPORT(name) __attribute__((export_name(#name))) void name(void)
+
+// Returns the length of the reply, which is copied only if it fits.
+__attribute__((import_module("tidewell"), import_name("call")))
+size_t host_call(int call, const void *arguments, size_t length, void *reply, size_t capacity);
+
+// The functions that run.js returns, in its order.
+enum { HookAdopt, HookStart, HookFinish, HookFail, HookRaise, HookTrack, HookCount };
+static JSValue hooks[HookCount];
+
+static struct { uint8_t *bytes; size_t capacity; } reply;
+
+static size_t exchange(int call, const void *arguments, size_t length) {
+    size_t size = host_call(call, arguments, length, reply.bytes, reply.capacity);
+    if (size <= reply.capacity) return size;
+    free(reply.bytes);
+    reply.bytes = malloc(reply.capacity = size);
+    return host_call(CallTakeReply, NULL, 0, reply.bytes, reply.capacity);
+}
+
+static JSValue call_host(JSContext *, JSValueConst, int count, JSValueConst *arguments, int call);
+
+// The host answers this with a trap, so no catch or finally block runs.
+static void report_stack(void) {
+    ctx->error_prepare_stack = JS_UNDEFINED;
+    JSValue stack = JS_GetProperty(ctx, JS_NewError(ctx), JS_ATOM_stack);
+    call_host(ctx, JS_UNDEFINED, 1, vc(&stack), CallStack);
+    __builtin_trap();
+}
+
+static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments, int call) {
+    size_t start = tape.length;
+    int status = Written;
+    for (int i = 0; i < count && !status; i++)
+        status = put_value(js_dup(arguments[i]), JS_ATOM_empty_string, NULL);
+    size_t length = tape.length - start;
+    tape.length = start;
+    if (status == Threw) return JS_EXCEPTION;
+    size_t size = exchange(call, tape.bytes + start, length);
+    if (size == 0) return JS_UNDEFINED;
+    if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
+    uint8_t last;
+    JSValue value = read_tape(reply.bytes, &last);
+    if (last != TagThrow) return value;
+    JSValue thrown = JS_Call(ctx, hooks[HookRaise], JS_UNDEFINED, 1, vc(&value));
+    JS_FreeValue(ctx, value);
+    return thrown;
+}
+
+// `host(Call.Get)` in the prelude: a function that makes that call.
+static JSValue bind_call(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
+    return JS_NewCFunctionMagic(ctx, call_host, "", 0, JS_CFUNC_generic_magic, JS_VALUE_GET_INT(arguments[0]));
+}
+
+// Passes a value on, or ends the run with the exception that it stands for.
+static JSValue checked(JSValue value) {
+    if (!JS_IsException(value)) return value;
+    JSValue error = JS_GetException(ctx);
+    JS_Call(ctx, hooks[HookFail], JS_UNDEFINED, 1, vc(&error));
+    __builtin_trap();
+}
+
+static void call_hook(int hook, int count, JSValue *arguments) {
+    JS_FreeValue(ctx, checked(JS_Call(ctx, hooks[hook], JS_UNDEFINED, count, vc(arguments))));
+}
+
+static void run_jobs(void) {
+    JSContext *realm;
+    for (int status; (status = JS_ExecutePendingJob(rt, &realm));)
+        if (status < 0) checked(JS_EXCEPTION);
+}
+
+static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
+    call_hook(HookTrack, 3, (JSValue[]){promise, reason, js_bool(handled)});
+}
+
+// The engine's hash keys. Flooding a table costs a program only its own CPU time.
+static int fixed_bytes(void *_, uint8_t *bytes, size_t length) {
+    for (size_t i = 0; i < length; i++) bytes[i] = (i + 1) * 0x9E3779B1u >> 24;
+    return 0;
+}
+
+// The engine gets no clock. globals.js gives programs the event's time.
+int gettimeofday(struct timeval *now, void *zone) { return *now = (struct timeval){1}, 0; }
+
+static JSValue evaluate(const char *source, const char *name, int kind) {
+    return checked(JS_Eval(ctx, source, strlen(source), name, kind));
+}
+
+// Runs once, at build time.
+EXPORT(initialize) {
+    rt = JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
+    JS_SetMaxStackSize(rt, STACK_BYTES - 64 * 1024);
+    ctx = JS_NewContextRaw(rt);
+    JS_AddIntrinsicBaseObjects(ctx);
+    JS_AddIntrinsicDate(ctx);
+    JS_AddIntrinsicEval(ctx);
+    JS_AddIntrinsicRegExp(ctx);
+    JS_AddIntrinsicJSON(ctx);
+    JS_AddIntrinsicProxy(ctx);
+    JS_AddIntrinsicMapSet(ctx);
+    JS_AddIntrinsicTypedArrays(ctx);
+    JS_AddIntrinsicPromise(ctx);
+    JS_AddIntrinsicWeakRef(ctx);
+    JS_AddIntrinsicAToB(ctx);
+
+    JSValue host = JS_NewCFunction(ctx, bind_call, "host", 1);
+    JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, 1, vc(&host)));
+    for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
+    evaluate("export const program = (definition) => definition;", "tidewell", JS_EVAL_TYPE_MODULE);
+    run_jobs();
+    JS_SetHostPromiseRejectionTracker(rt, track_rejection, NULL);
+
+    JS_RunGC(rt);
+    // A run that stays below this never looks for cycles: its reset frees them.
+    JS_SetGCThreshold(rt, 2 * 1024 * 1024);
+    reply.bytes = malloc(reply.capacity = 16 * 1024);
+    grow_tape(16 * 1024);
+}
+
+// Turns the host's JavaScript, which ends with a zero byte, into bytecode for the host.
+EXPORT(compile) {
+    size_t length = exchange(CallInput, NULL, 0) - 1;
+    int flags = JS_EVAL_TYPE_MODULE | JS_EVAL_FLAG_COMPILE_ONLY;
+    JSValue module = checked(JS_Eval(ctx, (const char *)reply.bytes, length, MODULE_NAME, flags));
+    uint8_t *bytecode = JS_WriteObject(ctx, &length, module, JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);
+    if (!bytecode) checked(JS_EXCEPTION);
+    exchange(CallBytecode, bytecode, length);
+}
+
+// Evaluates the host's bytecode.
+EXPORT(load) {
+    size_t length = exchange(CallInput, NULL, 0);
+    JSValue module = checked(JS_ReadObject(ctx, reply.bytes, length, JS_READ_OBJ_BYTECODE));
+    // The snapshot that follows need not hold the bytecode twice.
+    memset(reply.bytes, 0, length);
+    if (JS_ResolveModule(ctx, module) < 0) checked(JS_EXCEPTION);
+    JSValue evaluation = checked(JS_EvalFunction(ctx, js_dup(module)));
+    run_jobs();
+    JSPromiseStateEnum state = JS_PromiseState(ctx, evaluation);
+    if (state == JS_PROMISE_REJECTED) checked(JS_Throw(ctx, JS_PromiseResult(ctx, evaluation)));
+    if (state == JS_PROMISE_PENDING) checked(JS_ThrowTypeError(ctx, "the module awaits a promise that never settles"));
+    JSValue exports = checked(JS_GetModuleNamespace(ctx, JS_VALUE_GET_PTR(module)));
+    call_hook(HookAdopt, 1, &exports);
+}
+
+// Runs one handler or derived value of the loaded module.
+EXPORT(run) {
+    call_hook(HookStart, 0, NULL);
+    run_jobs();
+    call_hook(HookFinish, 0, NULL);
+}

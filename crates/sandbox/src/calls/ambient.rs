@@ -1,0 +1,132 @@
+//! The event, the clock, random numbers and the console. All that a program learns here follows from
+//! its event, so running that again gives the same outcome.
+
+use serde::Serialize;
+use tidewell_model::Json;
+use tidewell_model::event::{Event, LogLevel, LogLine, Source};
+
+use super::{Refusal, Run, Task};
+use crate::value::{Arguments, Reply};
+
+const LOG_LINES: usize = 256;
+const LOG_LINE_BYTES: usize = 8 << 10;
+const LOG_BYTES: usize = 64 << 10;
+/// `Math.random` gets this many numbers at a time.
+const RANDOM_BATCH: usize = 32;
+
+pub struct Ambient {
+    secret: [u8; 32],
+    random: Option<Box<blake3::OutputReader>>,
+    /// `None` once the log is full.
+    logged_bytes: Option<usize>,
+}
+
+impl Ambient {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, random: None, logged_bytes: Some(0) }
+    }
+}
+
+/// `ctx.event`.
+pub fn describe(event: &Event) -> Json {
+    #[derive(Serialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Shown<'a> {
+        id: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        key: Option<&'a str>,
+        stream: &'a str,
+        seq: u64,
+        accepted_at: u64,
+        attempt: u32,
+        source: ShownSource<'a>,
+    }
+    #[derive(Serialize)]
+    #[serde(tag = "kind", rename_all = "lowercase")]
+    enum ShownSource<'a> {
+        User { user: &'a str },
+        Effect { space: &'a str, program: &'a str },
+        Reply,
+        Change,
+    }
+    Json::of(&Shown {
+        id: event.id.to_string(),
+        key: event.key.as_deref(),
+        stream: &event.stream,
+        seq: event.seq,
+        accepted_at: event.accepted_at,
+        attempt: event.attempt,
+        source: match &event.source {
+            Source::User { user } => ShownSource::User { user },
+            Source::Effect { space, program } => ShownSource::Effect { space, program },
+            Source::Reply => ShownSource::Reply,
+            Source::Change => ShownSource::Change,
+        },
+    })
+}
+
+impl Run {
+    pub(super) fn now(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        reply.float(self.event_or_deploy("the current time")?.map_or(0, |event| event.accepted_at) as f64);
+        Ok(())
+    }
+
+    pub(super) fn random(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        let bytes: [u8; RANDOM_BATCH * 8] = self.draw("Math.random")?;
+        for word in bytes.as_chunks().0 {
+            reply.float((u64::from_le_bytes(*word) >> 11) as f64 / (1u64 << 53) as f64);
+        }
+        reply.array(RANDOM_BATCH);
+        Ok(())
+    }
+
+    pub(super) fn uuid(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        let uuid = uuid::Builder::from_random_bytes(self.draw("crypto.randomUUID")?).into_uuid();
+        reply.string(&uuid.to_string());
+        Ok(())
+    }
+
+    fn draw<const N: usize>(&mut self, feature: &str) -> Result<[u8; N], Refusal> {
+        let mut stream = match self.ambient.random.take() {
+            Some(stream) => stream,
+            None => {
+                let id = self.event_or_deploy(feature)?.map(|event| event.id.to_string()).unwrap_or_default();
+                let mut seed = blake3::Hasher::new_derive_key("tidewell programs' random numbers");
+                Box::new(seed.update(&self.ambient.secret).update(id.as_bytes()).finalize_xof())
+            }
+        };
+        let mut bytes = [0; N];
+        stream.fill(&mut bytes);
+        self.ambient.random = Some(stream);
+        Ok(bytes)
+    }
+
+    /// A module may use its event's time and random numbers as it is evaluated. A deploy has no event,
+    /// and gives it stand-ins.
+    fn event_or_deploy(&self, feature: &str) -> Result<Option<&Event>, Refusal> {
+        if matches!(self.job.task, Task::Describe) { Ok(None) } else { self.job.event(feature).map(Some) }
+    }
+
+    pub(super) fn log(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
+        let Some(logged) = self.ambient.logged_bytes else { return Ok(()) };
+        let level = match &*args.string("a level")? {
+            "debug" => LogLevel::Debug,
+            "warn" => LogLevel::Warn,
+            "error" => LogLevel::Error,
+            _ => LogLevel::Info,
+        };
+        let whole = args.string("a line")?;
+        let kept = &whole[..whole.floor_char_boundary(LOG_LINE_BYTES)];
+        let logs = &mut self.mailbox.lock().logs;
+        let fits = logs.len() < LOG_LINES && logged + kept.len() <= LOG_BYTES;
+        self.ambient.logged_bytes = fits.then_some(logged + kept.len());
+        logs.push(if fits {
+            LogLine { level, text: [kept, if kept.len() < whole.len() { "…" } else { "" }].concat() }
+        } else {
+            let text =
+                format!("the rest was dropped: a run logs at most {LOG_LINES} lines and {LOG_BYTES} bytes");
+            LogLine { level: LogLevel::Warn, text }
+        });
+        Ok(())
+    }
+}

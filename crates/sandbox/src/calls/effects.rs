@@ -1,0 +1,174 @@
+//! Sends, cancellations and HTTP requests.
+
+use tidewell_model::event::ReplyTo;
+use tidewell_model::ids::excerpt;
+use tidewell_model::limits::{HOP_RESET_DELAY_MS, HOPS, PAYLOAD_BYTES, RUN_EFFECTS};
+use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
+use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
+
+use super::{Refusal, Run, short_text, within};
+use crate::abi::Tag;
+use crate::value::{Arguments, Bound};
+
+/// Of a request's URL and headers together.
+const REQUEST_HEAD_BYTES: usize = 32 << 10;
+/// Those that decide where a request goes, where it ends, and which effect it is.
+const RESERVED_HEADERS: [&str; 6] =
+    ["host", "content-length", "transfer-encoding", "connection", "upgrade", "idempotency-key"];
+
+impl Run {
+    pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
+        let hops = self.job.event("ctx.send")?.hops;
+        let (target, program, stream) = self.address(&args.string("an address")?)?;
+        let payload =
+            args.json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES })?.unwrap_or(Json::NULL);
+        let delay_ms =
+            args.optional(|args| args.amount("`delayMs`"))?.map_or(0, |delay| delay.ceil() as Millis);
+        let key = args.optional(|args| short_text(args, "`key`"))?;
+        let reply_to = self.reply_to(args)?;
+        if hops >= HOPS && delay_ms < HOP_RESET_DELAY_MS {
+            return Err(too_many_hops());
+        }
+        let names = target.len() + program.len() + stream.len() + key.as_ref().map_or(0, Text::len);
+        let bytes = names + payload.byte_len() + context_bytes(&reply_to);
+        let letter = Letter { program, stream, payload, reply_to };
+        self.add_effect(Effect::Send { target, letter, delay_ms, key }, bytes)
+    }
+
+    pub(super) fn cancel(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
+        self.job.event("ctx.cancel")?;
+        let key = short_text(args, "the key of ctx.cancel")?;
+        let bytes = key.len();
+        self.add_effect(Effect::Cancel { key }, bytes)
+    }
+
+    pub(super) fn request(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
+        let hops = self.job.event("ctx.request")?.hops;
+        let mut head = Head::default();
+        let url = head.url(args)?;
+        let method = args.optional(|args| head.token(args, "`method`"))?;
+        let mut headers = args.array("`headers`", |args| head.header(args))?;
+        let body = args.optional(|args| body(args, &mut headers))?;
+        let reply_to = self.reply_to(args)?;
+        if hops >= HOPS && reply_to.is_some() {
+            return Err(too_many_hops());
+        }
+        let default_method = if body.is_some() { "POST" } else { "GET" };
+        let method = method.map_or(default_method.into(), |method| method.to_ascii_uppercase().into());
+        let bytes = head.bytes + body.as_ref().map_or(0, String::len) + context_bytes(&reply_to);
+        self.add_effect(
+            Effect::Request(Box::new(HttpRequest { url, method, headers, body, reply_to })),
+            bytes,
+        )
+    }
+
+    fn address(&self, address: &str) -> Result<(Name, Name, Name), Refusal> {
+        let mut parts = address.rsplitn(3, '/');
+        let (Some(stream), Some(program)) = (parts.next(), parts.next()) else {
+            let shown = excerpt(address);
+            return Err(Refusal::Misuse(format!(
+                "the address {shown:?} must be \"program/stream\" or \"space/program/stream\""
+            )));
+        };
+        let space = parts.next().map_or_else(|| Ok(self.job.space.clone()), Name::new)?;
+        Ok((space, Name::new(program)?, Name::new(stream)?))
+    }
+
+    fn reply_to(&self, args: &mut Arguments<'_>) -> Result<Option<ReplyTo>, Refusal> {
+        let Some(name) = args.optional(|args| args.string("`replyTo`"))? else { return Ok(None) };
+        let Some(stream) = self.job.code.manifest.streams.iter().find(|stream| stream.as_str() == name)
+        else {
+            let shown = excerpt(&name);
+            return Err(Refusal::Misuse(format!(
+                "`replyTo` must name a stream of this program, not {shown:?}"
+            )));
+        };
+        let context = args.json(Bound { what: &"`context`", max_bytes: PAYLOAD_BYTES })?;
+        Ok(Some(ReplyTo { stream: stream.clone(), context }))
+    }
+
+    fn add_effect(&mut self, effect: Effect, bytes: usize) -> Result<(), Refusal> {
+        self.effects.push(effect);
+        within(self.effects.len(), RUN_EFFECTS, "effects")?;
+        self.add_output(bytes)
+    }
+}
+
+fn too_many_hops() -> Refusal {
+    let message = format!(
+        "events have caused events for the limit of {HOPS} hops; a delay of {HOP_RESET_DELAY_MS} ms starts a new count"
+    );
+    Refusal::fail(EventErrorCode::LimitExceeded, message)
+}
+
+fn context_bytes(reply_to: &Option<ReplyTo>) -> usize {
+    reply_to.iter().flat_map(|reply_to| &reply_to.context).map(Json::byte_len).sum()
+}
+
+/// A string is sent as it is, and any other value as JSON.
+fn body(args: &mut Arguments<'_>, headers: &mut Vec<(Text, MaybeSecret)>) -> Result<String, Refusal> {
+    if args.is_string() {
+        let text = args.string("`body`")?;
+        within(text.len(), PAYLOAD_BYTES, "bytes in the body of a request")?;
+        return Ok(text.into_owned());
+    }
+    if !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("content-type")) {
+        headers.push(("content-type".into(), MaybeSecret::Plain("application/json".into())));
+    }
+    Ok(args.json(Bound { what: &"`body`", max_bytes: PAYLOAD_BYTES })?.unwrap_or(Json::NULL).to_string())
+}
+
+/// Reads the parts of a request's head, which must stay the text that they are, and counts their bytes.
+#[derive(Default)]
+struct Head {
+    bytes: usize,
+}
+
+impl Head {
+    fn url(&mut self, args: &mut Arguments<'_>) -> Result<MaybeSecret, Refusal> {
+        match self.maybe_secret(args, "the URL")? {
+            MaybeSecret::Plain(url) if !url.starts_with("https://") && !url.starts_with("http://") => Err(
+                Refusal::Misuse(format!("the URL {:?} must start with https:// or http://", excerpt(&url))),
+            ),
+            url => Ok(url),
+        }
+    }
+
+    fn header(&mut self, args: &mut Arguments<'_>) -> Result<(Text, MaybeSecret), Refusal> {
+        let name = self.token(args, "a header's name")?;
+        if RESERVED_HEADERS.iter().any(|reserved| name.eq_ignore_ascii_case(reserved)) {
+            return Err(Refusal::Misuse(format!("the header {name} is set by the system")));
+        }
+        Ok((name.into(), self.maybe_secret(args, "a header's value")?))
+    }
+
+    fn token(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<String, Refusal> {
+        let token = self.text(args, what)?;
+        if token.is_empty()
+            || !token.chars().all(|it| it.is_ascii_alphanumeric() || "!#$%&'*+-.^_`|~".contains(it))
+        {
+            return Err(Refusal::Misuse(format!("{:?} is not valid as {what}", excerpt(&token))));
+        }
+        Ok(token)
+    }
+
+    fn maybe_secret(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<MaybeSecret, Refusal> {
+        if !args.skip(Tag::Array) {
+            return self.text(args, what).map(MaybeSecret::Plain);
+        }
+        let name = Name::new(&self.text(args, "the name of a secret")?)?;
+        args.skip(Tag::End);
+        Ok(MaybeSecret::Secret(name))
+    }
+
+    fn text(&mut self, args: &mut Arguments<'_>, what: &str) -> Result<String, Refusal> {
+        let text = args.string(what)?;
+        // With what separates it from the next, so that empty ones count too.
+        self.bytes += text.len() + 2;
+        within(self.bytes, REQUEST_HEAD_BYTES, "bytes in the URL and headers of a request")?;
+        if text.contains(|it: char| it.is_ascii_control() && it != '\t') {
+            return Err(Refusal::Misuse(format!("{what} must not hold a control character")));
+        }
+        Ok(text.into_owned())
+    }
+}

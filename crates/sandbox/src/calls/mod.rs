@@ -1,0 +1,306 @@
+//! Answers the guest's calls during one run.
+//!
+//! A program's mistake in using `ctx` is thrown at it. A limit, an invalid value or a rejection is
+//! recorded as the run's failure first, and from then on every call traps, so nothing can undo it.
+
+mod ambient;
+mod documents;
+mod effects;
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_model::event::{Event, Source};
+use tidewell_model::ids::excerpt;
+use tidewell_model::limits::{DOC_BYTES, KEY_BYTES, PAYLOAD_BYTES, RUN_MEMORY_BYTES, RUN_OUTPUT_BYTES};
+use tidewell_model::outbox::Effect;
+use tidewell_model::program::Code;
+use tidewell_model::run::{Entry, RunSpec};
+use tidewell_model::{ApiError, EventError, EventErrorCode, Json, Name};
+
+use crate::abi::{Call, Tag};
+use crate::mailbox::Mailbox;
+use crate::stack;
+use crate::value::{Arguments, Bound, Reply};
+
+const MESSAGE_BYTES: usize = 4096;
+
+/// A run's result and effects, or why it failed.
+pub type Ending = Result<(Json, Vec<Effect>), Box<EventError>>;
+
+/// A `RunSpec` that a paused run can keep.
+pub struct Job {
+    pub code: Arc<Code>,
+    pub space: Name,
+    pub program: Name,
+    pub config: Json,
+    pub task: Task,
+}
+
+pub enum Task {
+    Handle(Event),
+    Derive(Name),
+    /// The result is the keys of the module's three sections.
+    Describe,
+}
+
+impl Job {
+    pub fn of(RunSpec { space, program, config, code, entry }: RunSpec<'_>) -> Self {
+        let task = match entry {
+            Entry::Handler(event) => Task::Handle(event.clone()),
+            Entry::Derived(name) => Task::Derive(name.clone()),
+        };
+        Self {
+            code: code.clone(),
+            space: space.clone(),
+            program: program.clone(),
+            config: config.clone(),
+            task,
+        }
+    }
+
+    fn event(&self, feature: &str) -> Result<&Event, Refusal> {
+        match &self.task {
+            Task::Handle(event) => Ok(event),
+            _ => Err(Refusal::Misuse(format!(
+                "{feature} can be used only in a handler, not in a derived value"
+            ))),
+        }
+    }
+}
+
+/// Why a call has no ordinary reply.
+pub enum Refusal {
+    /// Throws a `TypeError` with this message.
+    Misuse(String),
+    /// Throws an error that this JSON describes.
+    Raise(Json),
+    /// Ends the run.
+    Fail(Box<EventError>),
+}
+
+impl Refusal {
+    pub fn fail(code: EventErrorCode, message: String) -> Self {
+        Self::Fail(Box::new(EventError::new(code, message)))
+    }
+}
+
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self::Misuse(error.message)
+    }
+}
+
+pub fn exceeded(limit: String) -> Box<EventError> {
+    Box::new(EventError::new(EventErrorCode::LimitExceeded, format!("the run exceeded its limit of {limit}")))
+}
+
+pub fn out_of_memory() -> Box<EventError> {
+    exceeded(format!("{} MiB of memory", RUN_MEMORY_BYTES >> 20))
+}
+
+pub fn out_of_stack() -> Box<EventError> {
+    exceeded("stack space: its calls are nested too deeply".into())
+}
+
+pub struct Run {
+    pub job: Job,
+    pub mailbox: Arc<Mailbox>,
+    /// What the guest is to compile or load. Compiling replaces it with the bytecode.
+    pub input: Bytes,
+    /// The guest has neither learnt anything about this run nor done anything in it.
+    pub is_untouched: bool,
+    pub failure: Option<Box<EventError>>,
+    result: Option<Json>,
+    output_bytes: usize,
+    documents: documents::Documents,
+    effects: Vec<Effect>,
+    ambient: ambient::Ambient,
+}
+
+impl Run {
+    pub fn new(job: Job, mailbox: Arc<Mailbox>, secret: [u8; 32]) -> Self {
+        Self {
+            job,
+            mailbox,
+            input: Bytes::new(),
+            is_untouched: true,
+            failure: None,
+            result: None,
+            output_bytes: 0,
+            documents: Default::default(),
+            effects: Vec::new(),
+            ambient: ambient::Ambient::new(secret),
+        }
+    }
+
+    pub fn take_ending(&mut self) -> Ending {
+        Ok((self.result.take().unwrap_or(Json::NULL), mem::take(&mut self.effects)))
+    }
+
+    /// Writes the reply to `tape`, where none means `undefined`. Returns whether the guest may go on.
+    pub async fn answer(&mut self, call: Call, arguments: &[u8], tape: &mut Vec<u8>) -> bool {
+        if let Some(failure) = &mut self.failure {
+            let trace = Arguments::new(arguments).string("").ok().filter(|_| call == Call::Stack);
+            failure.stack = trace.and_then(|trace| stack::in_source(&self.job.code, &trace));
+            return false;
+        }
+        match call {
+            Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
+            Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
+            _ => {
+                self.is_untouched = false;
+                let mut reply = Reply::new(tape);
+                match self.dispatch(call, &mut Arguments::new(arguments), &mut reply).await {
+                    Ok(()) => reply.close(Tag::End),
+                    Err(refusal) => return self.refuse(refusal, tape),
+                }
+            }
+        }
+        true
+    }
+
+    fn refuse(&mut self, refusal: Refusal, tape: &mut Vec<u8>) -> bool {
+        let thrown = match refusal {
+            Refusal::Misuse(message) => Json::of(&serde_json::json!({ "message": message })),
+            Refusal::Raise(description) => description,
+            Refusal::Fail(failure) => {
+                use EventErrorCode::{InvalidValue, LimitExceeded};
+                let wants_stack =
+                    matches!(failure.code, InvalidValue | LimitExceeded) && failure.stack.is_none();
+                self.failure = Some(failure);
+                tape.clear();
+                tape.push(Tag::Abort as u8);
+                return wants_stack;
+            }
+        };
+        let mut reply = Reply::new(tape);
+        let is_written = reply.json(thrown.as_bytes()).is_some();
+        reply.close(Tag::Throw);
+        is_written
+    }
+
+    async fn dispatch(
+        &mut self,
+        call: Call,
+        args: &mut Arguments<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Refusal> {
+        match call {
+            Call::Begin => self.begin(reply)?,
+            Call::Return => self.set_result(args)?,
+            Call::Threw => return Err(Refusal::Fail(self.thrown(args)?)),
+            Call::NoHandler => return Err(self.no_handler()),
+            Call::Space => reply.string(&self.job.space),
+            Call::Program => reply.string(&self.job.program),
+            Call::Config => put_json(reply, &self.job.config)?,
+            Call::Event => put_json(reply, &ambient::describe(self.job.event("ctx.event")?))?,
+            Call::Get => self.get(args, reply).await?,
+            Call::GetMany => self.get_many(args, reply).await?,
+            Call::List => self.list(args, reply).await?,
+            Call::NextId => self.documents.next_id(reply),
+            Call::NextValue => self.documents.next_value(reply)?,
+            Call::Set => self.set(args)?,
+            Call::Delete => self.delete(args)?,
+            Call::Send => self.send(args)?,
+            Call::Cancel => self.cancel(args)?,
+            Call::Request => self.request(args)?,
+            Call::Reject => return Err(Refusal::Fail(self.rejection(args)?)),
+            Call::Log => self.log(args)?,
+            Call::Now => self.now(reply)?,
+            Call::Random => self.random(reply)?,
+            Call::Uuid => self.uuid(reply)?,
+            Call::Input | Call::Bytecode | Call::TakeReply | Call::Stack => {}
+        }
+        Ok(())
+    }
+
+    /// `[section, key, payload]`, with the section as its index in `run.js`.
+    fn begin(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        match &self.job.task {
+            Task::Handle(event) => {
+                reply.int(if event.source == Source::Change { 2 } else { 0 });
+                reply.string(&event.stream);
+                put_json(reply, &event.payload)?;
+                reply.array(3);
+            }
+            Task::Derive(name) => {
+                reply.int(1);
+                reply.string(name);
+                reply.array(2);
+            }
+            Task::Describe => {}
+        }
+        Ok(())
+    }
+
+    fn set_result(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
+        self.result = args.json(match self.job.task {
+            Task::Handle(_) => Bound { what: &"the result", max_bytes: PAYLOAD_BYTES },
+            Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
+            Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
+        })?;
+        self.add_output(self.result.as_ref().map_or(0, Json::byte_len))
+    }
+
+    fn thrown(&self, args: &mut Arguments<'_>) -> Result<Box<EventError>, Refusal> {
+        let mut error = match &*args.string("the message")? {
+            "RangeError: Maximum call stack size exceeded" => out_of_stack(),
+            "InternalError: out of memory" => out_of_memory(),
+            message => {
+                let message = &message[..message.floor_char_boundary(MESSAGE_BYTES)];
+                Box::new(EventError::new(EventErrorCode::HandlerThrew, message))
+            }
+        };
+        let trace = args.optional(|args| args.string("the stack"))?;
+        error.stack = trace.and_then(|trace| stack::in_source(&self.job.code, &trace));
+        Ok(error)
+    }
+
+    fn no_handler(&self) -> Refusal {
+        let (kind, key) = match &self.job.task {
+            Task::Handle(event) if event.source == Source::Change => {
+                ("onChange handler", event.stream.as_str())
+            }
+            Task::Handle(event) => ("stream", event.stream.as_str()),
+            Task::Derive(name) => ("derived value", name.as_str()),
+            Task::Describe => ("entry", ""),
+        };
+        let message = format!("the program {} has no {kind} {key:?}", self.job.program);
+        Refusal::fail(EventErrorCode::NoHandler, message)
+    }
+
+    fn rejection(&self, args: &mut Arguments<'_>) -> Result<Box<EventError>, Refusal> {
+        self.job.event("ctx.reject")?;
+        let reason = short_text(args, "the code of a rejection")?;
+        let data = args.json(Bound { what: &"the data of the rejection", max_bytes: PAYLOAD_BYTES })?;
+        let error = EventError::new(EventErrorCode::Rejected, format!("rejected: {reason}"));
+        Ok(Box::new(EventError { reason: Some(reason), data, ..error }))
+    }
+
+    fn add_output(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.output_bytes += bytes;
+        within(self.output_bytes, RUN_OUTPUT_BYTES, "bytes of output")
+    }
+}
+
+fn within(count: usize, limit: usize, unit: &str) -> Result<(), Refusal> {
+    if count > limit { Err(Refusal::Fail(exceeded(format!("{limit} {unit}")))) } else { Ok(()) }
+}
+
+fn short_text(args: &mut Arguments<'_>, what: &str) -> Result<tidewell_model::Text, Refusal> {
+    let text = args.string(what)?;
+    if text.is_empty() || text.len() > KEY_BYTES {
+        return Err(Refusal::Misuse(format!(
+            "{what} must be 1 to {KEY_BYTES} bytes long: {:?}",
+            excerpt(&text)
+        )));
+    }
+    Ok(text.into())
+}
+
+fn put_json(reply: &mut Reply<'_>, json: &Json) -> Result<(), Refusal> {
+    let malformed = || Refusal::fail(EventErrorCode::InvalidValue, "a stored value is malformed".into());
+    reply.json(json.as_bytes()).ok_or_else(malformed)
+}

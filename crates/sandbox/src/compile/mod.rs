@@ -1,0 +1,100 @@
+//! From a user's source to `Code`.
+
+mod strip;
+mod worker;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::limits::{DOC_ID_BYTES, SOURCE_BYTES};
+use tidewell_model::program::{Code, Manifest};
+use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
+use tidewell_model::wave::DerivedValue;
+use tidewell_model::{CodeHash, DocId, Json, Name, Text};
+
+pub use worker::Workers;
+
+use crate::calls::{Job, Task};
+use crate::{Sandbox, stack};
+
+/// Why a source was refused. Lines and columns count from 1; a fault of the whole source is at 1:1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("line {line}, column {column}: {message}")]
+pub struct CompileError {
+    pub message: String,
+    pub line: u32,
+    pub column: u32,
+    /// The fault is the node's, and says nothing about the source.
+    pub retryable: bool,
+}
+
+impl CompileError {
+    fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into(), line: 1, column: 1, retryable: false }
+    }
+}
+
+pub fn compile(sandbox: &Sandbox, source: &str) -> Result<Code, CompileError> {
+    if source.len() > SOURCE_BYTES {
+        let message = format!("the source has {} bytes; the limit is {SOURCE_BYTES}", source.len());
+        return Err(CompileError::new(message));
+    }
+    let strip::Stripped { javascript, source_map } = sandbox.0.workers.strip(source)?;
+    let (hash, source) = (CodeHash::of(source), source.to_owned());
+    let code = Arc::new(Code { hash, source, javascript, source_map, manifest: Manifest::default() });
+    let manifest = manifest_of(&describe(sandbox, code.clone())?)?;
+    Ok(Code { manifest, ..Arc::unwrap_or_clone(code) })
+}
+
+fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
+    let nobody = Name::new("_").expect("a valid name");
+    let job = Job { code, space: nobody.clone(), program: nobody, config: Json::NULL, task: Task::Describe };
+    let mut runner = sandbox.runner();
+    let mut step = runner.start_job(job, &mut NoSpace);
+    let outcome = loop {
+        match step {
+            Step::Finished(output) => break output.outcome,
+            Step::Blocked(run) | Step::Preempted(run) => step = runner.resume(run, &mut NoSpace),
+        }
+    };
+    outcome.map_err(|error| {
+        let (line, column) = error.stack.as_deref().and_then(stack::position).unwrap_or((1, 1));
+        CompileError { line, column, ..CompileError::new(error.message) }
+    })
+}
+
+fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
+    let (streams, derived, triggers): (Vec<Text>, Vec<Text>, Vec<Text>) =
+        serde_json::from_slice(keys.as_bytes()).map_err(|_| {
+            CompileError::new("the module has changed built-ins that are needed to read its exports")
+        })?;
+    if triggers.iter().any(|prefix| prefix.len() > DOC_ID_BYTES) {
+        return Err(CompileError::new(format!(
+            "a prefix in \"onChange\" is longer than {DOC_ID_BYTES} bytes"
+        )));
+    }
+    let names = |keys: Vec<Text>, section: &str| {
+        let names = keys.iter().map(|key| Name::new(key)).collect::<Result<_, _>>();
+        names.map_err(|error| CompileError::new(format!("in {section:?}: {error}")))
+    };
+    Ok(Manifest { streams: names(streams, "on")?, derived: names(derived, "derive")?, triggers })
+}
+
+/// A module is evaluated before it is given `ctx`.
+struct NoSpace;
+
+impl Host for NoSpace {
+    fn get(&mut self, _: &DocId) -> Result<Option<DerivedValue>, Blocked> {
+        Ok(None)
+    }
+
+    fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Option<DerivedValue>>, Blocked> {
+        Ok(vec![None; ids.len()])
+    }
+
+    fn list(&mut self, _: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked> {
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, _: DocId, _: Option<Json>) {}
+}

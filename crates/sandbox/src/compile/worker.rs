@@ -1,0 +1,167 @@
+//! Strips types in a child process, which a hostile source may exhaust without harm to the node.
+//!
+//! The parser recurses without a bound, backtracks over `<` and `(`, and cannot be interrupted. No scan
+//! short of parsing tells which sources will cost it gigabytes or hours. So the worker is this same
+//! executable, started again with a variable that diverts it before `main`; that way every binary and
+//! test that links this crate has one. It serves one source after another and ends with its input.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{self, Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{env, thread};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::CompileError;
+use super::strip::{self, Stripped};
+
+const WORKER_VARIABLE: &str = "TIDEWELL_COMPILE_WORKER";
+const MAX_WORKERS: usize = 4;
+const STACK_BYTES: usize = 64 << 20;
+const CPU_LIMIT: Duration = Duration::from_secs(3);
+const MEMORY_LIMIT_BYTES: u64 = 384 << 20;
+/// A worker that has grown beyond this is not kept.
+const KEPT_MEMORY_BYTES: u64 = 48 << 20;
+const EXIT_EXHAUSTED: i32 = 3;
+
+/// What became of a source, and whether the worker is fit for another.
+type Report = (Result<Stripped, CompileError>, bool);
+
+#[derive(Default)]
+pub struct Workers {
+    state: Mutex<State>,
+    freed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    idle: Vec<Worker>,
+    busy: usize,
+}
+
+impl Workers {
+    pub fn strip(&self, source: &str) -> Result<Stripped, CompileError> {
+        let mut state = self.state.lock();
+        self.freed.wait_while(&mut state, |state| state.busy == MAX_WORKERS);
+        state.busy += 1;
+        state.idle.retain_mut(|worker| matches!(worker.0.try_wait(), Ok(None)));
+        let idle = state.idle.pop();
+        drop(state);
+
+        let (result, kept) = match idle.map_or_else(Worker::start, Ok) {
+            Err(error) => (Err(unavailable(error)), None),
+            Ok(mut worker) => match worker.ask(source) {
+                Ok((result, is_fit)) => (result, is_fit.then_some(worker)),
+                Err(_) => (Err(worker.0.wait().map_or_else(unavailable, cause_of_death)), None),
+            },
+        };
+
+        let mut state = self.state.lock();
+        state.busy -= 1;
+        state.idle.extend(kept);
+        self.freed.notify_one();
+        result
+    }
+}
+
+struct Worker(Child);
+
+impl Worker {
+    fn start() -> io::Result<Self> {
+        // This name holds even after an upgrade has replaced the file.
+        let executable =
+            if cfg!(target_os = "linux") { PathBuf::from("/proc/self/exe") } else { env::current_exe()? };
+        let mut command = Command::new(executable);
+        command.arg0("tidewell-compiler").env(WORKER_VARIABLE, "1");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().map(Self)
+    }
+
+    fn ask(&mut self, source: &str) -> io::Result<Report> {
+        write_frame(self.0.stdin.as_mut().expect("it is piped"), source.as_bytes())?;
+        let report = read_frame(self.0.stdout.as_mut().expect("it is piped"))?;
+        postcard::from_bytes(&report).map_err(io::Error::other)
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // This closes its input first, which ends it. A failure leaves nothing to do.
+        let _ = self.0.wait();
+    }
+}
+
+fn unavailable(cause: impl std::fmt::Display) -> CompileError {
+    CompileError { retryable: true, ..CompileError::new(format!("the compiler is not available: {cause}")) }
+}
+
+fn cause_of_death(status: ExitStatus) -> CompileError {
+    match (status.code(), status.signal().and_then(Signal::from_named_raw)) {
+        (_, Some(Signal::SEGV | Signal::BUS)) => CompileError::new(strip::too_deep()),
+        (Some(EXIT_EXHAUSTED), _) => CompileError::new(format!(
+            "parsing the source exceeds the limit of {} s or {} MiB; is it nested too deeply?",
+            CPU_LIMIT.as_secs(),
+            MEMORY_LIMIT_BYTES >> 20
+        )),
+        (_, Some(Signal::ABORT)) => CompileError::new("the compiler cannot handle this source"),
+        _ => unavailable(status),
+    }
+}
+
+// SAFETY: outside a worker this only reads the environment. A worker uses threads, files and the
+// allocator, which the C library has set up by the time it calls constructors.
+#[ctor::ctor(unsafe)]
+fn divert_if_worker() {
+    if env::var_os(WORKER_VARIABLE).is_some() {
+        process::exit(if serve().is_ok() { EXIT_EXHAUSTED } else { 0 });
+    }
+}
+
+/// Returns when a source has cost too much, and fails when the node has gone.
+fn serve() -> io::Result<()> {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    let (sources, inbox) = mpsc::channel::<Vec<u8>>();
+    let (outbox, results) = mpsc::channel();
+    thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+        inbox.iter().try_for_each(|source| outbox.send(strip::strip(&String::from_utf8_lossy(&source))).ok())
+    })?;
+    loop {
+        sources.send(read_frame(&mut io::stdin())?).map_err(io::Error::other)?;
+        let deadline = cpu_time() + CPU_LIMIT;
+        let result = loop {
+            match results.recv_timeout(Duration::from_millis(5)) {
+                Ok(result) => break result,
+                Err(RecvTimeoutError::Disconnected) => process::abort(),
+                Err(_) if cpu_time() > deadline || resident_bytes() > MEMORY_LIMIT_BYTES => return Ok(()),
+                Err(_) => {}
+            }
+        };
+        let report: Report = (result, resident_bytes() <= KEPT_MEMORY_BYTES);
+        write_frame(&mut io::stdout(), &postcard::to_stdvec(&report).map_err(io::Error::other)?)?;
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+fn resident_bytes() -> u64 {
+    memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64)
+}
+
+fn write_frame(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    to.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())?;
+    to.flush()
+}
+
+fn read_frame(from: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut length = [0; 4];
+    from.read_exact(&mut length)?;
+    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
+    from.read_exact(&mut bytes)?;
+    Ok(bytes)
+}

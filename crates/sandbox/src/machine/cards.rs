@@ -1,0 +1,178 @@
+//! Puts a guest's memory back as it was, at a cost in proportion to what was written.
+//!
+//! The build follows each of the guest's writes with one that sets the byte of its card in a table at
+//! address 0, and the host marks its own writes. That holds even if a program takes over the engine,
+//! for WebAssembly cannot change its code. Such a program could write to the table, but that marks one
+//! of the table's own cards, and clearing that marks a lower one, down to card 0, which marks itself.
+//! So either every written card is marked, or one of the table's is, and the memory is thrown away.
+
+use std::ops::Range;
+
+use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
+
+const CARD: usize = 1 << CARD_SHIFT;
+/// A write marks the card in which it starts, and is at most this long.
+const OVERHANG: usize = 16;
+/// The grain of a snapshot.
+const BLOCK: usize = 32;
+/// The table is searched this many cards at a time.
+const GROUP: usize = 64;
+const _: () = assert!(CARD_TABLE_BYTES.is_multiple_of(CARD * GROUP));
+
+/// The guest wrote to the card table, so what else it wrote is unknown.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Tampered;
+
+/// Writes to the guest's memory on the host's behalf. `None` if the range is not in it.
+pub fn write(memory: &mut [u8], at: usize, bytes: &[u8]) -> Option<()> {
+    memory.get_mut(at..at + bytes.len())?.copy_from_slice(bytes);
+    memory[at / CARD..=(at + bytes.len()) / CARD].fill(1);
+    Some(())
+}
+
+/// Makes `memory` equal to `base` followed by zeros. Returns how many bytes that took.
+pub fn reset(memory: &mut [u8], base: &[u8]) -> Result<usize, Tampered> {
+    let mut restored = 0;
+    each_written(memory, |memory, range| {
+        let split = base.len().clamp(range.start, range.end);
+        memory[range.start..split].copy_from_slice(base.get(range.start..split).unwrap_or_default());
+        if split < range.end {
+            memory[split..range.end].fill(0);
+        }
+        restored += range.len();
+    })?;
+    let cards = memory_cards(memory.len());
+    memory[..=cards].fill(0);
+    Ok(restored)
+}
+
+fn memory_cards(bytes: usize) -> usize {
+    bytes / CARD
+}
+
+/// Visits, in order, ranges that cover everything written since the last reset.
+fn each_written(memory: &mut [u8], mut visit: impl FnMut(&mut [u8], Range<usize>)) -> Result<(), Tampered> {
+    for first in (0..memory_cards(memory.len())).step_by(GROUP) {
+        let group: &[u8; GROUP] = memory[first..].first_chunk().expect("the table is in the memory");
+        if group.iter().fold(0, |any, mark| any | mark) == 0 {
+            continue;
+        }
+        if first < memory_cards(CARD_TABLE_BYTES) {
+            return Err(Tampered);
+        }
+        let mut marks = marks_of(group);
+        while marks != 0 {
+            let start = marks.trailing_zeros() as usize;
+            let end = start + (marks >> start).trailing_ones() as usize;
+            marks &= u64::MAX.unbounded_shl(end as u32);
+            visit(memory, (first + start) * CARD..((first + end) * CARD + OVERHANG).min(memory.len()));
+        }
+    }
+    Ok(())
+}
+
+/// One bit for each card. Marks are 0 or 1.
+fn marks_of(group: &[u8; GROUP]) -> u64 {
+    let words = group.as_chunks::<8>().0.iter().map(|word| u64::from_le_bytes(*word));
+    // The product gathers the lowest bit of each byte in its top byte.
+    words.rev().fold(0, |marks, word| marks << 8 | word.wrapping_mul(0x0102_0408_1020_4080) >> 56)
+}
+
+/// How a memory differed from the base between two calls, when its stack held nothing.
+pub struct Snapshot {
+    pub memory_bytes: usize,
+    blocks: Box<[(u32, [u8; BLOCK])]>,
+}
+
+impl Snapshot {
+    pub fn take(memory: &mut [u8], base: &[u8]) -> Result<Self, Tampered> {
+        let mut blocks: Vec<(u32, [u8; BLOCK])> = Vec::new();
+        let mut next = CARD_TABLE_BYTES + STACK_BYTES;
+        each_written(memory, |memory, range| {
+            for at in (range.start.max(next)..range.end).step_by(BLOCK) {
+                let block = memory[at..].first_chunk().expect("a memory is whole blocks");
+                if block != base.get(at..at + BLOCK).unwrap_or(&[0; BLOCK]) {
+                    blocks.push((at as u32, *block));
+                }
+                next = at + BLOCK;
+            }
+        })?;
+        Ok(Self { memory_bytes: memory.len(), blocks: blocks.into() })
+    }
+
+    /// `memory` must have been reset, and hold at least `memory_bytes`.
+    pub fn restore(&self, memory: &mut [u8]) {
+        for (at, block) in &self.blocks {
+            let at = *at as usize;
+            memory[at..at + BLOCK].copy_from_slice(block);
+            memory[at / CARD] = 1;
+        }
+    }
+
+    pub fn byte_len(&self) -> usize {
+        size_of_val(&*self.blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const HEAP: usize = CARD_TABLE_BYTES + STACK_BYTES;
+    const SIZE: usize = 24 << 16;
+
+    fn base() -> Vec<u8> {
+        (0..HEAP + 20_000).map(|at| if at < HEAP { 0 } else { at as u8 | 1 }).collect()
+    }
+
+    fn clean() -> Vec<u8> {
+        let mut memory = base();
+        memory.resize(SIZE, 0);
+        memory
+    }
+
+    /// What the build makes of one of the guest's stores.
+    fn guest_store(memory: &mut [u8], at: usize, bytes: [u8; 16]) {
+        memory[at..at + 16].copy_from_slice(&bytes);
+        memory[at / CARD] = 1;
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(48))]
+
+        #[test]
+        fn a_snapshot_brings_back_all_that_a_reset_undoes(
+            stores in vec((HEAP..HEAP + 40_000, any::<[u8; 16]>()), 0..300),
+            (at, length) in (HEAP..SIZE - 3000, 0..3000usize),
+        ) {
+            let mut memory = clean();
+            stores.into_iter().for_each(|(at, bytes)| guest_store(&mut memory, at, bytes));
+            guest_store(&mut memory, SIZE - 16, [7; 16]);
+            write(&mut memory, at, &vec![9; length]).unwrap();
+            let written = memory[HEAP..].to_vec();
+            let snapshot = Snapshot::take(&mut memory, &base()).unwrap();
+            reset(&mut memory, &base()).unwrap();
+            prop_assert!(memory == clean());
+            snapshot.restore(&mut memory);
+            prop_assert!(memory[HEAP..] == written);
+            reset(&mut memory, &base()).unwrap();
+            prop_assert!(memory == clean());
+        }
+    }
+
+    #[test]
+    fn a_guest_that_clears_its_marks_is_found_out() {
+        let mut memory = clean();
+        let mut at = HEAP + 5000;
+        for _ in 0..5 {
+            guest_store(&mut memory, at, [0; 16]);
+            at /= CARD;
+            if at < memory_cards(CARD_TABLE_BYTES) {
+                assert_eq!(reset(&mut memory.clone(), &base()), Err(Tampered));
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! An instance of the guest. Its only state is its memory and its stack pointer, which the build
+//! checks, and a reset restores both, however the last call ended.
+
+mod cards;
+mod pool;
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Instant;
+
+use anyhow::Context as _;
+use tidewell_model::limits::RUN_MEMORY_BYTES;
+use tidewell_model::{EventError, EventErrorCode};
+use wasmtime::{
+    Caller, Engine, Global, InstancePre, Linker, Memory, Module, ResourceLimiter, Store, Trap, TypedFunc,
+    UpdateDeadline, Val, format_err,
+};
+
+pub use cards::Snapshot;
+pub use pool::Pool;
+
+use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
+use crate::calls::{Job, Run, out_of_memory, out_of_stack};
+use crate::mailbox::Mailbox;
+
+/// Enough that the engine's own check, on its C stack, comes first. Untouched pages cost nothing.
+const FIBER_STACK_BYTES: usize = 8 << 20;
+const WASM_PAGE: usize = 1 << 16;
+
+/// What all machines are made from.
+pub struct Blueprint {
+    guest: InstancePre<State>,
+    /// A new machine's memory.
+    base: Arc<[u8]>,
+    secret: [u8; 32],
+}
+
+impl Blueprint {
+    pub fn new(secret: [u8; 32]) -> anyhow::Result<Self> {
+        let mut config = abi::engine_config();
+        config.async_stack_size(FIBER_STACK_BYTES).max_wasm_stack(FIBER_STACK_BYTES - (1 << 20));
+        let engine = Engine::new(&config)?;
+        // SAFETY: these bytes are the output of `precompile_module` in the build script.
+        let module = unsafe {
+            Module::deserialize(&engine, include_bytes!(concat!(env!("OUT_DIR"), "/guest.cwasm")))
+        }?;
+        let mut linker = Linker::new(&engine);
+        linker.func_wrap_async("tidewell", "call", |caller, call| Box::new(answer(caller, call)))?;
+        // wasi-libc imports a few system calls, for messages that only a broken engine prints.
+        linker.define_unknown_imports_as_traps(&module)?;
+        let mut blueprint = Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret };
+        let machine = Machine::new(&blueprint).context("starting the sandbox")?;
+        blueprint.base = machine.memory.data(&machine.store).into();
+        Ok(blueprint)
+    }
+
+    pub fn engine(&self) -> &Engine {
+        self.guest.module().engine()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Export {
+    Compile,
+    Load,
+    Run,
+}
+
+pub struct Machine {
+    store: Store<State>,
+    memory: Memory,
+    stack_pointer: Global,
+    exports: [TypedFunc<(), ()>; 3],
+    base: Arc<[u8]>,
+    secret: [u8; 32],
+    /// The most that one reset has had to restore: a measure of the pages that this machine holds.
+    touched_bytes: usize,
+}
+
+#[derive(Default)]
+struct State {
+    memory: Option<Memory>,
+    run: Option<Run>,
+    /// The last reply to the guest. It is kept from run to run for its capacity.
+    reply: Vec<u8>,
+}
+
+impl Machine {
+    fn new(blueprint: &Blueprint) -> anyhow::Result<Self> {
+        let mut store = Store::new(blueprint.engine(), State::default());
+        store.limiter(|state| state);
+        store.epoch_deadline_callback(|store| {
+            let slice_end = store.data().run.as_ref().and_then(|run| run.mailbox.lock().slice_end);
+            let is_due = slice_end.is_some_and(|end| Instant::now() >= end);
+            Ok(if is_due { UpdateDeadline::Yield(1) } else { UpdateDeadline::Continue(1) })
+        });
+        let instance = {
+            let instantiate = std::pin::pin!(blueprint.guest.instantiate_async(&mut store));
+            match instantiate.poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(instance) => instance?,
+                Poll::Pending => unreachable!("only a run suspends"),
+            }
+        };
+        let memory = instance.get_memory(&mut store, "memory").context("no memory")?;
+        let stack_pointer = instance.get_global(&mut store, "__stack_pointer").context("no stack pointer")?;
+        let mut export = |name| instance.get_typed_func(&mut store, name);
+        let exports = [export("compile")?, export("load")?, export("run")?];
+        store.data_mut().memory = Some(memory);
+        let (base, secret) = (blueprint.base.clone(), blueprint.secret);
+        Ok(Self { store, memory, stack_pointer, exports, base, secret, touched_bytes: 0 })
+    }
+
+    pub fn begin(&mut self, job: Job, mailbox: Arc<Mailbox>) {
+        mailbox.lock().grown_bytes = self.memory.data_size(&self.store) - INITIAL_MEMORY_BYTES;
+        self.store.data_mut().run = Some(Run::new(job, mailbox, self.secret));
+    }
+
+    pub fn run(&mut self) -> &mut Run {
+        self.store.data_mut().run.as_mut().expect("a lent machine has begun a run")
+    }
+
+    pub async fn call(&mut self, export: Export) -> Result<(), Box<EventError>> {
+        self.store.set_epoch_deadline(1);
+        let result = self.exports[export as usize].call_async(&mut self.store, ()).await;
+        match (self.run().failure.take(), result) {
+            (Some(failure), _) => Err(failure),
+            (None, Ok(())) => Ok(()),
+            (None, Err(error)) if error.downcast_ref() == Some(&Trap::StackOverflow) => Err(out_of_stack()),
+            (None, Err(error)) => Err(engine_failed(error.root_cause())),
+        }
+    }
+
+    /// `None` if it would take more than `max_bytes`.
+    pub fn snapshot(&mut self, max_bytes: usize) -> Option<Snapshot> {
+        let snapshot = Snapshot::take(self.memory.data_mut(&mut self.store), &self.base).ok()?;
+        (snapshot.byte_len() <= max_bytes).then_some(snapshot)
+    }
+
+    pub fn restore(&mut self, snapshot: &Snapshot) -> Result<(), Box<EventError>> {
+        let missing = snapshot.memory_bytes.saturating_sub(self.memory.data_size(&self.store));
+        if missing > 0 {
+            self.memory.grow(&mut self.store, (missing / WASM_PAGE) as u64).map_err(engine_failed)?;
+        }
+        snapshot.restore(self.memory.data_mut(&mut self.store));
+        Ok(())
+    }
+
+    pub fn reset(&mut self) -> Result<(), Box<EventError>> {
+        let restored = cards::reset(self.memory.data_mut(&mut self.store), &self.base)
+            .map_err(|_| engine_failed("it wrote outside its heap"))?;
+        self.touched_bytes = self.touched_bytes.max(restored);
+        let top = Val::I32((CARD_TABLE_BYTES + STACK_BYTES) as i32);
+        self.stack_pointer.set(&mut self.store, top).map_err(engine_failed)
+    }
+}
+
+fn engine_failed(cause: impl std::fmt::Display) -> Box<EventError> {
+    Box::new(EventError::new(
+        EventErrorCode::HandlerThrew,
+        format!("the program stopped the engine: {cause}"),
+    ))
+}
+
+/// `host_call` in `glue.c`. Nothing that the guest passes is trusted.
+async fn answer(
+    mut caller: Caller<'_, State>,
+    (call, arguments, length, reply_at, capacity): (u32, u32, u32, u32, u32),
+) -> wasmtime::Result<u32> {
+    let invalid = || format_err!("an invalid call");
+    let memory = caller.data().memory.ok_or_else(invalid)?;
+    let (memory, State { run, reply, .. }) = memory.data_and_store_mut(&mut caller);
+    let call = Call::from_number(call as usize).ok_or_else(invalid)?;
+    if call != Call::TakeReply {
+        let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
+        reply.clear();
+        let goes_on =
+            run.as_mut().ok_or_else(invalid)?.answer(call, arguments.ok_or_else(invalid)?, reply).await;
+        wasmtime::ensure!(goes_on, "the run has failed");
+    }
+    if !reply.is_empty() && reply.len() <= capacity as usize {
+        cards::write(memory, reply_at as usize, reply).ok_or_else(invalid)?;
+    }
+    Ok(reply.len() as u32)
+}
+
+impl ResourceLimiter for State {
+    fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        let Some(run) = &mut self.run else { return Ok(true) };
+        let grown = desired.saturating_sub(INITIAL_MEMORY_BYTES);
+        if grown > RUN_MEMORY_BYTES {
+            run.failure.get_or_insert_with(out_of_memory);
+            wasmtime::bail!("the run has failed");
+        }
+        run.mailbox.lock().grown_bytes = grown;
+        Ok(true)
+    }
+
+    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        Ok(true)
+    }
+}

@@ -1,0 +1,85 @@
+//! One runner's idle machines. A machine is reset as it comes back, so all of them are clean.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::Machine;
+use crate::Shared;
+
+const MAX_IDLE: usize = 64;
+/// Up to this many idle machines may have held larger runs, which are likely to recur.
+const MAX_IDLE_LARGE: usize = 2;
+const SMALL_TOUCHED_BYTES: usize = 256 << 10;
+/// A memory cannot shrink, and a reset searches the cards of all of it.
+const MAX_MEMORY_BYTES: usize = 8 << 20;
+const MAX_REPLY_BYTES: usize = 256 << 10;
+
+pub struct Pool {
+    shared: Arc<Shared>,
+    #[expect(clippy::vec_box, reason = "a machine moves in and out for every run")]
+    idle: Mutex<Vec<Box<Machine>>>,
+}
+
+/// A machine that goes back to its pool when its run ends or is dropped.
+pub struct Loan<'a> {
+    pool: &'a Pool,
+    machine: Option<Box<Machine>>,
+}
+
+impl Pool {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, idle: Mutex::default() }
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    pub fn lend(&self) -> Loan<'_> {
+        // Like any other lack of memory this stops the node. It must not become an event's outcome.
+        let new = || Box::new(Machine::new(&self.shared.blueprint).expect("the system has memory for a run"));
+        let idle = self.idle.lock().pop();
+        Loan { pool: self, machine: Some(idle.unwrap_or_else(new)) }
+    }
+
+    fn take_back(&self, mut machine: Box<Machine>) {
+        let state = machine.store.data_mut();
+        state.run = None;
+        state.reply.clear();
+        state.reply.shrink_to(MAX_REPLY_BYTES);
+        if machine.memory.data_size(&machine.store) > MAX_MEMORY_BYTES || machine.reset().is_err() {
+            return;
+        }
+        let mut idle = self.idle.lock();
+        let is_large = |machine: &Machine| machine.touched_bytes > SMALL_TOUCHED_BYTES;
+        let fits =
+            !is_large(&machine) || idle.iter().filter(|other| is_large(other)).count() < MAX_IDLE_LARGE;
+        if fits && idle.len() < MAX_IDLE {
+            idle.push(machine);
+        }
+    }
+}
+
+impl Deref for Loan<'_> {
+    type Target = Machine;
+
+    fn deref(&self) -> &Machine {
+        self.machine.as_ref().expect("it is taken only on drop")
+    }
+}
+
+impl DerefMut for Loan<'_> {
+    fn deref_mut(&mut self) -> &mut Machine {
+        self.machine.as_mut().expect("it is taken only on drop")
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        if let Some(machine) = self.machine.take() {
+            self.pool.take_back(machine);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Starts, pauses and resumes runs on the calling thread.
+
+use std::mem;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tidewell_model::limits::RUN_CPU_MS;
+use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
+
+use crate::calls::{Ending, Job, exceeded};
+use crate::machine::Pool;
+use crate::mailbox::Mailbox;
+use crate::{Shared, course, ticker};
+
+/// A run gives way at the first tick after this long.
+const SLICE: Duration = Duration::from_millis(2);
+/// A thread's CPU clock may run on while its whole virtual machine is stopped.
+const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
+/// About what a small paused run has touched of its memory and its fiber's stack.
+const PAUSED_RUN_BYTES: usize = 256 << 10;
+
+pub struct SandboxRunner {
+    shared: Arc<Shared>,
+    pool: Arc<Pool>,
+    flag: Arc<ticker::Flag>,
+    paused_bytes: Arc<AtomicUsize>,
+}
+
+/// A run that has not ended. Dropping it ends it, and none of its code runs again.
+pub struct Paused {
+    course: Pin<Box<dyn Future<Output = Ending> + Send>>,
+    mailbox: Arc<Mailbox>,
+    cpu_used: Duration,
+    claim: Option<Claim>,
+}
+
+/// A paused run's part of its runner's memory.
+struct Claim {
+    total: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl std::fmt::Debug for Paused {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Paused").field("cpu_used", &self.cpu_used).finish_non_exhaustive()
+    }
+}
+
+enum Halt {
+    Ended(Ending),
+    Blocked,
+    Preempted,
+}
+
+impl SandboxRunner {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        let flag = shared.ticker.new_flag();
+        Self { pool: Arc::new(Pool::new(shared.clone())), shared, flag, paused_bytes: Arc::default() }
+    }
+
+    pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
+        let mailbox = Arc::new(Mailbox::default());
+        let course = Box::pin(course::run(self.pool.clone(), job, mailbox.clone()));
+        self.resume(Paused { course, mailbox, cpu_used: Duration::ZERO, claim: None }, host)
+    }
+
+    fn claim_for(&self, run: &Paused) -> Claim {
+        let bytes = PAUSED_RUN_BYTES + run.mailbox.lock().grown_bytes;
+        self.paused_bytes.fetch_add(bytes, Relaxed);
+        Claim { total: self.paused_bytes.clone(), bytes }
+    }
+}
+
+impl Runner for SandboxRunner {
+    type Paused = Paused;
+
+    fn has_room(&self) -> bool {
+        let config = &self.shared.config;
+        self.paused_bytes.load(Relaxed) <= config.paused_bytes / config.threads.max(1)
+    }
+
+    fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Paused> {
+        self.start_job(Job::of(spec), host)
+    }
+
+    fn resume(&mut self, mut run: Paused, host: &mut dyn Host) -> Step<Paused> {
+        let cpu_before = thread_cpu_time();
+        let pause = match self.shared.ticker.during(&self.flag, || run.advance(host)) {
+            Halt::Ended(ending) => return run.finish(ending),
+            Halt::Blocked => Step::Blocked,
+            Halt::Preempted => Step::Preempted,
+        };
+        run.cpu_used += thread_cpu_time().saturating_sub(cpu_before).min(MAX_CHARGE_PER_SLICE);
+        if run.cpu_used > Duration::from_millis(RUN_CPU_MS) {
+            return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
+        }
+        run.claim = Some(self.claim_for(&run));
+        pause(run)
+    }
+}
+
+impl Paused {
+    fn advance(&mut self, host: &mut dyn Host) -> Halt {
+        let mut letters = self.mailbox.lock();
+        letters.slice_end = Some(Instant::now() + SLICE);
+        if letters.deliver(host).is_err() {
+            return Halt::Blocked;
+        }
+        drop(letters);
+        loop {
+            let poll = self.course.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            match (poll, self.mailbox.lock().deliver(host)) {
+                (Poll::Ready(ending), _) => return Halt::Ended(ending),
+                (Poll::Pending, Err(Blocked)) => return Halt::Blocked,
+                (Poll::Pending, Ok(false)) => return Halt::Preempted,
+                (Poll::Pending, Ok(true)) => {}
+            }
+        }
+    }
+
+    fn finish(self, ending: Ending) -> Step<Paused> {
+        let logs = mem::take(&mut self.mailbox.lock().logs);
+        Step::Finished(match ending {
+            Ok((result, effects)) => RunOutput { outcome: Ok(result), effects, logs },
+            Err(error) => RunOutput { outcome: Err(error), effects: Vec::new(), logs },
+        })
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,265 @@
+//! Writes the tape from which the guest builds a value.
+
+use std::ops::Range;
+
+use super::MAX_EXACT_INTEGER;
+use crate::abi::{SHAPE_SLOTS, Tag, VALUE_NESTING};
+
+/// The system wraps users' values, as in a reply's `{ context, result }`.
+const MAX_DEPTH: usize = VALUE_NESTING + 8;
+
+/// A reply to the guest: values, then containers that take them in, until one value is left.
+pub struct Reply<'a> {
+    tape: &'a mut Vec<u8>,
+    /// How many values the guest holds at this point of the tape, and the most that it has held.
+    held: usize,
+    most_held: usize,
+}
+
+impl<'a> Reply<'a> {
+    pub fn new(tape: &'a mut Vec<u8>) -> Self {
+        tape.clear();
+        tape.extend([0; 4]);
+        Self { tape, held: 0, most_held: 0 }
+    }
+
+    /// `last` is `End` or `Throw`. A reply without a value leaves an empty tape.
+    pub fn close(self, last: Tag) {
+        if self.held == 0 {
+            return self.tape.clear();
+        }
+        self.tape.push(last as u8);
+        self.tape[..4].copy_from_slice(&(self.most_held as u32).to_le_bytes());
+    }
+
+    pub fn int(&mut self, value: i32) {
+        self.counted(Tag::Int, value as usize);
+        self.replace(0);
+    }
+
+    pub fn float(&mut self, value: f64) {
+        self.tape.push(Tag::Float as u8);
+        self.tape.extend(value.to_le_bytes());
+        self.replace(0);
+    }
+
+    pub fn string(&mut self, text: &str) {
+        self.text(if text.is_ascii() { Tag::Latin1 } else { Tag::Utf8 }, text.as_bytes());
+        self.replace(0);
+    }
+
+    /// Takes in the last `count` values.
+    pub fn array(&mut self, count: usize) {
+        self.counted(Tag::Array, count);
+        self.replace(count);
+    }
+
+    /// `None` if the text is not compact JSON, which the system never stores.
+    pub fn json(&mut self, text: &[u8]) -> Option<()> {
+        let mut parser = Parser {
+            reply: self,
+            text,
+            at: 0,
+            keys: Vec::with_capacity(32),
+            shapes: Vec::new(),
+            next_slot: 0,
+        };
+        parser.value(0)?;
+        (parser.at == text.len()).then_some(())
+    }
+
+    fn counted(&mut self, tag: Tag, count: usize) {
+        let [a, b, c, d] = (count as u32).to_le_bytes();
+        self.tape.extend([tag as u8, a, b, c, d]);
+    }
+
+    fn text(&mut self, tag: Tag, bytes: &[u8]) {
+        self.counted(tag, bytes.len());
+        self.tape.extend_from_slice(bytes);
+    }
+
+    /// The guest now holds one new value in place of its last `count`.
+    fn replace(&mut self, count: usize) {
+        self.held = self.held - count + 1;
+        self.most_held = self.most_held.max(self.held);
+    }
+}
+
+/// A string as it stands in the text, with its quotes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Quoted<'t> {
+    text: &'t [u8],
+    /// ASCII without escapes.
+    is_plain: bool,
+}
+
+struct Parser<'r, 'a, 't> {
+    reply: &'r mut Reply<'a>,
+    text: &'t [u8],
+    at: usize,
+    /// The keys so far of all the objects that are open.
+    keys: Vec<Quoted<'t>>,
+    /// The keys in each of the guest's slots, so that objects of one kind send them once.
+    shapes: Vec<Vec<Quoted<'t>>>,
+    next_slot: usize,
+}
+
+impl<'t> Parser<'_, '_, 't> {
+    fn value(&mut self, depth: usize) -> Option<()> {
+        match *self.text.get(self.at)? {
+            b'"' => {
+                let string = self.quoted()?;
+                self.write_string(string)?;
+                self.reply.replace(0);
+            }
+            b'{' if depth < MAX_DEPTH => self.object(depth)?,
+            b'[' if depth < MAX_DEPTH => {
+                let count = self.members(b']', |parser| parser.value(depth + 1))?;
+                self.reply.array(count);
+            }
+            b't' => self.literal(Tag::True, "true"),
+            b'f' => self.literal(Tag::False, "false"),
+            b'n' => self.literal(Tag::Null, "null"),
+            _ => self.number()?,
+        }
+        Some(())
+    }
+
+    fn literal(&mut self, tag: Tag, word: &str) {
+        self.at += word.len();
+        self.reply.tape.push(tag as u8);
+        self.reply.replace(0);
+    }
+
+    /// Reads from an opening bracket to just after `close`, and returns the number of members.
+    fn members(&mut self, close: u8, mut member: impl FnMut(&mut Self) -> Option<()>) -> Option<usize> {
+        let mut count = 0;
+        if self.text.get(self.at + 1) == Some(&close) {
+            self.at += 1;
+        }
+        while *self.text.get(self.at)? != close {
+            self.at += 1;
+            member(self)?;
+            count += 1;
+        }
+        self.at += 1;
+        Some(count)
+    }
+
+    fn object(&mut self, depth: usize) -> Option<()> {
+        let first = self.keys.len();
+        let count = self.members(b'}', |parser| {
+            let key = parser.quoted()?;
+            parser.keys.push(key);
+            parser.at += 1;
+            parser.value(depth + 1)
+        })?;
+        let keys = &self.keys[first..];
+        if let Some(slot) = self.shapes.iter().position(|shape| shape == keys) {
+            self.reply.tape.extend([Tag::Object as u8, slot as u8]);
+        } else if has_repeats(keys) {
+            self.reply.counted(Tag::LooseObject, count);
+            self.write_keys(first..first + count)?;
+        } else {
+            let slot = self.next_slot % SHAPE_SLOTS;
+            self.next_slot += 1;
+            // The outermost object has no later one to share its keys with.
+            if depth > 0 {
+                self.shapes.resize_with(self.shapes.len().max(slot + 1), Vec::new);
+                keys.clone_into(&mut self.shapes[slot]);
+            }
+            self.reply.tape.extend([Tag::Keys as u8, slot as u8]);
+            self.reply.tape.extend((count as u32).to_le_bytes());
+            self.write_keys(first..first + count)?;
+            self.reply.tape.extend([Tag::Object as u8, slot as u8]);
+        }
+        self.keys.truncate(first);
+        self.reply.replace(count);
+        Some(())
+    }
+
+    fn write_keys(&mut self, mut keys: Range<usize>) -> Option<()> {
+        keys.try_for_each(|index| self.write_string(self.keys[index]))
+    }
+
+    fn write_string(&mut self, string: Quoted<'t>) -> Option<()> {
+        let inner = &string.text[1..string.text.len() - 1];
+        if string.is_plain {
+            self.reply.text(Tag::Latin1, inner);
+        } else if inner.contains(&b'\\') {
+            self.reply.text(Tag::Utf8, serde_json::from_slice::<String>(string.text).ok()?.as_bytes());
+        } else {
+            self.reply.text(Tag::Utf8, inner);
+        }
+        Some(())
+    }
+
+    fn quoted(&mut self) -> Option<Quoted<'t>> {
+        let (end, is_plain) = string_end(self.text, self.at + 1)?;
+        let text = &self.text[self.at..=end];
+        self.at = end + 1;
+        Some(Quoted { text, is_plain })
+    }
+
+    fn number(&mut self) -> Option<()> {
+        let rest = &self.text[self.at..];
+        let sign = usize::from(rest[0] == b'-');
+        let (mut end, mut magnitude) = (sign, 0u64);
+        while let Some(digit @ b'0'..=b'9') = rest.get(end) {
+            magnitude = magnitude.saturating_mul(10).saturating_add(u64::from(digit - b'0'));
+            end += 1;
+        }
+        if end == sign {
+            return None;
+        } else if matches!(rest.get(end), Some(b'.' | b'e' | b'E')) {
+            end = rest.iter().position(|byte| matches!(byte, b',' | b']' | b'}')).unwrap_or(rest.len());
+            self.reply.float(str::from_utf8(&rest[..end]).ok()?.parse().ok()?);
+        } else if magnitude > MAX_EXACT_INTEGER {
+            self.reply.text(Tag::BigInt, &rest[..end]);
+            self.reply.replace(0);
+        } else if let (0, Ok(small)) = (sign, i32::try_from(magnitude)) {
+            self.reply.int(small);
+        } else {
+            self.reply.float(if sign == 1 { -(magnitude as f64) } else { magnitude as f64 });
+        }
+        self.at += end;
+        Some(())
+    }
+}
+
+/// Equal strings have equal text in the compact form.
+fn has_repeats(keys: &[Quoted<'_>]) -> bool {
+    if keys.len() <= 16 {
+        return (1..keys.len()).any(|index| keys[..index].contains(&keys[index]));
+    }
+    let mut sorted = keys.to_vec();
+    sorted.sort_unstable();
+    sorted.windows(2).any(|pair| pair[0] == pair[1])
+}
+
+/// The index of the quote that closes a string, and whether the string is ASCII without escapes.
+fn string_end(text: &[u8], mut at: usize) -> Option<(usize, bool)> {
+    const ONES: u64 = u64::MAX / 255;
+    const HIGH: u64 = ONES * 0x80;
+    // The lowest bit of the result is in the first byte of `word` that equals `byte`.
+    let find = |word: u64, byte: u8| {
+        let difference = word ^ (ONES * u64::from(byte));
+        difference.wrapping_sub(ONES) & !difference & HIGH
+    };
+    let mut is_plain = true;
+    loop {
+        while let Some(word) = text.get(at..)?.first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
+            let stops = find(word, b'"') | find(word, b'\\') | if is_plain { word & HIGH } else { 0 };
+            at += stops.trailing_zeros() as usize / 8;
+            if stops != 0 {
+                break;
+            }
+        }
+        let byte = *text.get(at)?;
+        if byte == b'"' {
+            return Some((at, is_plain));
+        }
+        is_plain &= byte != b'\\' && byte.is_ascii();
+        at += if byte == b'\\' { 2 } else { 1 };
+    }
+}

@@ -1,0 +1,4 @@
+//! Programs as their authors meet them.
+
+mod context;
+mod support;
