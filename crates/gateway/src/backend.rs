@@ -22,7 +22,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
     fn readiness(&self) -> Result<(), String>;
 
-    /// May block: it is called on a thread of its own.
+    /// Runs work that may be long, off the threads that serve connections.
+    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
+    }
+
+    /// May block: it is called through [`Backend::run_blocking`].
     fn compile(&self, source: &str) -> Result<Code, CompileError>;
 }
 

@@ -13,11 +13,14 @@ mod metrics;
 
 use std::sync::Arc;
 
+use futures_util::future::join;
+use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::{BootId, NodeId};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -64,6 +67,13 @@ impl Gateway {
     /// Serves the API for as long as it is polled.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         tokio::join!(self.calls.keep_time(), http::accept(self.clone(), listener));
+    }
+
+    /// Like [`Gateway::serve`], for connections that are no sockets.
+    pub async fn serve_streams(self: Arc<Self>, streams: impl Stream<Item: AsyncRead + AsyncWrite + Unpin>) {
+        let conversations =
+            streams.for_each_concurrent(None, |stream| http::converse(&self, stream).map(drop));
+        join(self.calls.keep_time(), conversations).await;
     }
 
     /// Like the two below, it may be called on any thread, also from within [`Backend::send`].

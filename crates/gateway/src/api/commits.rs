@@ -54,8 +54,11 @@ pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
 pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Write)?;
     let text = body.read("the commit", limits::COMMIT_BYTES).await?;
-    let (expect, writes) =
-        if text.len() <= INLINE_BYTES { parse(&text)? } else { off_thread(move || parse(&text)).await?? };
+    let (expect, writes) = if text.len() <= INLINE_BYTES {
+        parse(&text)?
+    } else {
+        off_thread(scope.gateway, move || parse(&text)).await??
+    };
     for (id, _) in &writes {
         scope.claims.require(Right::Write, id)?;
     }

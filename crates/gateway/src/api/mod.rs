@@ -166,9 +166,13 @@ fn ok(body: &impl Serialize) -> Reply {
 }
 
 /// Runs work that may be long off the threads that serve connections.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, ApiError> {
-    let done = tokio::task::spawn_blocking(work).await;
-    done.map_err(|_| crate::calls::unavailable("the node could not finish the work"))
+async fn off_thread<T: Send + 'static>(
+    gateway: &Gateway,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ApiError> {
+    let (result, done) = tokio::sync::oneshot::channel();
+    gateway.backend.run_blocking(Box::new(move || drop(result.send(work()))));
+    done.await.map_err(|_| crate::calls::unavailable("the node could not finish the work"))
 }
 
 /// `{ <field>: [items], next }`, where `next` is the last item's cursor if more may follow.

@@ -155,7 +155,7 @@ async fn compile(gateway: &Gateway, source: String) -> Result<Result<Arc<Code>, 
         return Err(ApiError::new(ErrorCode::Overloaded, "the node is busy compiling other sources"));
     };
     let backend = gateway.backend.clone();
-    off_thread(move || {
+    off_thread(gateway, move || {
         // The turn lasts as long as the work, even if the client leaves.
         let _turn = turn;
         backend.compile(&source).map(Arc::new)

@@ -11,7 +11,7 @@ use tidewell_model::{ApiError, ErrorCode};
 pub use body::{BodyMemory, Upload};
 pub use fields::{Pairs, parse_object, present};
 pub use reply::{JSON, Reply, error_reply, error_reply_with, json_reply, reply_of};
-pub use server::accept;
+pub use server::{accept, converse};
 pub use url::{decode, page_limit, parse_param, query_params};
 
 pub fn bad_request(message: impl Into<String>) -> ApiError {

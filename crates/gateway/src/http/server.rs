@@ -8,7 +8,8 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
@@ -33,7 +34,8 @@ pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener) {
                 let gateway = gateway.clone();
                 tokio::spawn(async move {
                     gateway.metrics.connections.inc();
-                    if let Err(error) = converse(&gateway, stream).await {
+                    let served = async { stream.set_nodelay(true).and(converse(&gateway, stream).await) };
+                    if let Err(error) = served.await {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                     gateway.metrics.connections.dec();
@@ -48,8 +50,7 @@ pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener) {
     }
 }
 
-async fn converse(gateway: &Gateway, stream: TcpStream) -> std::io::Result<()> {
-    stream.set_nodelay(true)?;
+pub async fn converse(gateway: &Gateway, stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<()> {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let mut stream = pin!(stream);

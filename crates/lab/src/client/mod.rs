@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
 pub use hyper::Method;
+pub use pool::Connector;
 use pool::Pool;
 pub use request::{Request, Response, TransportError, escape};
 
@@ -62,12 +63,35 @@ impl Client {
     pub fn with_limits(urls: &[impl AsRef<str>], token: &str, limits: Limits) -> anyhow::Result<Self> {
         ensure!(!urls.is_empty(), "a client needs the URL of at least one node");
         let pools = urls.iter().map(|url| Pool::new(url.as_ref(), limits.connections_per_node));
+        Self::of_pools(pools.collect::<anyhow::Result<_>>()?, token, limits)
+    }
+
+    fn of_pools(pools: Arc<[Pool]>, token: &str, limits: Limits) -> anyhow::Result<Self> {
         Ok(Self {
-            pools: pools.collect::<anyhow::Result<_>>()?,
+            pools,
             next_node: Arc::default(),
             authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
             limits,
         })
+    }
+
+    /// A client of the same nodes, with other limits and connections of its own.
+    pub fn limited(&self, limits: Limits) -> Self {
+        let pools = self.pools.iter().map(|pool| pool.renewed(limits.connections_per_node)).collect();
+        Self { pools, next_node: Arc::default(), authorization: self.authorization.clone(), limits }
+    }
+
+    /// A client of simulated nodes.
+    pub fn through(connectors: Vec<Connector>, token: &str) -> anyhow::Result<Self> {
+        let pool = |(index, connector)| {
+            Ok(Pool::new(&format!("http://node-{index}"), Limits::default().connections_per_node)?
+                .through(connector))
+        };
+        Self::of_pools(
+            connectors.into_iter().enumerate().map(pool).collect::<anyhow::Result<_>>()?,
+            token,
+            Limits::default(),
+        )
     }
 
     /// Nodes are numbered from 0, in the order of their URLs.
@@ -110,7 +134,9 @@ impl Client {
             if Instant::now() >= give_up {
                 bail!("{request}: no node answered in {:?}; the last said: {last}", self.limits.retry_for);
             }
-            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+            // Jitter from a counter, because a simulation must repeat itself.
+            let jitter = self.next_node.load(Ordering::Relaxed).wrapping_mul(37) % 100;
+            tokio::time::sleep(backoff.mul_f64(0.5 + jitter as f64 / 100.0)).await;
             backoff = LONGEST_BACKOFF.min(backoff * 2);
             node = (node + 1) % self.pools.len();
         }

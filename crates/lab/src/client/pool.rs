@@ -1,5 +1,7 @@
 //! Keep-alive connections to one node.
 
+use std::sync::Arc;
+
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -8,6 +10,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::HeaderValue;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -16,7 +19,11 @@ use super::{Response, TransportError};
 
 type Connection = SendRequest<Full<Bytes>>;
 
+/// Opens a connection to a simulated node, in place of a socket.
+pub type Connector = Arc<dyn Fn() -> anyhow::Result<DuplexStream> + Send + Sync>;
+
 pub(super) struct Pool {
+    connector: Option<Connector>,
     address: String,
     host: HeaderValue,
     /// One for each connection in use. A new one is opened only when none is idle.
@@ -32,11 +39,27 @@ impl Pool {
         ensure!(uri.scheme_str() == Some("http") && uri.path() == "/", expected());
         let address = format!("{}:{}", uri.host().with_context(expected)?, uri.port_u16().unwrap_or(80));
         Ok(Self {
+            connector: None,
             host: address.parse().with_context(expected)?,
             address,
             permits: Semaphore::new(connections),
             idle: Mutex::default(),
         })
+    }
+
+    /// A pool for the same node, with no connection yet.
+    pub(super) fn renewed(&self, connections: usize) -> Self {
+        Self {
+            connector: self.connector.clone(),
+            address: self.address.clone(),
+            host: self.host.clone(),
+            permits: Semaphore::new(connections),
+            idle: Mutex::default(),
+        }
+    }
+
+    pub(super) fn through(self, connector: Connector) -> Self {
+        Self { connector: Some(connector), ..self }
     }
 
     pub(super) fn host(&self) -> &HeaderValue {
@@ -77,10 +100,19 @@ impl Pool {
                 return Ok(connection);
             }
         }
+        if let Some(connector) = &self.connector {
+            return handshake(connector()?).await;
+        }
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
-        let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(driver);
-        Ok(connection)
+        handshake(stream).await
     }
+}
+
+async fn handshake(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> anyhow::Result<Connection> {
+    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(driver);
+    Ok(connection)
 }
