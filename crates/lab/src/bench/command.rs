@@ -19,7 +19,6 @@ use crate::local::{self, LocalCluster, Node};
 /// Each post holds a connection until it commits.
 const CONNECTIONS: u64 = 16_000;
 const SPARE_FILES: u64 = 200;
-/// More threads only contend: these carry over 100,000 posts a second.
 const GENERATOR_THREADS: usize = 8;
 const EVENTS_PER_COLD_PROGRAM: u64 = 2;
 
@@ -30,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     shape: Shape,
 
-    /// Events a second; several are run in turn, and 0 measures the idle cluster [default: the target]
+    /// Events a second; several are run in turn, and 0 measures the idle cluster [default: by workload]
     #[arg(long, value_delimiter = ',', global = true)]
     rate: Vec<u32>,
     /// The measured time at each rate
@@ -87,7 +86,7 @@ enum Choice {
     },
     /// 100 programs and a client write one document
     Hot {
-        /// The document's size: 500 or 50000 in the targets
+        /// The document's size, such as 50000
         #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
         doc_bytes: u32,
         /// Handlers read every field instead of two
@@ -157,7 +156,7 @@ impl Args {
         let threads = cores.count().min(GENERATOR_THREADS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-        let report = runtime.block_on(self.drive(client, seed, &nodes, cores.count()));
+        let report = runtime.block_on(self.drive(client, seed, &nodes, threads));
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
@@ -257,7 +256,7 @@ async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64
     let during = Plan { name: named("during"), warm_up: LEAD, duration: LONGEST_DRAIN, ..plan.clone() };
     let burst = async {
         tokio::time::sleep(LEAD).await;
-        let name = format!("{events} events into the cold space");
+        let name = format!("the cold space, a burst of {events}");
         let duration = Duration::from_secs(1);
         let burst =
             cold.stage(Plan { name, rate: events as f64, duration, even: true, ..Plan::default() }).await;

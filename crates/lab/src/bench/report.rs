@@ -109,7 +109,7 @@ impl fmt::Display for Report {
         writeln!(f, "{workload}, seed {seed}: every answer was right")?;
         let [spaces, programs, documents] =
             [size.spaces.into(), size.programs, size.documents].map(HumanCount);
-        row(f, "size", format_args!("{spaces} spaces, {programs} programs, {documents} documents"))?;
+        row(f, "size", format_args!("spaces {spaces}, programs {programs}, documents {documents}"))?;
         row(f, "scale", format_args!("{}, documents {}", shape.scale, shape.doc_scale))?;
         if let Some(share) = self.uncached_share {
             row(f, "uncached", format_args!("{:.1}% of events named a new document", 100.0 * share))?;

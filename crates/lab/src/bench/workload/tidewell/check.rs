@@ -141,3 +141,65 @@ impl Order {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SALT: u32 = 5;
+
+    fn record(kind: Kind, token: u32, seq: Seq, commit_seq: Seq) -> Record {
+        let op = Op {
+            kind,
+            number: token,
+            space: 0,
+            program: 0,
+            token,
+            subject: 0,
+            targets: [None; 2],
+            probed: false,
+        };
+        Record { op, seq, commit_seq, result: Chain::default() }
+    }
+
+    /// Replays the events, in acceptance order, as if they had run in the given one.
+    fn counter_after(order: &[usize]) -> Result<Chain> {
+        let mut records = [record(Kind::Event, 7, 1, 3), record(Kind::Event, 9, 2, 3)];
+        let mut chain = Chain::default();
+        for index in order {
+            chain.push(&[records[*index].op.token, SALT]);
+            records[*index].result = chain;
+        }
+        let events = records.each_ref().map(|record| Handled { record, effect: None });
+        counter(&events, SALT, &Stamps::of(&History::default()), &mut Found::default())
+    }
+
+    #[test]
+    fn a_swapped_doubled_or_lost_run_is_caught() {
+        assert_eq!(counter_after(&[0, 1]).unwrap().count, 2);
+        for wrong in [&[1, 0][..], &[0, 0, 1], &[1]] {
+            assert!(counter_after(wrong).is_err(), "{wrong:?}");
+        }
+    }
+
+    #[test]
+    fn a_handler_must_have_seen_the_last_write_before_its_commit() {
+        let records = vec![record(Kind::Write, 70, 4, 4), record(Kind::Write, 80, 9, 9)];
+        let stamps = Stamps::of(&History { records, ..History::default() });
+        assert_eq!([3, 5, 8, 10].map(|seq| stamps.before(seq, 0)), [first_stamp(0, 0), 70, 70, 80]);
+    }
+
+    #[test]
+    fn effects_must_keep_the_order_of_their_commits_and_of_their_sends() {
+        let (first, second) = (record(Kind::Event, 1, 1, 5), record(Kind::Event, 2, 2, 6));
+        let follows = |arrivals: &[(&Record, usize)]| {
+            let mut order = Order::default();
+            arrivals
+                .iter()
+                .all(|&(record, index)| order.follow(&Handled { record, effect: Some(index) }).is_ok())
+        };
+        assert!(follows(&[(&first, 0), (&first, 1), (&second, 0)]));
+        assert!(!follows(&[(&second, 0), (&first, 0)]));
+        assert!(!follows(&[(&first, 1), (&first, 0)]));
+    }
+}

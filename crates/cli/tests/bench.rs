@@ -1,0 +1,94 @@
+//! A tiny run of each benchmark on real processes, and proof that a wrong answer fails one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Parser;
+use serde_json::json;
+use tidewell_lab::bench::workload::{Counter, Shape};
+use tidewell_lab::bench::{Args, Plan, Report, Run, Workload};
+use tidewell_lab::client::{Client, Request};
+use tidewell_lab::local::{LocalCluster, Options};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: Args,
+}
+
+fn bench(words: &str, more: &[&str]) -> Report {
+    let fixed = ["--duration", "2s", "--warm-up", "0s", "--doc-scale", "0.02", "--binary", BINARY];
+    let words = ["bench"].into_iter().chain(words.split(' ')).chain(fixed).chain(more.iter().copied());
+    Command::parse_from(words).args.measure().unwrap()
+}
+
+#[test]
+fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
+    let dir = tempfile::tempdir().unwrap();
+    for _ in 0..2 {
+        let report = bench("tidewell --scale 0.001 --rate 0,200", &["--dir", dir.path().to_str().unwrap()]);
+        let [idle, loaded] = &report.stages[..] else { panic!("a stage for each rate") };
+        assert_eq!((idle.commit.count(), idle.nodes.len()), (0, 5));
+        assert!(loaded.commit.count() > 200 && loaded.effect.count() > 0 && loaded.write.count() > 0);
+    }
+}
+
+#[test]
+fn counter_answers_rightly() {
+    let report = bench("counter --zipf --scale 0.001 --rate 200 --partners 2 --space-rate 40", &[]);
+    assert!(report.stages[0].commit.count() > 200 && report.stages[0].effect.count() > 0);
+}
+
+#[test]
+fn hot_answers_rightly_for_small_and_large_documents() {
+    for variant in ["--rate 200", "--rate 30 --doc-bytes 50000 --read-all"] {
+        let report = bench(&format!("hot --scale 0.2 {variant}"), &[]);
+        assert!(report.stages[0].commit.count() > 10 && report.stages[0].write.count() > 0);
+    }
+}
+
+#[test]
+fn cold_answers_rightly() {
+    let report = bench("cold --scale 0.003 --rate 50", &[]);
+    assert_eq!(report.stages[1].commit.count(), 24, "two events for each of 12 programs");
+}
+
+fn start() -> (LocalCluster, Client, Arc<Counter>) {
+    let cluster = LocalCluster::start(Options { binary: Some(BINARY.into()), ..Options::default() }).unwrap();
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    (cluster, client, Arc::new(Counter::new(&Shape::scaled(0.0005), false)))
+}
+
+fn plan(seconds: u64) -> Plan {
+    Plan { name: "load".into(), rate: 100.0, duration: Duration::from_secs(seconds), ..Plan::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_event_or_effect_that_was_never_accepted_fails_the_check() {
+    let (_cluster, client, workload) = start();
+    for (program, stream) in [("tally-0", "add"), ("inbox", "notify")] {
+        let run = Run::new(workload.clone(), client.clone(), 1);
+        run.prepare().await.unwrap();
+        run.stage(plan(1)).await.unwrap();
+        let extra = Request::event(&workload.spaces().name(0), program, stream);
+        client.post_and_wait(&extra.json(&json!({ "token": 0 })).key(program)).await.unwrap();
+        let error = format!("{:#}", run.check().await.unwrap_err());
+        assert!(error.contains(&format!("{program} is ")), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_goes_on_through_the_death_of_nodes() {
+    let (mut cluster, client, workload) = start();
+    let run = Run::new(workload, client, 2);
+    run.prepare().await.unwrap();
+    let kill = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.kill("store-1").and_then(|()| cluster.kill("executor-1")).unwrap();
+    };
+    let (stage, ()) = tokio::join!(run.stage(plan(3)), kill);
+    assert!(stage.unwrap().timeline.len() >= 3);
+    run.check().await.unwrap();
+}
