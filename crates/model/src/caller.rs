@@ -25,6 +25,8 @@ pub enum Call {
     ClearFaults(SpaceHash),
     /// Ends with `Unavailable` if the holder does not answer: ask the store again.
     Query(Name, Holder, Selection),
+    /// Ends with `Unavailable` if the holder does not answer.
+    Inspect(Name, Holder),
 }
 
 impl Call {
@@ -32,7 +34,7 @@ impl Call {
         match self {
             Self::Space(space, _) => Some(space.space_hash()),
             Self::ClearFaults(hash) => Some(*hash),
-            Self::Query(..) => None,
+            Self::Query(..) | Self::Inspect(..) => None,
         }
     }
 
@@ -40,7 +42,7 @@ impl Call {
         match self {
             Self::Space(_, request) => request.is_repeatable(),
             Self::ClearFaults(_) => true,
-            Self::Query(..) => false,
+            Self::Query(..) | Self::Inspect(..) => false,
         }
     }
 
@@ -50,6 +52,7 @@ impl Call {
                 Message::Call { id, space: space.clone(), request: request.clone() }
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
+            Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
             Self::Query(space, holder, selection) => {
                 Message::Query { id, space: space.clone(), holder: *holder, selection: selection.clone() }
             }
@@ -172,7 +175,7 @@ impl<T> Caller<T> {
         let (target, wait) = match &pending.call {
             Call::Space(space, request) => (self.router.target(space.space_hash()), request.wait()),
             Call::ClearFaults(hash) => (self.router.target(*hash), 0),
-            Call::Query(_, holder, _) => (Some(holder.node), 0),
+            Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
         };
         let Some(target) = target else {
             pending.attempts += 2;

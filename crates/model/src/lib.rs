@@ -1,6 +1,7 @@
 //! The vocabulary that every other crate shares: ids, values, limits, errors and messages, and the
 //! small traits through which the cores meet storage and the sandbox. Nothing here does I/O.
 
+pub mod backlog;
 pub mod caller;
 pub mod cluster;
 pub mod error;

@@ -12,6 +12,7 @@ pub const KEY_BYTES: usize = 256;
 pub const DOC_BYTES: usize = MIB;
 /// Payloads, results, reply contexts and a program's config.
 pub const PAYLOAD_BYTES: usize = 256 * KIB;
+pub const SECRET_BYTES: usize = 8 * KIB;
 pub const VALUE_NESTING: usize = 64;
 pub const SOURCE_BYTES: usize = MIB;
 pub const SOURCE_NESTING: usize = 256;

@@ -29,7 +29,12 @@ pub enum Message {
         holder: Holder,
         selection: Selection,
     },
-    /// The answer to any of the three above. It may come from another node than was asked.
+    /// To a lease holder, which answers with `Waits` at once.
+    Inspect {
+        id: CallId,
+        space: Name,
+    },
+    /// The answer to any of the four above. It may come from another node than was asked.
     Reply {
         id: CallId,
         result: Result<Response, Refusal>,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::backlog::{Backlog, Waits};
 use crate::event::{EventId, EventStatus, Failure, LogLine};
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::OutboxRow;
@@ -43,6 +44,10 @@ pub enum Request {
     Logs { after: u64, limit: u32 },
     /// `Status`.
     Status,
+    /// `Backlog`.
+    Backlog,
+    /// `Committed`. `None` deletes.
+    SetSecret { name: Name, value: Option<Secret> },
     /// `Done`.
     InjectFault(InjectedFault),
 
@@ -70,6 +75,7 @@ impl Request {
             Self::Deploy { .. }
             | Self::Upgrade { .. }
             | Self::RemoveProgram(_)
+            | Self::SetSecret { .. }
             | Self::RetryFailure(_)
             | Self::DismissFailure(_) => false,
             _ => true,
@@ -117,6 +123,16 @@ pub enum CodeRef {
     Stored(CodeHash),
 }
 
+/// Text that no log may show.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(pub String);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("[secret]")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InjectedFault {
     Load { prefix: Text, mode: LoadFault },
@@ -152,6 +168,8 @@ pub enum Response {
     Failures(Page<(Seq, Failure)>),
     Logs(Page<LogEntry>),
     Status(SpaceStatus),
+    Backlog(Backlog),
+    Waits(Waits),
     Loaded(LoadReply),
     /// The epoch's lease has ended.
     Superseded,

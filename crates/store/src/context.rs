@@ -6,7 +6,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
 use tidewell_model::{Message, Millis, NodeId, Now};
 
-use crate::Executors;
+use crate::{Executors, HttpJob};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -43,6 +43,7 @@ pub enum Action {
     Send(NodeId, Message),
     /// To be passed to [`crate::serve`], with a snapshot taken no earlier than its release.
     Read(ReadJob),
+    Http(Box<HttpJob>),
 }
 
 impl Action {
@@ -52,7 +53,7 @@ impl Action {
             Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
                 Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
             }
-            Self::Send(..) => None,
+            Self::Send(..) | Self::Http(_) => None,
         }
     }
 }

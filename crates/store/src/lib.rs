@@ -9,6 +9,7 @@
 mod context;
 mod executors;
 mod format;
+mod http;
 mod problem;
 mod rules;
 mod serve;
@@ -17,6 +18,7 @@ mod stats;
 
 pub use context::{Action, Config, Context, Output};
 pub use executors::Executors;
+pub use http::{HttpJob, HttpResult, HttpTicket};
 pub use serve::{Served, serve};
 pub use shard::Shard;
 pub use stats::{Counters, Stats};

@@ -36,6 +36,11 @@ pub struct Header {
     /// No timer is due before this.
     pub next_timer: Option<UnixMs>,
 
+    /// HTTP requests that have no answer yet.
+    pub requests: u64,
+    /// None of them is due before this.
+    pub request_floor: UnixMs,
+
     // The last number given to a row of each kind.
     pub last_timer: u64,
     pub last_failure: u64,
@@ -57,6 +62,10 @@ impl Header {
     /// Whether the holder has something left to do. It may give up stale values that it cannot compute.
     pub fn is_busy(&self) -> bool {
         self.has_work() || (self.lease.is_some() && self.stale_count > 0)
+    }
+
+    pub fn pending_effects(&self) -> u64 {
+        self.outbox_rows + self.requests
     }
 
     pub fn derived_values_are_current(&self) -> bool {

@@ -61,6 +61,11 @@ pub fn number_in(key: &[u8]) -> Option<u64> {
     key.first_chunk().copied().map(u64::from_be_bytes)
 }
 
+/// The two numbers that a row's key consists of.
+pub fn pair_in(key: &[u8]) -> Option<(u64, u64)> {
+    number_in(key).zip(key.get(size_of::<u64>()..).and_then(number_in))
+}
+
 /// The first key after all those that start with `prefix`, which must hold a byte below 255.
 pub fn successor(mut prefix: Vec<u8>) -> Vec<u8> {
     let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("a space's name is ASCII");

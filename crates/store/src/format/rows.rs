@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{Letter, OutboxRow};
+use tidewell_model::outbox::{HttpRequest, Letter, OutboxRow};
 use tidewell_model::program::{Code, Manifest, Program};
-use tidewell_model::request::{LoadFault, LogEntry};
+use tidewell_model::request::{LoadFault, LogEntry, Secret};
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{CodeHash, DocId, Millis, Name, Seq, Text, UnixMs};
@@ -29,6 +29,7 @@ pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure")
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
+pub const SECRETS: Family<Name, Secret> = Family::new(Data, b'w', "secret");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
@@ -36,6 +37,7 @@ pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
 /// By target and number.
 pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
+pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
 
 /// By the length of the user's name, that name, and the key.
 pub const KEYS: Family<(u16, (Text, Text)), KeyUse> = Family::new(History, b'k', "idempotency key");
@@ -74,8 +76,28 @@ pub struct OutboxEnds {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailureRow {
     pub failure: Failure,
-    pub source: Source,
-    pub key: Option<Text>,
+    pub again: Again,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Again {
+    Event { source: Source, key: Option<Text> },
+    Letter { sender: Name, target: Name, stream: Name },
+    Request { seq: Seq, request: Box<HttpRequest> },
+}
+
+/// When a request's next try is due, and the seq that names it.
+pub type RequestKey = (UnixMs, Seq);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PendingRequest {
+    pub program: Name,
+    pub request: HttpRequest,
+    pub hops: u8,
+    /// One more for each retry of its failure.
+    pub attempt: u32,
+    pub since: UnixMs,
+    pub tries: u32,
 }
 
 /// When a timer is due, and its number.

@@ -52,14 +52,14 @@ impl Edit<'_> {
                 self.accept(event)
             }
             Parcel::Reply { program, reply_to, outcome } => {
-                self.accept_reply(id, hops, program, reply_to, &outcome)
+                self.accept_reply(Some(id), hops, program, reply_to, &outcome)
             }
             Parcel::Bounce { number, sender, attempt, mut letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
                 let reply_to = letter.reply_to.take();
-                self.list_undeliverable(source, number, &sender, attempt, letter, error.clone())?;
+                self.list_undeliverable(source, number, &sender, attempt, letter, error.clone());
                 let Some(reply_to) = reply_to else { return Ok(()) };
-                self.accept_reply(id, hops, sender, reply_to, &Err(Box::new(error)))
+                self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))
             }
         }
     }
@@ -82,9 +82,10 @@ impl Edit<'_> {
         })
     }
 
-    fn accept_reply(
+    /// One that did not come through an outbox gets a local id.
+    pub(super) fn accept_reply(
         &mut self,
-        id: EventId,
+        id: Option<EventId>,
         hops: u8,
         program: Name,
         reply_to: ReplyTo,
@@ -102,7 +103,7 @@ impl Edit<'_> {
         let error = outcome.as_ref().err().map(|error| error.to_json());
         let payload = Json::of(&Payload { context: reply_to.context, result: outcome.as_ref().ok(), error });
         let mut event = self.new_event(program, reply_to.stream.as_str().into(), payload, Source::Reply);
-        (event.id, event.hops) = (id, hops);
+        (event.id, event.hops) = (id.unwrap_or(event.id), hops);
         self.accept(event)
     }
 }

@@ -52,7 +52,7 @@ impl Edit<'_> {
         let is_overloaded = |holder| self.setting.executors.is_overloaded(holder, self.setting.now.mono);
         let message = if header.pending_events >= limits::PENDING_EVENTS_FOR_POSTS {
             format!("the space has reached the limit of {} pending events", limits::PENDING_EVENTS_FOR_POSTS)
-        } else if header.outbox_rows >= limits::OUTBOX_ROWS_FOR_POSTS {
+        } else if header.pending_effects() >= limits::OUTBOX_ROWS_FOR_POSTS {
             format!(
                 "the space has reached the limit of {} undelivered effects",
                 limits::OUTBOX_ROWS_FOR_POSTS

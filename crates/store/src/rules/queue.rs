@@ -73,7 +73,7 @@ impl Edit<'_> {
             let message =
                 format!("events have caused events for more than the limit of {} hops", limits::HOPS);
             let error = EventError::new(EventErrorCode::LimitExceeded, message);
-            return self.conclude(event, Err(Box::new(error)));
+            return self.fail_unqueued(event, error);
         }
         if self.header.pending_events == 0 {
             self.header.first_event = event.seq;

@@ -6,7 +6,7 @@ use tidewell_model::{Name, Text, UnixMs};
 
 use super::Edit;
 use crate::format::rows::{TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
-use crate::format::{Span, decode, number_in};
+use crate::format::{Span, decode, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// How many timers a program's removal deletes. Any others are dropped when they fall due.
@@ -86,8 +86,8 @@ impl Edit<'_> {
         for (key, timer) in due {
             self.delete_scanned(&TIMERS, &key);
             self.count_deleted_timer();
-            match timer.ok().zip(key.last_chunk()) {
-                Some((timer, number)) => self.fire_timer(u64::from_be_bytes(*number), timer)?,
+            match timer.ok().zip(pair_in(&key)) {
+                Some((timer, (_, number))) => self.fire_timer(number, timer)?,
                 None => self.report_loss(TIMERS.kind)?,
             }
         }

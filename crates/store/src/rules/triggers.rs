@@ -149,7 +149,7 @@ impl Edit<'_> {
         if let Some(Firing { program, prefix, payload, .. }) = firings.overflow {
             let event = self.new_event(program, prefix, payload, Source::Change);
             let message = overflow_message() + "; this one and those after it did not run";
-            self.conclude(event, Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message))))?;
+            self.fail_unqueued(event, EventError::new(EventErrorCode::LimitExceeded, message))?;
         }
         Ok(())
     }

@@ -61,7 +61,7 @@ impl Edit<'_> {
         }
         self.header.stale_count = wave.stale_count;
         for (handled, event) in wave.handled.iter().zip(events) {
-            self.commit_run(handled, event)?;
+            self.commit_run(handled, event, seq)?;
         }
         for (id, lines) in &wave.derived_logs {
             if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {
@@ -98,9 +98,9 @@ impl Edit<'_> {
         }
     }
 
-    fn commit_run(&mut self, handled: &Handled, event: Event) -> Result<()> {
+    fn commit_run(&mut self, handled: &Handled, event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
-            return self.conclude(event, Err(malformed_row_error(EVENTS.kind)));
+            return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
         self.log(&event.program, &event.id, &handled.logs);
         if handled.outcome.is_ok() {
@@ -108,7 +108,7 @@ impl Edit<'_> {
                 self.commit_effect(&event, effect)?;
             }
         }
-        self.conclude(event, handled.outcome.clone())
+        self.conclude(event, handled.outcome.clone(), seq)
     }
 
     fn commit_effect(&mut self, cause: &Event, effect: &Effect) -> Result<()> {
@@ -130,7 +130,11 @@ impl Edit<'_> {
                 Ok(())
             }
             Effect::Cancel { key } => self.cancel_timer(sender, key),
-            Effect::Request(_) => self.report_loss("HTTP request"),
+            Effect::Request(request) => {
+                let seq = self.next_seq();
+                self.add_request(seq, sender.clone(), (**request).clone(), cause.hops.saturating_add(1), 1);
+                Ok(())
+            }
         }
     }
 }

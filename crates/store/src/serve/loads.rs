@@ -54,7 +54,7 @@ impl Snapshot<'_> {
             }
         }
         notes.delay = delay;
-        let outbox_rows = header.outbox_rows + header.timers;
+        let outbox_rows = header.pending_effects() + header.timers;
         Ok(Some(Response::Loaded(LoadReply {
             seq: header.seq,
             last_wave: header.last_wave,
@@ -103,7 +103,7 @@ impl Snapshot<'_> {
         self.page(&CHANGES, &span, u32::MAX, |_, row| CHANGES.decode(row).map(Some))
     }
 
-    pub(super) fn events(&self, after: Seq, limit: u32) -> Result<Page<Event>> {
+    fn events(&self, after: Seq, limit: u32) -> Result<Page<Event>> {
         if self.header.pending_events == 0 {
             return empty();
         }

@@ -3,6 +3,7 @@
 //! What this copy cannot read is passed to the next, and is called unreadable only by the last. A
 //! copy that is behind, or down, makes the asker try again; it never counts as having failed.
 
+mod backlog;
 mod clients;
 mod faults;
 mod loads;
@@ -91,6 +92,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         }
         Request::Failures { after, limit } => snapshot.failures(*after, *limit).map(Some),
         Request::Logs { after, limit } => snapshot.logs(*after, *limit).map(Some),
+        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
         _ => Ok(None),
     }
 }

@@ -14,7 +14,7 @@ const TIMERS_PER_TICK: usize = 1_000;
 const SWEPT_ROWS_PER_TICK: usize = 2_000;
 /// What starting on a space costs, counted in timers or rows.
 const COST_OF_A_SPACE: usize = 8;
-const RETRY_AFTER: Millis = 1_000;
+pub(super) const RETRY_AFTER: Millis = 1_000;
 /// While rows wait to expire, the age clock is written down this many times in each retention.
 const AGE_RECORDS: Millis = 16;
 
@@ -29,11 +29,12 @@ impl Shard {
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
         self.fire_timers(context);
+        self.start_http(context);
         self.sweep(context);
     }
 
     /// Runs a rule that nobody waits for.
-    fn chore<T>(
+    pub(super) fn chore<T>(
         &mut self,
         context: &mut Context<'_>,
         space: &Name,

@@ -4,11 +4,12 @@
 //! So a new leader needs nothing but the spaces' headers.
 
 mod agenda;
+mod calls;
 mod chores;
 mod feeds;
 mod leases;
 mod meter;
-mod requests;
+mod outbound;
 mod residents;
 mod turns;
 mod waiters;
@@ -22,6 +23,7 @@ use tidewell_model::{Message, Millis, Name, NodeId, Now};
 use self::agenda::Agenda;
 use self::leases::Leases;
 use self::meter::Meter;
+use self::outbound::Outbound;
 use self::residents::Residents;
 use self::turns::Turns;
 use self::waiters::Waiters;
@@ -48,6 +50,7 @@ pub struct Shard {
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
+    outbound: Outbound,
     with_faults: BTreeSet<Name>,
     meter: Meter,
     /// The counters, and the sums over all headers.
@@ -91,6 +94,7 @@ impl Shard {
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
+            outbound: Outbound::default(),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),
@@ -150,7 +154,7 @@ impl Shard {
     pub fn close(mut self) -> Vec<(NodeId, Message)> {
         let sends = self.send_away(|_| true).into_iter().filter_map(|action| match action {
             Action::Send(to, message) => Some((to, message)),
-            Action::Read(_) => None,
+            Action::Read(_) | Action::Http(_) => None,
         });
         sends.collect()
     }
@@ -235,11 +239,14 @@ impl Shard {
         adjust(&mut self.totals.spaces, |header| u64::from(*header != Header::default()));
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
-        adjust(&mut self.totals.pending_effects, |header| header.outbox_rows);
+        adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
         self.leases.track(space, old, new, now);
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);
+        }
+        if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
+            self.outbound.agenda.set(space, (new.requests > 0).then_some(0));
         }
         if old.oldest_stamp != new.oldest_stamp {
             self.sweeps.set(space, new.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention)));

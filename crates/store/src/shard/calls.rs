@@ -71,7 +71,11 @@ impl Shard {
             Request::Program(_)
             | Request::Programs { .. }
             | Request::Failures { .. }
-            | Request::Logs { .. } => self.pass_to_reader(call, request),
+            | Request::Logs { .. }
+            | Request::Backlog => self.pass_to_reader(call, request),
+            Request::SetSecret { name, value } => {
+                self.run(call, |edit| edit.set_secret(&name, value.as_ref()).map(Response::Committed))
+            }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
@@ -170,7 +174,7 @@ impl Shard {
                 leader,
                 replicas,
                 pending_events: edit.header.pending_events,
-                pending_effects: edit.header.outbox_rows,
+                pending_effects: edit.header.pending_effects(),
                 oldest_pending_ms: edit.oldest_pending_ms()?,
             }))
         })

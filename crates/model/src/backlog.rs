@@ -1,0 +1,37 @@
+//! What a space has yet to do, and why, for operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::event::EventId;
+use crate::outbox::OutboxSpan;
+use crate::request::Holder;
+use crate::{Millis, Name, Text};
+
+/// The store's part. The holder knows what each entry waits for: see [`crate::Message::Inspect`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub holder: Option<Holder>,
+    /// Those with the oldest events, oldest first.
+    pub programs: Vec<ProgramBacklog>,
+    /// Those with the most undelivered rows, most first.
+    pub targets: Vec<OutboxSpan>,
+    pub delayed_sends: u64,
+    pub http_requests: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramBacklog {
+    pub program: Name,
+    /// Its share of the oldest 10,000 events of the space.
+    pub pending: u64,
+    pub oldest: EventId,
+    pub stream: Text,
+    pub waited_ms: Millis,
+}
+
+/// What programs and targets wait for, in words, such as `the load of "tasks/42"`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    pub programs: Vec<(Name, String)>,
+    pub targets: Vec<(Name, String)>,
+}
