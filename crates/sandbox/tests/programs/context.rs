@@ -229,7 +229,7 @@ fn errors_point_at_the_sources_own_lines() {
         export default { on: { go(ctx, n) {\r\n  inner(n);\r\n  ctx.set('ééééééééééééé',\r\n    NaN);\r\n} } };";
     let (code, mut space) = (compile(source), Space::new());
     let stack = space.handle(&code).outcome.unwrap_err().stack.unwrap();
-    assert!(stack.contains("at go (program.ts:11:"), "{stack}");
+    assert!(stack.contains("at go (program.ts:12:"), "{stack}");
     space.event.payload = json("1");
     let error = space.handle(&code).outcome.unwrap_err();
     assert_eq!(error.message, "RangeError: bad");
