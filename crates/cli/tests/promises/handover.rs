@@ -1,0 +1,83 @@
+//! A lease that moves while its old holder still has effects to deliver.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tidewell_lab::chaos::{Links, until};
+use tidewell_lab::client::Client;
+use tidewell_lab::local::Role;
+use tokio::time::sleep;
+
+use crate::ledger::Ledger;
+use crate::with_cluster;
+
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// The target's answers are kept from the first executor, so its rows stay in the outbox although the
+/// target has them. It is paused, and its successor empties that same outbox. Then it wakes.
+#[test]
+fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
+    with_cluster(async |cluster| {
+        let links = Links::interpose(cluster).await?;
+        let stores: Vec<_> =
+            cluster.names(Role::Store).iter().map(|name| cluster.node(name).url.clone()).collect();
+        let client = Client::new(&stores, &cluster.token)?;
+        let source = Ledger::install(&client, "source").await?;
+        let mut next_item = 0;
+        let mut send = async |target: &Ledger| -> Result<usize> {
+            let items: Vec<_> = (next_item..next_item + 100).collect();
+            next_item += items.len();
+            source
+                .outcome(&source.post("main", "send", json!({ "to": target.space, "items": items })).await?)
+                .await?;
+            Ok(next_item)
+        };
+
+        let target = target_with_another_leader(&source).await?;
+        let taken = async || -> Result<usize> {
+            Ok(client.get(&target.space, "log/main").await?.as_array().map_or(0, Vec::len))
+        };
+        let sent = send(&target).await?;
+        source.log("main").await?;
+        until("the first effects", async || Ok(taken().await? == sent)).await?;
+
+        let before = source.status().await?;
+        let (first, leader) = (before.executor.unwrap(), target.status().await?.leader);
+        links.cut(&[(leader.clone(), first.clone())]);
+        send(&target).await?;
+        until("the first executor to deliver", async || Ok(taken().await? > sent)).await?;
+        let undrained = source.status().await?;
+        assert_eq!((undrained.epoch, undrained.pending_effects), (before.epoch, 100));
+
+        // What it sends from now on arrives after its successor's.
+        links.cut(&[(first.clone(), leader)]);
+        send(&target).await?;
+        cluster.pause(&first);
+        send(&target).await?;
+        tokio::join!(source.log("main"), sleep(PAUSE)).0?;
+        let after = source.status().await?;
+        assert!(after.epoch > before.epoch && after.executor.as_ref() != Some(&first), "{after:?}");
+
+        links.heal();
+        cluster.resume(&first);
+        // Once the first executor is the only one, a delivery of its own follows all its stale ones.
+        let second = cluster.names(Role::Executor).into_iter().find(|name| *name != first).unwrap();
+        send(&target).await?;
+        cluster.kill(&second)?;
+        let sent = send(&target).await?;
+        source.log("main").await?;
+        assert_eq!(target.log("main").await?, json!((0..sent).collect::<Vec<_>>()));
+        Ok(())
+    });
+}
+
+async fn target_with_another_leader(source: &Ledger) -> Result<Ledger> {
+    let mut number = 0;
+    until("a space that another store leads", async || {
+        number += 1;
+        Ok(source.client.status(&format!("target-{number}")).await?.leader != source.status().await?.leader)
+    })
+    .await?;
+    Ledger::install(&source.client, &format!("target-{number}")).await
+}

@@ -1,0 +1,26 @@
+//! The promises of `docs/guarantees.md`, shown on real processes through the public interface alone.
+
+mod crashes;
+mod disks;
+mod handover;
+mod ledger;
+mod loads;
+mod under_load;
+
+use anyhow::Result;
+use tidewell_lab::local::{LocalCluster, Options};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
+
+fn start_cluster() -> Result<LocalCluster> {
+    let flags = vec!["--allow-faults".into()];
+    LocalCluster::start(Options { binary: Some(BINARY.into()), flags, ..Options::default() })
+}
+
+/// Runs a test, and panics on an error while the cluster still stands, so that its logs are shown.
+fn with_cluster(test: impl AsyncFnOnce(&mut LocalCluster) -> Result<()>) {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let mut cluster = start_cluster().unwrap();
+    runtime.block_on(test(&mut cluster)).unwrap();
+    cluster.check_health().unwrap();
+}

@@ -1,0 +1,60 @@
+//! Faults that strike while the checker's clients are at work.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Recorder, Round, Trial, until};
+use tidewell_lab::check::check;
+use tidewell_lab::client::{Client, SpaceStatus};
+
+const LOAD: Load = Load { seed: 1, spaces: 4, rate: 150 };
+/// How many requests must be answered before each fault, and after the last.
+const ANSWERS_BETWEEN: u64 = 200;
+
+pub struct Scene<'a> {
+    pub injector: Injector<'a>,
+    pub clients: &'a Clients,
+}
+
+impl Scene<'_> {
+    pub async fn play(&mut self, hold: Duration, faults: impl Into<Vec<Fault>>) -> Result<()> {
+        self.injector.play(&Round { faults: faults.into(), hold }).await?;
+        self.make_headway().await
+    }
+
+    /// The status of a space that clients use, at a moment when it has an executor.
+    pub async fn busy_space(&self) -> Result<SpaceStatus> {
+        let mut found = None;
+        until("a space with an executor", async || {
+            for space in &self.clients.spaces {
+                let status = self.clients.client.status(space).await?;
+                found = found.take().or(status.executor.is_some().then_some(status));
+            }
+            Ok(found.is_some())
+        })
+        .await?;
+        Ok(found.unwrap())
+    }
+
+    pub async fn make_headway(&self) -> Result<()> {
+        let goal = self.clients.answers() + ANSWERS_BETWEEN;
+        until("clients to be answered", async || Ok(self.clients.answers() >= goal)).await
+    }
+}
+
+/// Plays the faults, then demands that everything drains and that the checker finds nothing.
+pub fn keeps_every_promise(faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
+    crate::with_cluster(async |cluster| {
+        let client = Client::new(&cluster.urls(), &cluster.token)?;
+        let trial = Trial::start(client, LOAD, Recorder::in_memory()).await?;
+        let clients = trial.clients.clone();
+        let mut scene = Scene { injector: Injector::new(cluster, &clients), clients: &clients };
+        scene.make_headway().await?;
+        faults(&mut scene).await?;
+        let verdict = check(&trial.finish().await?).into_result()?;
+        for what in ["runs", "reads by runs", "effects", "replies", "commits", "reads by clients"] {
+            ensure!(verdict.checked.contains_key(what), "the run had no {what}: {verdict}");
+        }
+        scene.injector.check_health()
+    });
+}
