@@ -12,8 +12,8 @@ use tidewell_replica::disk::{DataFolder, Disk, DiskEngine};
 use tidewell_replica::{Engine, EngineWrite};
 
 const TABLES: [Table; 5] = [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
-/// So small that the write buffers overflow many times.
-const MEMORY_BYTES: usize = 16 << 10;
+/// The write buffers overflow with nearly every batch, now and then, and never.
+const MEMORY_BYTES: [usize; 3] = [16 << 10, 256 << 10, 1 << 30];
 
 type Key = Vec<u8>;
 
@@ -106,8 +106,8 @@ fn contents(view: &dyn View) -> MemoryTables {
     tables
 }
 
-fn open(path: &Path) -> DiskEngine {
-    Disk::open(&Arc::new(DataFolder::lock(path, "store").unwrap()), MEMORY_BYTES).unwrap().engine
+fn open(path: &Path, memory_bytes: usize) -> DiskEngine {
+    Disk::open(&Arc::new(DataFolder::lock(path, "store").unwrap()), memory_bytes).unwrap().engine
 }
 
 fn flush(engine: &mut DiskEngine) {
@@ -148,9 +148,9 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
-fn run(steps: Vec<Step>) {
+fn run(steps: Vec<Step>, memory_bytes: usize) {
     let folder = tempfile::tempdir().unwrap();
-    let mut engine = open(folder.path());
+    let mut engine = open(folder.path(), memory_bytes);
     let mut model = Model::default();
     let mut since_flush = vec![model.clone()];
     let mut snapshots = Vec::new();
@@ -179,7 +179,7 @@ fn run(steps: Vec<Step>) {
                 assert_eq!(Model::of(&engine), model);
                 snapshots.clear();
                 drop(engine);
-                engine = open(folder.path());
+                engine = open(folder.path(), memory_bytes);
                 model = Model::of(&engine);
                 assert!(since_flush.contains(&model), "a restart must leave a prefix of whole batches");
                 since_flush = vec![model.clone()];
@@ -193,7 +193,10 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn the_engine_matches_tables_in_memory(steps in vec(step(), 0..300)) {
-        run(steps);
+    fn the_engine_matches_tables_in_memory(
+        steps in vec(step(), 0..300),
+        memory_bytes in prop::sample::select(&MEMORY_BYTES[..]),
+    ) {
+        run(steps, memory_bytes);
     }
 }

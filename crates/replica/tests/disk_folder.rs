@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewell_model::storage::{Scan, Table, View};
-use tidewell_replica::disk::{DataFolder, Disk, OpenError};
-use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite};
+use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, OpenError};
+use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, WriteError};
 
 const ROWS: u64 = 2_000;
 const ENTRIES: u64 = 20;
@@ -125,4 +126,42 @@ fn a_damaged_log_is_a_shorter_one_or_an_error_and_never_a_wrong_entry() {
         }
     }
     assert!(shorter > 0 && unreadable > 0);
+}
+
+/// Rewrites rows and flushes until the engine fails.
+fn write_until_refused(mut engine: DiskEngine) -> WriteError {
+    let (done, flushed) = std::sync::mpsc::channel();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        assert!(Instant::now() < deadline, "no write was refused");
+        let keys = [0, ROWS].map(u64::to_be_bytes);
+        let batch =
+            keys.each_ref().map(|key| EngineWrite::Put { table: Table::Data, key, value: &[1; 5_000] });
+        if let Err(error) = engine.write(&batch) {
+            return error;
+        }
+        let done = done.clone();
+        engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().ok();
+    }
+}
+
+#[test]
+fn damage_that_a_compaction_meets_stops_the_engine_and_is_known_at_the_next_start() {
+    let folder = filled_folder();
+    edit(largest_file(folder.path().join("state"), "sst"), |bytes| bytes[5_000] ^= 1);
+    write_until_refused(open(folder.path()).unwrap().engine);
+    assert!(matches!(open(folder.path()), Err(OpenError::Corrupt(_))));
+}
+
+#[test]
+fn a_disk_that_takes_no_more_files_stops_the_engine_and_loses_nothing_flushed() {
+    let folder = filled_folder();
+    let (state, elsewhere) = (folder.path().join("state"), folder.path().join("elsewhere"));
+    let engine = open(folder.path()).unwrap().engine;
+    fs::rename(&state, &elsewhere).unwrap();
+    write_until_refused(engine);
+    fs::rename(&elsewhere, &state).unwrap();
+    let engine = open(folder.path()).unwrap().engine;
+    assert_eq!(engine.get(Table::Data, &[0; 8]), Ok(Some(vec![0; 160].into())));
 }

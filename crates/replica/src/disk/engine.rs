@@ -1,21 +1,32 @@
-//! The engine, in RocksDB.
+//! The engine: write-back buffers in front of RocksDB.
+//!
+//! The log is the source of truth, so applied writes may wait in memory. There, rewrites of a row replace
+//! each other and short-lived rows cancel out. What is left reaches RocksDB sorted and on another thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crossbeam_channel::Receiver;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
+use super::buffer::BatchNumber;
+use super::layers::{DiskSnapshot, Layers};
 use super::rocks::Rocks;
-pub use super::rocks::RocksSnapshot as DiskSnapshot;
+use super::tuning::Budget;
 use super::worker::Worker;
+use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
 use crate::{Engine, EngineWrite, WriteError};
 
-type Done = Box<dyn FnOnce(Result<(), WriteError>) + Send>;
-
 pub struct DiskEngine {
-    flusher: Worker<Done>,
+    layers: Arc<Layers>,
+    last_batch: BatchNumber,
+    buffer_bytes: usize,
+    write_back: Worker<Job>,
+    written: Receiver<Written>,
+    failure: Option<WriteError>,
     rocks: Arc<Rocks>,
 }
 
@@ -25,27 +36,56 @@ impl DiskEngine {
         fresh: bool,
         memory_bytes: usize,
     ) -> Result<Self, OpenError> {
-        let rocks = Arc::new(Rocks::open(folder, fresh, memory_bytes)?);
-        let flushed = rocks.clone();
+        let budget = Budget::of(memory_bytes);
+        let rocks = Arc::new(Rocks::open(folder, fresh, &budget)?);
+        let (write_back, written) = write_back::start(rocks.clone())?;
         Ok(DiskEngine {
-            flusher: Worker::start("state-flush", move |done: Done| done(flushed.flush()))?,
+            layers: Arc::new(Layers { buffers: vec![Arc::default()], base: Arc::new(rocks.snapshot()) }),
+            last_batch: 0,
+            buffer_bytes: budget.buffer_bytes,
+            write_back,
+            written,
+            failure: None,
             rocks,
         })
     }
 
-    /// Returns at once. Another thread calls `done` when all that was written before is on the disk.
+    /// Does not wait for the disk. Another thread calls `done` when all that was written before is there.
     pub fn flush(&mut self, done: impl FnOnce(Result<(), WriteError>) + Send + 'static) {
-        self.flusher.give(Box::new(done));
+        self.start_buffer();
+        self.write_back.give(Job::Flush(Box::new(done)));
+    }
+
+    fn start_buffer(&mut self) {
+        self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
+        Arc::make_mut(&mut self.layers).buffers.insert(0, Arc::default());
+    }
+
+    /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
+    fn retire_buffers(&mut self) -> Result<(), WriteError> {
+        while self.failure.is_none()
+            && (!self.written.is_empty() || self.layers.buffers.len() > Budget::BUFFERS)
+        {
+            match self.written.recv().expect("the write-back thread has panicked") {
+                Ok(base) => {
+                    let layers = Arc::make_mut(&mut self.layers);
+                    layers.buffers.pop();
+                    layers.base = Arc::new(base);
+                }
+                Err(failure) => self.failure = Some(failure),
+            }
+        }
+        self.failure.clone().map_or(Ok(()), Err)
     }
 }
 
 impl View for DiskEngine {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.rocks.get(table, key)
+        self.layers.as_of(self.last_batch).get(table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.rocks.scan(scan, visit)
+        self.layers.as_of(self.last_batch).scan(scan, visit)
     }
 }
 
@@ -53,15 +93,29 @@ impl Engine for DiskEngine {
     type Snapshot = DiskSnapshot;
 
     fn snapshot(&self) -> DiskSnapshot {
-        self.rocks.snapshot()
+        DiskSnapshot::new(self.layers.clone(), self.last_batch)
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
-        self.rocks.write(batch)
+        self.retire_buffers()?;
+        self.last_batch += 1;
+        let newest = &self.layers.buffers[0];
+        let mut contents = newest.contents.write();
+        contents.write(batch, self.last_batch, newest.readers());
+        let full = contents.bytes() > self.buffer_bytes;
+        drop(contents);
+        if full {
+            self.start_buffer();
+        }
+        Ok(())
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
-        self.rocks.records()
+        let mut records = BTreeMap::from_iter(self.rocks.records()?);
+        for buffer in self.layers.buffers.iter().rev() {
+            records.extend(buffer.contents.read().records.clone());
+        }
+        Ok(records.into_iter().collect())
     }
 
     fn size(&self, range: HashRange) -> u64 {

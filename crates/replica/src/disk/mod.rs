@@ -5,17 +5,22 @@
 //! looks just like a write torn by a crash, and is cut off. The folder is then an older copy of itself,
 //! whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
 
+mod buffer;
 mod engine;
 mod folder;
+mod key;
+mod layers;
 mod log;
 mod rocks;
 mod tuning;
 mod worker;
+mod write_back;
 
 use std::sync::Arc;
 
-pub use engine::{DiskEngine, DiskSnapshot};
+pub use engine::DiskEngine;
 pub use folder::{DataFolder, OpenError};
+pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 
 /// The folder stays locked for as long as either part lives.

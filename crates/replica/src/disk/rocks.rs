@@ -7,7 +7,7 @@ use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, ReadOptions, 
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
-use super::tuning::Tuning;
+use super::tuning::{Budget, Tuning};
 use super::{DataFolder, OpenError};
 use crate::{EngineWrite, WriteError};
 
@@ -21,22 +21,23 @@ pub struct Rocks {
 }
 
 impl Rocks {
-    pub fn open(folder: &Arc<DataFolder>, fresh: bool, memory_bytes: usize) -> Result<Rocks, OpenError> {
-        let tuning = Tuning::new(memory_bytes);
+    pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
+        let tuning = Tuning::new(budget);
         let columns = COLUMNS.map(|name| ColumnFamilyDescriptor::new(name, tuning.column()));
         let db = DB::open_cf_descriptors(&tuning.database(fresh), folder.state_path(), columns);
         Ok(Rocks { db: db.map_err(open_error)?, folder: folder.clone() })
     }
 
-    pub fn write(&self, writes: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+    /// Applies one batch, which must begin with its range deletions.
+    pub fn write<'a>(&self, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), WriteError> {
         let columns: [_; 6] = std::array::from_fn(|column| self.column(column));
         let mut batch = WriteBatch::default();
         for write in writes {
-            match *write {
+            match write {
                 EngineWrite::Put { table, key, value } => batch.put_cf(columns[table as usize], key, value),
                 EngineWrite::Delete { table, key } => batch.delete_cf(columns[table as usize], key),
                 EngineWrite::DeleteRange { table, start, end } => {
-                    let end = end.map_or_else(|| self.end_of(table, writes), |end| Ok(end.to_vec()))?;
+                    let end = end.map_or_else(|| self.end_of(table), |end| Ok(end.to_vec()))?;
                     if start < &end[..] {
                         batch.delete_range_cf(columns[table as usize], start, &end[..]);
                     }
@@ -49,16 +50,12 @@ impl Rocks {
         self.db.write_without_wal(batch).map_err(|error| self.write_error(error))
     }
 
-    /// A key above all that `table` holds or `writes` add.
-    fn end_of(&self, table: Table, writes: &[EngineWrite<'_>]) -> Result<Vec<u8>, WriteError> {
+    /// A key above all that `table` holds.
+    fn end_of(&self, table: Table) -> Result<Vec<u8>, WriteError> {
         let mut rows = self.db.raw_iterator_cf(self.column(table as usize));
         rows.seek_to_last();
         rows.status().map_err(|error| self.write_error(error))?;
-        let added = writes.iter().filter_map(|write| match write {
-            EngineWrite::Put { key, .. } => Some(*key),
-            _ => None,
-        });
-        Ok([added.chain(rows.key()).max().unwrap_or_default(), &[0]].concat())
+        Ok([rows.key().unwrap_or_default(), &[0]].concat())
     }
 
     /// Returns once all that was written before is on the disk.

@@ -1,8 +1,30 @@
 //! RocksDB's options.
 
-use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
+use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
+use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, LogLevel, Options};
 
 const MIB: usize = 1 << 20;
+
+/// How the engine's memory is shared out.
+pub struct Budget {
+    /// For each write-back buffer.
+    pub buffer_bytes: usize,
+    pub memtable_bytes: usize,
+    pub cache_bytes: usize,
+}
+
+impl Budget {
+    /// The most buffers there are at a time: one that is written, and two on their way into RocksDB.
+    pub const BUFFERS: usize = 3;
+
+    pub fn of(memory_bytes: usize) -> Budget {
+        let buffer_bytes = (memory_bytes / 16).min(64 * MIB);
+        let memtable_bytes = (memory_bytes / 4).clamp(4 * MIB, 512 * MIB);
+        // Memtables overshoot while they are flushed.
+        let spent = Budget::BUFFERS * buffer_bytes + memtable_bytes * 3 / 2;
+        Budget { buffer_bytes, memtable_bytes, cache_bytes: memory_bytes.saturating_sub(spent).max(4 * MIB) }
+    }
+}
 
 pub struct Tuning {
     memtable_bytes: usize,
@@ -10,10 +32,11 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    pub fn new(memory_bytes: usize) -> Tuning {
-        let memtable_bytes = (memory_bytes / 4).clamp(4 * MIB, 512 * MIB);
-        let cache_bytes = memory_bytes.saturating_sub(memtable_bytes * 3 / 2).max(4 * MIB);
-        Tuning { memtable_bytes, cache: Cache::new_hyper_clock_cache(cache_bytes, 0) }
+    pub fn new(budget: &Budget) -> Tuning {
+        Tuning {
+            memtable_bytes: budget.memtable_bytes,
+            cache: Cache::new_hyper_clock_cache(budget.cache_bytes, 0),
+        }
     }
 
     pub fn database(&self, create: bool) -> Options {
@@ -49,7 +72,12 @@ impl Tuning {
         options.set_block_based_table_factory(&blocks);
         options.set_write_buffer_size(self.memtable_bytes);
         options.set_max_write_buffer_number(4);
-        options.set_compression_type(DBCompressionType::Lz4);
+        // Most lookups miss the memtable, and this spares them its search.
+        options.set_memtable_prefix_bloom_ratio(0.02);
+        options.set_memtable_whole_key_filtering(true);
+        // The first two levels are soon rewritten, so compressing them saves little.
+        options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
+        options.set_bottommost_compression_type(Lz4);
         options
     }
 }

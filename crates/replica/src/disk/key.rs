@@ -1,0 +1,57 @@
+//! A row's key, laid out for searching a tree in memory.
+
+use std::cmp::Ordering;
+use std::ops::Deref;
+
+use smallvec::SmallVec;
+
+/// Ordered as its bytes are. Short ones need no allocation.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key {
+    /// The first eight bytes, which are a space's hash and settle most comparisons.
+    head: u64,
+    bytes: SmallVec<[u8; 32]>,
+}
+
+impl Key {
+    pub fn new(bytes: &[u8]) -> Key {
+        let mut head = [0; 8];
+        head.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
+        Key { head: u64::from_be_bytes(head), bytes: SmallVec::from_slice(bytes) }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        if self.bytes.spilled() { self.bytes.len() } else { 0 }
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Ord for Key {
+    /// A word at a time: a call of `memcmp` costs more than comparing keys this short.
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        self.head.cmp(&other.head).then_with(|| {
+            let (mut ours, mut theirs) = (&self[..], &other[..]);
+            while let (Some(our), Some(their)) = (ours.split_first_chunk(), theirs.split_first_chunk()) {
+                if our.0 != their.0 {
+                    return u64::from_be_bytes(*our.0).cmp(&u64::from_be_bytes(*their.0));
+                }
+                (ours, theirs) = (our.1, their.1);
+            }
+            ours.iter().cmp(theirs)
+        })
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

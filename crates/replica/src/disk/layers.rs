@@ -1,0 +1,152 @@
+//! Reading through the buffers into RocksDB.
+//!
+//! Only the newest buffer is still written. Readers lock a buffer for a few rows at a time, and never while
+//! they call out or read the disk, so they do not hold up the writer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewell_model::storage::{ReadError, Scan, Table, View};
+
+use super::buffer::{BatchNumber, Buffer, Readers, Row};
+use super::key::Key;
+use super::rocks::RocksSnapshot;
+
+const ROWS_PER_LOCK: usize = 32;
+
+type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+#[derive(Default)]
+pub struct SharedBuffer {
+    pub contents: RwLock<Buffer>,
+    /// How many snapshots there are of each batch written here.
+    snapshots: Mutex<BTreeMap<BatchNumber, usize>>,
+}
+
+impl SharedBuffer {
+    pub fn readers(&self) -> Option<Readers> {
+        let snapshots = self.snapshots.lock();
+        Some(Readers { oldest: *snapshots.keys().next()?, newest: *snapshots.keys().next_back()? })
+    }
+}
+
+#[derive(Clone)]
+pub struct Layers {
+    /// Newest first, and at least one.
+    pub buffers: Vec<Arc<SharedBuffer>>,
+    /// All that was written before the oldest buffer.
+    pub base: Arc<RocksSnapshot>,
+}
+
+impl Layers {
+    pub fn as_of(&self, batch: BatchNumber) -> Stack<'_> {
+        Stack { buffers: &self.buffers, base: &self.base, as_of: batch }
+    }
+}
+
+/// Keeps the buffers of its time in memory for as long as it lives.
+pub struct DiskSnapshot {
+    layers: Arc<Layers>,
+    batch: BatchNumber,
+}
+
+impl DiskSnapshot {
+    /// `batch` is the last that was written.
+    pub(super) fn new(layers: Arc<Layers>, batch: BatchNumber) -> DiskSnapshot {
+        *layers.buffers[0].snapshots.lock().entry(batch).or_default() += 1;
+        DiskSnapshot { layers, batch }
+    }
+}
+
+impl Drop for DiskSnapshot {
+    fn drop(&mut self) {
+        let mut snapshots = self.layers.buffers[0].snapshots.lock();
+        if let Some(count @ 2..) = snapshots.remove(&self.batch) {
+            snapshots.insert(self.batch, count - 1);
+        }
+    }
+}
+
+impl View for DiskSnapshot {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.layers.as_of(self.batch).get(table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
+        self.layers.as_of(self.batch).scan(scan, visit)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Stack<'a> {
+    buffers: &'a [Arc<SharedBuffer>],
+    base: &'a RocksSnapshot,
+    as_of: BatchNumber,
+}
+
+impl View for Stack<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        let buffered =
+            self.buffers.iter().find_map(|buffer| buffer.contents.read().get(table, key, self.as_of));
+        buffered.map_or_else(|| self.base.get(table, key), Ok)
+    }
+
+    /// Merges the top buffer's rows into a scan of all that lies under it.
+    fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
+        let Some((top, buffers)) = self.buffers.split_first() else { return self.base.scan(scan, visit) };
+        let cleared: Vec<_> = top.contents.read().cleared(scan.table, self.as_of).cloned().collect();
+        let mut newer = BufferRows::new(top, scan, self.as_of).peekable();
+        let mut wants_more = true;
+        Stack { buffers, ..*self }.scan(scan, &mut |key, value| {
+            let mut hidden = cleared.iter().any(|range| range.contains(key));
+            let is_due = |(next, _): &Row| if scan.reverse { &next[..] >= key } else { &next[..] <= key };
+            while wants_more && let Some((next, value)) = newer.next_if(is_due) {
+                hidden |= &next[..] == key;
+                wants_more = value.is_none_or(|value| visit(&next, &value));
+            }
+            wants_more = wants_more && (hidden || visit(key, value));
+            wants_more
+        })?;
+        if wants_more {
+            newer.all(|(key, value)| value.is_none_or(|value| visit(&key, &value)));
+        }
+        Ok(())
+    }
+}
+
+struct BufferRows<'a> {
+    buffer: &'a SharedBuffer,
+    scan: Scan<'a>,
+    as_of: BatchNumber,
+    fetched: std::vec::IntoIter<Row>,
+    /// The last key fetched, if more may follow it.
+    resume_after: Option<Key>,
+}
+
+impl<'a> BufferRows<'a> {
+    fn new(buffer: &'a SharedBuffer, scan: Scan<'a>, as_of: BatchNumber) -> Self {
+        let mut rows = BufferRows { buffer, scan, as_of, fetched: Default::default(), resume_after: None };
+        rows.fetch();
+        rows
+    }
+
+    fn fetch(&mut self) {
+        let after = self.resume_after.take();
+        let rows = self.buffer.contents.read().rows(self.scan, after, self.as_of, ROWS_PER_LOCK);
+        self.resume_after = rows.get(ROWS_PER_LOCK - 1).map(|(key, _)| key.clone());
+        self.fetched = rows.into_iter();
+    }
+}
+
+impl Iterator for BufferRows<'_> {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        if self.fetched.len() == 0 && self.resume_after.is_some() {
+            self.fetch();
+        }
+        self.fetched.next()
+    }
+}
