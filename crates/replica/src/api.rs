@@ -51,6 +51,11 @@ impl Config {
             snapshot_bytes_per_s: 64 * MIB,
         }
     }
+
+    /// A transfer between two copies that makes no progress for this long is given up.
+    pub(crate) fn stall_ms(&self) -> Millis {
+        5 * self.election_ms
+    }
 }
 
 /// The driver's work after a flush.

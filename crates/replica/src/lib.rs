@@ -1,10 +1,31 @@
 //! Raft groups, their log, state engine, snapshots and recovery.
+//!
+//! [`Replicas`] is the core: all the groups of one process, without I/O, clocks or threads. It knows
+//! nothing of spaces. Groups replicate batches of writes to tables, each in its own range of hashes.
+//! [`disk`] and [`memory`] provide its [`Log`] and [`Engine`].
 
 mod api;
+mod command;
+mod context;
 pub mod disk;
 mod engine;
+mod group;
+mod group_log;
+mod holds;
+mod layout;
+mod leader;
 mod log;
+pub mod memory;
+mod peers;
+mod pending;
+mod raft_codec;
+mod replicas;
+mod sources;
+mod wire;
+mod writes;
 
 pub use api::{Config, CopyStatus, Event, GroupStatus, Output, Refused, Role};
 pub use engine::{Engine, EngineWrite};
+pub use leader::Leader;
 pub use log::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
+pub use replicas::Replicas;

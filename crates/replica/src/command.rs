@@ -1,0 +1,148 @@
+//! What log entries and snapshot chunks hold. An entry's first byte names its format.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use tidewell_model::ShardId;
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::storage::{HashRange, Table};
+
+use crate::layout::Layout;
+
+const ROWS: u8 = 1;
+const RESHAPE: u8 = 2;
+/// In place of a value's length.
+const DELETED: u32 = u32::MAX;
+const ROW_HEADER_BYTES: usize = 9;
+
+/// A table's place here is its number in the stored format.
+pub(crate) const TABLES: [Table; 5] =
+    [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
+
+pub(crate) fn table_number(table: Table) -> usize {
+    TABLES.iter().position(|&known| known == table).expect("every table has a number")
+}
+
+/// A change of members, or a split.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reshape {
+    pub layout: Layout,
+    /// The new group that takes the hashes which the layout gives up.
+    pub child: Option<ShardId>,
+}
+
+impl Reshape {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(RESHAPE, self)).expect("encoding into memory").into()
+    }
+
+    pub fn decode(entry: &[u8]) -> Option<Self> {
+        let reshape: Self = postcard::from_bytes(entry.strip_prefix(&[RESHAPE])?).ok()?;
+        reshape.layout.is_valid().then_some(reshape)
+    }
+}
+
+/// A new leader's first entry is empty.
+pub(crate) fn is_valid(entry: &[u8]) -> bool {
+    entry.is_empty() || Rows::of(entry).is_some_and(Rows::is_valid) || Reshape::decode(entry).is_some()
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row<'a> {
+    pub table: Table,
+    pub key: &'a [u8],
+    /// `None` deletes.
+    pub value: Option<&'a [u8]>,
+}
+
+impl Row<'_> {
+    pub fn encoded_len(&self) -> usize {
+        ROW_HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+}
+
+pub(crate) struct RowWriter(Vec<u8>);
+
+impl RowWriter {
+    pub fn with_capacity(row_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(1 + row_bytes);
+        bytes.push(ROWS);
+        Self(bytes)
+    }
+
+    pub fn push(&mut self, row: Row<'_>) {
+        self.0.put_u8(table_number(row.table) as u8);
+        self.0.put_u32_le(row.key.len() as u32);
+        self.0.put_u32_le(row.value.map_or(DELETED, |value| value.len() as u32));
+        self.0.put_slice(row.key);
+        self.0.put_slice(row.value.unwrap_or_default());
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.0.into()
+    }
+}
+
+/// Reads rows in place.
+#[derive(Clone, Default)]
+pub(crate) struct Rows<'a>(&'a [u8]);
+
+impl<'a> Rows<'a> {
+    pub fn of(entry: &'a [u8]) -> Option<Self> {
+        entry.strip_prefix(&[ROWS]).map(Self)
+    }
+
+    pub fn is_valid(mut self) -> bool {
+        while self.next().is_some() {}
+        self.0.is_empty()
+    }
+}
+
+impl<'a> Iterator for Rows<'a> {
+    type Item = Row<'a>;
+
+    fn next(&mut self) -> Option<Row<'a>> {
+        let (mut header, rest) = self.0.split_at_checked(ROW_HEADER_BYTES)?;
+        let table = *TABLES.get(usize::from(header.get_u8()))?;
+        let (key, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
+        let (value, rest) = match header.get_u32_le() {
+            DELETED => (None, rest),
+            len => rest.split_at_checked(len as usize).map(|(value, rest)| (Some(value), rest))?,
+        };
+        self.0 = rest;
+        Some(Row { table, key, value })
+    }
+}
+
+/// The keys that a group owns: one span in each of its tables.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Territory {
+    pub tables: &'static [Table],
+    start: Option<[u8; 8]>,
+    end: Option<[u8; 8]>,
+}
+
+impl Territory {
+    pub fn of(group: ShardId, range: HashRange) -> Self {
+        if group == CONTROL_GROUP {
+            return Self { tables: &[Table::Control], start: None, end: None };
+        }
+        Self::of_shard(range)
+    }
+
+    pub fn of_shard(range: HashRange) -> Self {
+        let end = range.last.checked_add(1).map(u64::to_be_bytes);
+        Self { tables: &Table::OF_SHARDS, start: Some(range.first.to_be_bytes()), end }
+    }
+
+    pub fn start(&self) -> &[u8] {
+        self.start.as_ref().map_or(&[], |start| start)
+    }
+
+    pub fn end(&self) -> Option<&[u8]> {
+        self.end.as_ref().map(|end| &end[..])
+    }
+
+    pub fn contains(&self, table: Table, key: &[u8]) -> bool {
+        self.tables.contains(&table) && self.start() <= key && self.end().is_none_or(|end| key < end)
+    }
+}

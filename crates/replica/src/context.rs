@@ -1,0 +1,85 @@
+//! What all the groups of a process share.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::{Millis, NodeId, ShardId};
+
+use crate::layout::Layout;
+use crate::peers::Peers;
+use crate::wire::Message;
+use crate::writes::{EngineQueue, LogQueue};
+use crate::{Config, Event};
+
+/// The clock's first reading, so that 0 is long ago and spans can be subtracted.
+const CLOCK_START: Millis = 1 << 40;
+
+/// One group's effect on another.
+pub(crate) enum Offspring {
+    /// The engine holds the group's first state.
+    Born(Birth),
+    /// A snapshot has skipped the split, so this node lacks the group without having lost it.
+    Missed,
+}
+
+pub(crate) struct Birth {
+    pub layout: Layout,
+    /// No earlier start of this process can have known the group, so it has nothing to recover.
+    pub is_first: bool,
+    /// The disk may have been emptied since this node last took part in the group.
+    pub lost: bool,
+    pub campaigns: bool,
+}
+
+pub(crate) struct Context<T> {
+    pub config: Config,
+    /// Stands still while the process does, so that a pause does not look like others' silence.
+    pub now: Millis,
+    pub rng: ChaCha8Rng,
+    pub peers: Peers,
+    pub log: LogQueue,
+    pub engine: EngineQueue,
+    pub events: Vec<Event<T>>,
+    /// The groups with work for the next flush.
+    pub dirty: Vec<ShardId>,
+    pub offspring: Vec<(ShardId, Offspring)>,
+    /// Some group's members, range or contents have changed.
+    pub reshaped: bool,
+    /// The process is about to stop, and wants to lead nothing.
+    pub draining: bool,
+}
+
+impl<T> Context<T> {
+    pub fn new(config: Config) -> Self {
+        Self {
+            now: CLOCK_START,
+            rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
+            peers: Peers::new(config.boot),
+            log: LogQueue::default(),
+            engine: EngineQueue::default(),
+            events: Vec::new(),
+            dirty: Vec::new(),
+            offspring: Vec::new(),
+            reshaped: true,
+            draining: false,
+            config,
+        }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.config.node
+    }
+
+    /// Between `least` and one and a half times that.
+    pub fn jittered(&mut self, least: Millis) -> Millis {
+        least + self.rng.random_range(0..=least / 2)
+    }
+
+    /// Sends a message once the log batch `token` is synced.
+    pub fn send_after(&mut self, token: u64, to: NodeId, group: ShardId, message: Message) {
+        if self.log.is_synced(token) {
+            self.peers.send(to, group, &message);
+        } else {
+            self.peers.defer(token, to, group, message);
+        }
+    }
+}

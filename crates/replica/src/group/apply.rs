@@ -1,0 +1,110 @@
+//! Applying committed entries to the engine.
+
+use raft::{ProgressState, StateRole};
+use tidewell_model::ShardId;
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::storage::HashRange;
+
+use super::Group;
+use super::birth::set_members;
+use crate::command::Reshape;
+use crate::context::{Birth, Context, Offspring};
+use crate::layout::{Layout, Position, Split};
+
+/// What one group applies in one flush, so that a backlog does not hold up the others.
+const APPLY_BYTES: usize = 4 << 20;
+const SPLITS_KEPT: usize = 16;
+
+impl<T> Group<T> {
+    /// Applies what is committed and synced, so the engine is never ahead of the log. True if more is left.
+    pub(super) fn apply(&mut self, context: &mut Context<T>) -> bool {
+        let applied_before = self.record.applied;
+        let mut bytes = 0;
+        while bytes < APPLY_BYTES && self.can_apply() {
+            let next = self.log().cached_after(self.record.applied.index).next();
+            let entry = next.expect("unapplied entries are in memory").clone();
+            bytes += entry.data.len();
+            self.record.applied = entry.position();
+            let reshape = Reshape::decode(&entry.data);
+            context.engine.rows(entry.data);
+            if let Some(reshape) = reshape {
+                self.apply_reshape(context, reshape);
+            }
+        }
+        if self.record.applied != applied_before {
+            context.engine.record(self.id, &self.record);
+            self.raft.commit_apply(self.record.applied.index);
+            self.evict(context);
+        }
+        self.can_apply()
+    }
+
+    fn can_apply(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.record.has_state()
+            && self.record.applied.index < log.committed.min(log.persisted)
+            && !self.is_rewriting()
+    }
+
+    /// A leader keeps a few applied entries in memory while it has yet to send them.
+    fn evict(&mut self, context: &Context<T>) {
+        let streaming =
+            self.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Replicate);
+        let sent = streaming.map(|(_, progress)| progress.next_idx - 1).min().unwrap_or(u64::MAX);
+        self.raft.mut_store().evict(self.record.applied.index, sent, 4 * context.config.chunk_bytes);
+    }
+
+    fn apply_reshape(&mut self, context: &mut Context<T>, Reshape { layout, child }: Reshape) {
+        let old = std::mem::replace(&mut self.record.layout, layout);
+        if let Some(child) = child {
+            self.split_off(context, child, old.range);
+        }
+        if self.raft.state != StateRole::Follower && !self.record.layout.is_voter(context.me()) {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        set_members(&mut self.raft, &old, &self.record.layout);
+        // With the commit index on disk, a restart comes back to these members by itself.
+        self.touch_log(context);
+        self.collect(context);
+        context.reshaped = true;
+        self.lead_new_layout(context, &old);
+        if self.is_active() && !self.record.layout.has(context.me()) {
+            self.start_recovery(context);
+        }
+    }
+
+    fn split_off(&mut self, context: &mut Context<T>, child: ShardId, whole: HashRange) {
+        let kept = self.record.layout.range;
+        if kept.last >= whole.last || [self.id, CONTROL_GROUP].contains(&child) {
+            return;
+        }
+        let at = self.record.applied;
+        if self.record.splits.len() >= SPLITS_KEPT {
+            self.record.splits.remove(0);
+        }
+        self.record.splits.push(Split { at, child });
+        let birth = Birth {
+            layout: Layout {
+                range: HashRange { first: kept.last + 1, last: whole.last },
+                ..self.record.layout.clone()
+            },
+            is_first: self.is_active() && at.index > self.recovered_index,
+            lost: self.lost,
+            campaigns: self.leadership.is_some(),
+        };
+        context.offspring.push((child, Offspring::Born(birth)));
+    }
+
+    /// Takes another copy's word that an entry is committed, if this log holds it.
+    pub(super) fn learn_commit(&mut self, context: &mut Context<T>, committed: Position) {
+        let is_news = committed.index > self.raft.raft_log.committed && self.log().holds(committed);
+        if is_news && self.leadership.is_none() {
+            // A candidate's members must not change under it.
+            if self.raft.state != StateRole::Follower {
+                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            }
+            self.raft.raft_log.commit_to(committed.index);
+            self.collect(context);
+        }
+    }
+}

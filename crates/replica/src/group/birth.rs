@@ -1,0 +1,171 @@
+//! How a copy comes to be: blank, from the disk, or with a group's first state.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use raft::Raft;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidewell_model::ShardId;
+use tidewell_model::storage::ReadError;
+
+use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
+use crate::context::{Birth, Context};
+use crate::group_log::{GroupLog, LogState};
+use crate::layout::{Contents, Layout, Position, Record, decode_stored, raft_id};
+use crate::{Config, Log, LogWrite, StoredGroup};
+
+impl<T> Group<T> {
+    pub fn blank(context: &mut Context<T>, id: ShardId, disk: Arc<dyn Log>) -> Self {
+        Self {
+            id,
+            raft: new_raft(&context.config, GroupLog::empty(id, disk, Position::default())),
+            record: Record::BLANK,
+            phase: Phase::Dormant,
+            leadership: None,
+            election: Election::new(context),
+            quiet_until: None,
+            lost: true,
+            recovered_index: 0,
+            rumour: Default::default(),
+            written: Default::default(),
+            checkpoints: VecDeque::new(),
+            log_needed_until: 0,
+            repair_at: 0,
+            dirty: false,
+        }
+    }
+
+    /// The log and the engine may each be ahead of the other, or missing.
+    pub fn open(
+        context: &mut Context<T>,
+        id: ShardId,
+        disk: Arc<dyn Log>,
+        record: Record,
+        stored: Option<StoredGroup>,
+    ) -> Result<Self, ReadError> {
+        let mut group = Self { record, ..Self::blank(context, id, disk.clone()) };
+        let (state, last_index) = match &stored {
+            Some(stored) => (decode_stored(id, &stored.state)?, stored.last_index.unwrap_or(0)),
+            None if group.claim().is_none() => return Ok(group),
+            None => (LogState { lost: true, ..LogState::default() }, 0),
+        };
+        if group.record.applied.index < state.base.index {
+            group.record.applied = state.base;
+            if group.record.has_state() {
+                tracing::error!(group = id, "the state is older than the log allows, and will be replaced");
+                group.record.contents = Contents::Partial;
+            }
+        }
+        (group.raft.term, group.raft.vote, group.lost) = (state.term, state.vote, state.lost);
+        group.written.note_vote(&group.raft, 0);
+        match GroupLog::load(id, disk, state.base, group.record.applied, last_index) {
+            Ok(Some(log)) => {
+                let committed = state.commit.min(log.last().index);
+                group.rebuild_raft(context, log);
+                group.raft.raft_log.commit_to(committed);
+                group.checkpoints.push_back(group.record.applied);
+            }
+            Ok(None) => group.restart_log(context),
+            Err(error) => {
+                tracing::error!(group = id, %error, "the log is damaged, and will be fetched again");
+                group.lost = true;
+                group.restart_log(context);
+            }
+        }
+        group.start_recovery(context);
+        Ok(group)
+    }
+
+    /// Takes the rows that the engine holds in the layout's range as the group's first state.
+    pub fn be_born(&mut self, context: &mut Context<T>, birth: Birth) {
+        if self.claim().is_some() {
+            return;
+        }
+        let base = self.log().base();
+        let is_first = birth.is_first && base == Position::default() && self.record.layout.generation == 0;
+        let contents = if base > Position::BIRTH { Contents::Partial } else { Contents::Whole };
+        self.record =
+            Record { layout: birth.layout, applied: base.max(Position::BIRTH), splits: vec![], contents };
+        self.lost &= birth.lost;
+        context.engine.record(self.id, &self.record);
+        self.follow_record(context);
+        if is_first {
+            self.activate(context);
+            if birth.campaigns {
+                self.election.hurry(context.now);
+            }
+        } else {
+            self.start_recovery(context);
+        }
+    }
+
+    pub fn note_missed_birth(&mut self, context: &mut Context<T>) {
+        if self.record == Record::BLANK {
+            self.lost = false;
+            self.touch_log(context);
+        }
+    }
+
+    /// Carries on from a record that no entry led to. Keeps the log if it passes through the record.
+    pub(super) fn follow_record(&mut self, context: &mut Context<T>) {
+        if self.log().holds(self.record.applied) {
+            let (log, committed) = (self.log().clone(), self.raft.raft_log.committed);
+            self.rebuild_raft(context, log);
+            self.raft.raft_log.commit_to(committed);
+            self.touch_log(context);
+        } else {
+            self.restart_log(context);
+        }
+    }
+
+    pub(super) fn restart_log(&mut self, context: &mut Context<T>) {
+        context.log.push(self.id, LogWrite::Clear);
+        self.checkpoints.clear();
+        self.rebuild_raft(context, self.log().emptied(self.record.applied));
+        self.touch_log(context);
+    }
+
+    /// All of `log` must be synced.
+    fn rebuild_raft(&mut self, context: &mut Context<T>, log: GroupLog) {
+        let applied = self.record.applied;
+        let mut raft = new_raft(&context.config, log);
+        (raft.term, raft.vote) = (self.raft.term, self.raft.vote);
+        if raft.term < applied.term {
+            (raft.term, raft.vote) = (applied.term, raft.id);
+        }
+        raft.raft_log.commit_to(applied.index);
+        raft.commit_apply(applied.index);
+        set_members(&mut raft, &Layout::UNKNOWN, &self.record.layout);
+        self.raft = raft;
+        context.reshaped = true;
+    }
+}
+
+fn new_raft(config: &Config, log: GroupLog) -> Raft<GroupLog> {
+    // raft-rs's ticks are never used. `batch_append` is off: a flush makes one entry anyway.
+    let config = raft::Config {
+        id: raft_id(config.node),
+        max_size_per_msg: config.chunk_bytes as u64,
+        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        ..Default::default()
+    };
+    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("a valid configuration")
+}
+
+/// Tells raft-rs who the members are, new voters first so that there always is one.
+pub(super) fn set_members(raft: &mut Raft<GroupLog>, old: &Layout, new: &Layout) {
+    let voters = new.voters().filter(|&node| !old.is_voter(node));
+    let learners = new.nodes().filter(|&node| !new.is_voter(node) && (old.is_voter(node) || !old.has(node)));
+    let changes = voters
+        .map(|node| (node, ConfChangeType::AddNode))
+        .chain(learners.map(|node| (node, ConfChangeType::AddLearnerNode)))
+        .chain(old.nodes().filter(|&node| !new.has(node)).map(|node| (node, ConfChangeType::RemoveNode)));
+    for (node, change_type) in changes {
+        let change = ConfChangeSingle { node_id: raft_id(node), change_type, ..Default::default() };
+        let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+        raft.apply_conf_change(&change).expect("a single change that leaves a voter");
+    }
+}

@@ -1,0 +1,178 @@
+//! Raft's messages as they arrive, and when to campaign.
+
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use rand::Rng;
+use tidewell_model::{Millis, NodeId};
+
+use super::Group;
+use crate::context::Context;
+use crate::layout::{Contents, Position, raft_id};
+use crate::raft_codec;
+use crate::wire::{Append, Beat, RaftMessage};
+
+/// The timers of a copy that does not lead.
+pub(super) struct Election {
+    heard_leader: Millis,
+    /// How much silence this copy puts up with. Random, so that one copy gives up first.
+    patience: Millis,
+    campaign_at: Millis,
+    /// The elections that it has stood in since it last had a leader, and the last one's term.
+    attempts: u64,
+    attempt_term: u64,
+    probe_at: Millis,
+}
+
+impl Election {
+    pub fn new<T>(context: &mut Context<T>) -> Self {
+        let patience = context.jittered(context.config.election_ms);
+        let campaign_at = context.now + patience;
+        Self { heard_leader: 0, patience, campaign_at, attempts: 0, attempt_term: 0, probe_at: campaign_at }
+    }
+
+    pub fn hear_leader(&mut self, at: Millis) {
+        self.heard_leader = self.heard_leader.max(at);
+        self.campaign_at = self.heard_leader + self.patience;
+        self.attempts = 0;
+    }
+
+    pub fn lose_leader<T>(&mut self, context: &mut Context<T>) {
+        self.heard_leader = 0;
+        self.hurry(context.now + context.rng.random_range(0..=3 * context.config.heartbeat_ms));
+    }
+
+    pub fn hurry(&mut self, at: Millis) {
+        self.campaign_at = self.campaign_at.min(at);
+    }
+
+    /// A split vote is retried soon. Later attempts wait longer, in case the voters' disks are slow.
+    pub fn note_candidacy<T>(&mut self, context: &mut Context<T>, term: u64) {
+        if std::mem::replace(&mut self.attempt_term, term) != term {
+            self.attempts = (self.attempts + 1).min(12);
+            self.campaign_at = context.now + context.jittered(context.config.election_ms * self.attempts / 3);
+        }
+    }
+}
+
+impl<T> Group<T> {
+    pub(super) fn on_raft(
+        &mut self,
+        context: &mut Context<T>,
+        from: NodeId,
+        term: u64,
+        message: RaftMessage,
+    ) {
+        let is_current = term >= self.raft.term;
+        let mut heartbeat = None;
+        match &message {
+            RaftMessage::Append(append) if is_current && self.contradicts_commit(append) => return,
+            RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
+                return self.fall_behind(context, from);
+            }
+            RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
+                return self.fall_behind(context, from);
+            }
+            RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),
+            RaftMessage::TakeOver if !self.may_campaign(context) => return,
+            RaftMessage::AskVote { .. } => self.prepare_to_vote(context, from),
+            RaftMessage::Appended { .. }
+            | RaftMessage::Rejected { .. }
+            | RaftMessage::HeartbeatReply { .. }
+                if term == self.raft.term && !self.hear_follower(context, from, &message) =>
+            {
+                return;
+            }
+            _ => {}
+        }
+        let is_from_leader = matches!(
+            message,
+            RaftMessage::Append(_) | RaftMessage::Oldest(_) | RaftMessage::Heartbeat { .. }
+        );
+        let before = (self.raft.term, self.raft.vote);
+        if is_from_leader {
+            self.wake(context);
+        }
+        self.step(context, raft_codec::to_raft(raft_id(from), term, message));
+        if before != (self.raft.term, self.raft.vote) && self.raft.state == StateRole::Follower {
+            self.quiet_until = None;
+            self.election.campaign_at = context.now + self.election.patience;
+        }
+        if is_from_leader && is_current && self.leader() == Some(from) {
+            self.election.hear_leader(context.now);
+            if let Some((round, beat)) = heartbeat {
+                self.answer_heartbeat(context, from, round, beat);
+            }
+        }
+    }
+
+    /// No true leader sends this, and raft-rs would panic on it.
+    pub(super) fn contradicts_commit(&self, append: &Append) -> bool {
+        let committed = self.raft.raft_log.committed;
+        append.prev.index >= committed
+            && self.log().position(committed).is_none_or(|at| append.prev.term < at.term)
+    }
+
+    fn has_reached(&self, committed: Position) -> bool {
+        committed.index < self.raft.raft_log.committed || self.log().holds(committed)
+    }
+
+    /// The leader's log cannot bring this copy up to date.
+    fn fall_behind(&mut self, context: &mut Context<T>, leader: NodeId) {
+        self.start_recovery(context);
+        self.ask_too(context, leader);
+    }
+
+    fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
+        let damaged = self.record.contents == Contents::Damaged;
+        self.send_raft(context, leader, RaftMessage::HeartbeatReply { round, beat, damaged });
+        if beat == Beat::Quiet {
+            self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
+        }
+        if damaged && !self.record.layout.is_voter(context.me()) && context.now >= self.repair_at {
+            self.fall_behind(context, leader);
+        }
+    }
+
+    /// raft-rs ignores a request for votes while its own count of ticks says that the leader is alive.
+    fn prepare_to_vote(&mut self, context: &mut Context<T>, candidate: NodeId) {
+        let leader = self.leader();
+        if leader == Some(candidate) || self.leadership.is_some() {
+            self.wake(context);
+        }
+        let heard = match leader {
+            _ if self.leadership.is_some() => context.now,
+            Some(leader) if leader == candidate => 0,
+            Some(leader) if self.quiet_until.is_some() => context.peers.last_heard(leader),
+            _ => self.election.heard_leader,
+        };
+        let is_alive = context.now - heard < context.config.election_ms * 3 / 4;
+        self.raft.election_elapsed = if is_alive { 0 } else { self.raft.election_timeout() };
+    }
+
+    /// A candidate must count votes among the newest members that it knows to be committed.
+    fn may_campaign(&self, context: &Context<T>) -> bool {
+        let log = &self.raft.raft_log;
+        self.record.layout.is_voter(context.me())
+            && log.persisted == log.last_index()
+            && self.log().layouts_after(self.record.applied.index).all(|(index, _)| index > log.committed)
+    }
+
+    pub(super) fn tick_election(&mut self, context: &mut Context<T>) {
+        if context.now < self.election.campaign_at {
+            return;
+        }
+        self.election.campaign_at = context.now + context.jittered(context.config.heartbeat_ms);
+        // A draining node stands only when nobody else has for a while: its log may be the best.
+        let defers =
+            context.draining && context.now - self.election.heard_leader < 4 * context.config.election_ms;
+        if self.may_campaign(context) && self.is_synced(context) && !defers {
+            self.step(context, raft_codec::local(MessageType::MsgHup, self.raft.id));
+        }
+        if context.now >= self.election.probe_at {
+            self.election.probe_at = context.now + context.config.election_ms;
+            for node in self.record.layout.nodes().chain(self.rumoured_members()) {
+                self.send_probe(context, node, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The three ways in which a copy's state changes without an entry: a snapshot, removal, and force.
+//!
+//! Each ends with a new record in the engine. The log follows only when that is flushed, so a crash
+//! finds either the old log, or a state that is at least as new as the log's start. A snapshot's rows
+//! go straight into the tables, under a record that calls them partial until the last has come.
+//!
+//! Rows are deleted for two reasons only: a checked chunk of a newer state has arrived, or a committed
+//! layout proves removal. Either way, only rows in a range that the group itself claims.
+
+use tidewell_model::NodeId;
+
+use super::recover::{Goal, Recovery, Step};
+use super::{Group, Phase};
+use crate::command::{Rows, Territory};
+use crate::context::{Context, Offspring};
+use crate::layout::{Contents, Layout, Position, Record, Standing};
+use crate::wire::{Chunk, Cursor, Message, Pull};
+
+/// Forcing moves the term, index and generation past anything that a lost copy can have reached.
+const FORCED_LEAP: u64 = 1 << 32;
+
+pub(super) struct Install {
+    pub source: NodeId,
+    /// The chunk that is wanted next.
+    pub pull: Pull,
+    /// Known from the first chunk on.
+    applied: Option<Position>,
+}
+
+impl Install {
+    /// Where either copy is damaged, this one is kept until the other has proved readable throughout.
+    pub fn new(source: NodeId, nonce: u64, own: &Record, theirs: &Record) -> Self {
+        let rehearsal = own.has_state() && [own.contents, theirs.contents].contains(&Contents::Damaged);
+        Self { source, pull: Pull { nonce, from: Cursor::default(), rehearsal }, applied: None }
+    }
+}
+
+pub(super) struct Rewrite {
+    pub flush: u64,
+    record: Record,
+    /// What is left to do after a snapshot.
+    goal: Option<Goal>,
+}
+
+impl<T> Group<T> {
+    pub(super) fn can_install(&self, theirs: &Record) -> bool {
+        theirs.has_state()
+            && theirs.applied >= self.record.applied.max(Position::BIRTH)
+            && theirs.applied.index >= self.record.applied.index
+            && theirs.layout.generation >= self.record.layout.generation
+    }
+
+    /// `is_taken` says that another group on this node claims part of the snapshot's range: one that has
+    /// yet to hear of a split. It will, and then gives the range up.
+    pub fn on_chunk(&mut self, context: &mut Context<T>, chunk: Chunk, is_taken: bool) {
+        self.mark_dirty(context);
+        let Some(Recovery { step: Step::Installing(goal, install), .. }) = self.recovery() else { return };
+        let (goal, source) = (*goal, install.source);
+        if chunk.pull != install.pull {
+            return;
+        }
+        let is_same_state = *install.applied.get_or_insert(chunk.record.applied) == chunk.record.applied;
+        let territory = Territory::of(self.id, chunk.record.layout.range);
+        let is_inside = Rows::of(&chunk.rows).is_some_and(|mut rows| {
+            rows.clone().is_valid() && rows.all(|row| territory.contains(row.table, row.key))
+        });
+        if is_taken || !is_same_state || !is_inside || !self.can_install(&chunk.record) {
+            return self.retry_recovery(context);
+        }
+        let Pull { nonce, mut rehearsal, from } = chunk.pull;
+        if !rehearsal {
+            if from == Cursor::default() && !self.make_room(context, &chunk.record) {
+                return;
+            }
+            context.engine.rows(chunk.rows);
+            if chunk.next.is_none() {
+                self.end_install(context);
+                return self.rewrite(
+                    context,
+                    Record { contents: Contents::Whole, ..chunk.record },
+                    Some(goal),
+                );
+            }
+        }
+        rehearsal &= chunk.next.is_some();
+        let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal };
+        self.set_step(
+            context,
+            Step::Installing(goal, Install { source, pull, applied: Some(chunk.record.applied) }),
+        );
+    }
+
+    /// Drops the old state. False if a split must be applied first: the child may need this copy's rows.
+    fn make_room(&mut self, context: &mut Context<T>, theirs: &Record) -> bool {
+        for split in &theirs.splits {
+            self.learn_commit(context, split.at);
+        }
+        if self.has_backlog() {
+            return false;
+        }
+        tracing::info!(group = self.id, index = theirs.applied.index, "installing a snapshot");
+        let missed = theirs.splits.iter().filter(|split| !self.lost && split.at > self.record.applied);
+        context.offspring.extend(missed.map(|split| (split.child, Offspring::Missed)));
+        self.clear_claim(context);
+        context.engine.clear(Territory::of(self.id, theirs.layout.range));
+        (self.record.layout, self.record.contents) = (theirs.layout.clone(), Contents::Partial);
+        context.engine.record(self.id, &self.record);
+        true
+    }
+
+    fn clear_claim(&mut self, context: &mut Context<T>) {
+        if let Some(range) = self.claim() {
+            context.engine.clear(Territory::of(self.id, range));
+        }
+        self.record.contents = Contents::Absent;
+        context.reshaped = true;
+    }
+
+    /// Frees the source's view, if a snapshot is being pulled.
+    pub(super) fn end_install(&mut self, context: &mut Context<T>) {
+        if let Some(&mut Recovery { step: Step::Installing(_, Install { source, .. }), nonce, .. }) =
+            self.recovery()
+        {
+            self.send(context, source, Message::PullEnded { nonce });
+        }
+    }
+
+    pub(super) fn on_pull_ended(&mut self, context: &mut Context<T>, nonce: u64) {
+        if self.recovery().is_some_and(|it| it.nonce == nonce && matches!(it.step, Step::Installing(..))) {
+            self.retry_recovery(context);
+        }
+    }
+
+    /// Deletes the copy, and keeps the proof for others that are as far behind.
+    pub(super) fn remove(&mut self, context: &mut Context<T>, proof: Record) {
+        let tombstone = Record { layout: proof.layout, splits: proof.splits, ..Record::BLANK };
+        if self.record == tombstone && self.log().last() == Position::default() {
+            self.phase = Phase::Dormant;
+            return;
+        }
+        tracing::info!(group = self.id, "removing this copy");
+        self.clear_claim(context);
+        self.rewrite(context, tombstone, None);
+    }
+
+    /// Makes this copy the only voter, with all of the survivors' best log. They rejoin by snapshot.
+    pub(super) fn take_over(&mut self, context: &mut Context<T>) {
+        self.learn_commit(context, self.log().last());
+        while self.apply(context) {}
+        let Some(survivors) = self.recovery().and_then(|recovery| recovery.survivors.take()) else { return };
+        let mut record = self.record.clone();
+        let learners = survivors.into_iter().filter(|&node| node != context.me());
+        record.layout = Layout {
+            generation: record.layout.generation + FORCED_LEAP,
+            range: record.layout.range,
+            members: learners
+                .map(|node| (node, Standing::Learner))
+                .chain([(context.me(), Standing::Voter)])
+                .collect(),
+        };
+        record.applied =
+            Position { term: self.raft.term + FORCED_LEAP, index: record.applied.index + FORCED_LEAP };
+        self.rewrite(context, record, None);
+    }
+
+    fn rewrite(&mut self, context: &mut Context<T>, record: Record, goal: Option<Goal>) {
+        context.engine.record(self.id, &record);
+        let flush = context.engine.want_flush();
+        self.set_step(context, Step::Rewriting(Rewrite { flush, record, goal }));
+    }
+
+    /// Whether the engine's record is ahead of the one in memory.
+    pub fn is_rewriting(&self) -> bool {
+        matches!(&self.phase, Phase::Recovering(recovery) if matches!(recovery.step, Step::Rewriting(_)))
+    }
+
+    pub(super) fn finish_rewrite(&mut self, context: &mut Context<T>) {
+        let step = self.recovery().map(|recovery| std::mem::replace(&mut recovery.step, Step::Finishing));
+        let Some(Step::Rewriting(Rewrite { record, goal, .. })) = step else { return };
+        self.record = record;
+        if self.claim().is_none() {
+            (self.phase, self.lost) = (Phase::Dormant, true);
+            return self.restart_log(context);
+        }
+        self.follow_record(context);
+        if let Some(goal) = goal {
+            self.fetch_up_to(context, goal, self.raft.raft_log.committed);
+        }
+    }
+}

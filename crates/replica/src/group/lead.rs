@@ -1,0 +1,306 @@
+//! Leading a group: proposing writes, releasing holds, heartbeats, and going quiet.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use raft::{Progress, StateRole};
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, NodeId};
+
+use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
+use crate::context::Context;
+use crate::holds::Holds;
+use crate::layout::{Layout, MAX_MEMBERS, raft_id};
+use crate::peers::Peers;
+use crate::pending::Pending;
+use crate::wire::{Beat, RaftMessage};
+use crate::{Event, raft_codec};
+
+/// With this many entries of writes in flight, further writes gather in one.
+const MAX_ENTRIES_IN_FLIGHT: usize = 16;
+
+pub(super) struct Follower {
+    pub node: NodeId,
+    /// When it last answered, or became this leader's follower.
+    pub heard: Millis,
+    /// The last round that it answered.
+    pub round: u64,
+    pub damaged: bool,
+    /// Whether it held, at the last beat, all that was committed at the beat before.
+    pub keeps_up: bool,
+}
+
+pub(super) struct Handover {
+    pub to: NodeId,
+    pub until: Millis,
+}
+
+pub(crate) struct Leadership<T> {
+    pub term: u64,
+    /// The range that is served, if any.
+    pub serving: Option<HashRange>,
+    pub pending: Pending,
+    pub holds: Holds<T>,
+    pub(super) followers: Vec<Follower>,
+    pub(super) handover: Option<Handover>,
+    /// The index of the last change of layout that was proposed.
+    pub(super) reshape_index: u64,
+    /// Counts broadcasts of heartbeats.
+    round: u64,
+    /// The first round of the present attempt to go quiet.
+    quiet_round: Option<u64>,
+    commit_at_last_beat: u64,
+}
+
+impl<T> Leadership<T> {
+    pub(super) fn follower(&self, node: NodeId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.node == node)
+    }
+
+    fn follower_mut(&mut self, node: NodeId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.node == node)
+    }
+
+    fn set_followers(&mut self, layout: &Layout, context: &Context<T>) {
+        self.followers.retain(|follower| layout.has(follower.node));
+        for node in layout.nodes() {
+            if node != context.me() && self.follower(node).is_none() {
+                self.followers.push(Follower {
+                    node,
+                    heard: context.now,
+                    round: 0,
+                    damaged: false,
+                    keeps_up: false,
+                });
+            }
+        }
+    }
+
+    pub(super) fn wake(&mut self, peers: &Peers) {
+        let quiet_round = self.quiet_round.take().unwrap_or(u64::MAX);
+        for follower in self.followers.iter_mut().filter(|follower| follower.round >= quiet_round) {
+            follower.heard = follower.heard.max(peers.last_heard(follower.node));
+        }
+    }
+
+    /// The greatest value that a quorum of voters has reached. The leader has reached any.
+    fn reached_by_quorum(&self, layout: &Layout, value: impl Fn(&Follower) -> u64) -> u64 {
+        let mut values = [0; MAX_MEMBERS];
+        for (slot, voter) in values.iter_mut().zip(layout.voters()) {
+            *slot = self.follower(voter).map_or(u64::MAX, &value);
+        }
+        values.sort_unstable();
+        values[MAX_MEMBERS - layout.quorum()]
+    }
+}
+
+impl<T> Group<T> {
+    pub fn serving(&mut self) -> Option<&mut Leadership<T>> {
+        self.leadership.as_mut().filter(|leadership| leadership.serving.is_some())
+    }
+
+    /// Begins and ends leadership when raft-rs does.
+    pub(super) fn track_role(&mut self, context: &mut Context<T>) {
+        let (term, leads) = (self.raft.term, self.raft.state == StateRole::Leader);
+        if self.leadership.as_ref().is_some_and(|leadership| !leads || leadership.term != term) {
+            self.stop_serving(context);
+            let items = self.leadership.take().into_iter().flat_map(|ended| ended.holds.into_items());
+            context.events.extend(items.map(|item| Event::Dropped { group: self.id, item }));
+            (self.election, self.quiet_until) = (Election::new(context), None);
+            self.election.hear_leader(context.now);
+        }
+        if self.raft.state == StateRole::Candidate {
+            self.election.note_candidacy(context, term);
+        }
+        if leads && self.leadership.is_none() {
+            tracing::debug!(group = self.id, term, "elected");
+            let leadership = self.leadership.insert(Leadership {
+                term,
+                serving: None,
+                pending: Pending::default(),
+                holds: Holds::new(),
+                followers: Vec::new(),
+                handover: None,
+                reshape_index: 0,
+                round: 0,
+                quiet_round: None,
+                commit_at_last_beat: self.raft.raft_log.committed,
+            });
+            leadership.set_followers(&self.record.layout, context);
+            self.quiet_until = None;
+        }
+    }
+
+    pub(super) fn stop_serving(&mut self, context: &mut Context<T>) {
+        if let Some(leadership) = self.serving() {
+            leadership.serving = None;
+            context.events.push(Event::SteppedDown { group: self.id });
+        }
+    }
+
+    /// Makes one entry of what was written since the last, and gates what was held.
+    pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
+        let last = self.log().last().index;
+        let Some(Leadership { pending, holds, round, .. }) = &mut self.leadership else { return };
+        if pending.open_bytes() > 0 {
+            let is_full = pending.open_bytes() >= context.config.pending_bytes;
+            if must || is_full || pending.sealed_count() < MAX_ENTRIES_IN_FLIGHT {
+                holds.gate(last, None);
+                let data = pending.seal(last + 1);
+                self.propose(context, data);
+            }
+        } else if holds.has_ungated() {
+            holds.gate(last, Some(*round + 1));
+            self.wake(context);
+            self.send_heartbeats(context, Beat::Confirm);
+        }
+    }
+
+    pub(super) fn propose(&mut self, context: &mut Context<T>, data: Bytes) {
+        self.wake(context);
+        let is_appended = self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
+        assert!(is_appended, "raft-rs has no limit on uncommitted entries here");
+        self.raft.bcast_append();
+        self.collect(context);
+    }
+
+    pub(super) fn advance_leadership(&mut self, context: &mut Context<T>) {
+        let (group, applied, last) = (self.id, self.record.applied, self.log().last());
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.pending.drop_applied(applied.index);
+        if leadership.holds.len() > 0 {
+            let confirmed = leadership.reached_by_quorum(&self.record.layout, |follower| follower.round);
+            let released = leadership.holds.release(applied.index, confirmed);
+            context.events.extend(released.map(|item| Event::Released { group, item }));
+        }
+        if leadership.serving.is_some() {
+            self.propose_writes(context, false);
+            self.settle_members(context);
+        } else if applied == last && leadership.holds.len() == 0 {
+            match &leadership.handover {
+                Some(Handover { to, .. }) if self.raft.lead_transferee.is_none() => {
+                    let transfer = raft_codec::local(MessageType::MsgTransferLeader, raft_id(*to));
+                    self.step(context, transfer);
+                }
+                Some(_) => {}
+                None => {
+                    let range = *leadership.serving.insert(self.record.layout.range);
+                    context.events.push(Event::Leading { group, range, term: leadership.term });
+                    self.settle_members(context);
+                }
+            }
+        }
+    }
+
+    /// Everyone should apply a change of layout at once, and a removed copy should hear of it.
+    pub(super) fn lead_new_layout(&mut self, context: &mut Context<T>, old: &Layout) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.set_followers(&self.record.layout, context);
+        self.send_heartbeats(context, Beat::Periodic);
+        for removed in old.nodes().filter(|&node| !self.record.layout.has(node)) {
+            self.send_answer(context, removed, None);
+        }
+    }
+
+    /// Notes a reply of the current term. True if raft-rs should see it too.
+    pub(super) fn hear_follower(&mut self, context: &Context<T>, from: NodeId, reply: &RaftMessage) -> bool {
+        let last = self.log().last().index;
+        let Some(leadership) = &mut self.leadership else { return false };
+        let last_round = leadership.round;
+        let Some(follower) = leadership.follower_mut(from) else { return false };
+        follower.heard = context.now;
+        match *reply {
+            RaftMessage::HeartbeatReply { round, beat, damaged } if round <= last_round => {
+                if round > follower.round {
+                    (follower.round, follower.damaged) = (round, damaged);
+                }
+                beat != Beat::Confirm
+            }
+            RaftMessage::Appended { index } | RaftMessage::Rejected { index, .. } => index <= last,
+            _ => false,
+        }
+    }
+
+    /// A recovering copy may have less than it once acknowledged.
+    pub(super) fn forget_progress(&mut self, node: NodeId) {
+        let next = self.log().last().index + 1;
+        if let Some(follower) = self.leadership.as_mut().and_then(|leadership| leadership.follower_mut(node))
+            && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(node))
+        {
+            follower.keeps_up = false;
+            *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
+        }
+    }
+
+    pub(super) fn matched(&self, node: NodeId) -> u64 {
+        self.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn beat(&mut self, context: &mut Context<T>) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
+        if context.now.saturating_sub(heard) > 2 * context.config.election_ms {
+            tracing::warn!(group = self.id, "stepping down: no quorum answers");
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.collect(context);
+        }
+        let due = std::mem::replace(&mut leadership.commit_at_last_beat, self.raft.raft_log.committed);
+        for follower in &mut leadership.followers {
+            let matched = self.raft.prs().get(raft_id(follower.node)).map_or(0, |progress| progress.matched);
+            follower.keeps_up = matched >= due && context.now - follower.heard < context.config.election_ms;
+        }
+        self.steer(context);
+        self.beat_or_go_quiet(context);
+    }
+
+    /// The leader goes quiet after its followers, so none of them is left waiting for a heartbeat.
+    fn beat_or_go_quiet(&mut self, context: &mut Context<T>) {
+        let is_idle = self.is_idle(context);
+        let Some(leadership) = &mut self.leadership else { return };
+        if !is_idle {
+            leadership.quiet_round = None;
+            return self.send_heartbeats(context, Beat::Periodic);
+        }
+        let quiet_round = *leadership.quiet_round.get_or_insert(leadership.round + 1);
+        let mut reachable =
+            leadership.followers.iter().filter(|follower| !context.peers.is_silent(follower.node));
+        if reachable.all(|follower| follower.round >= quiet_round) {
+            self.quiet_until = Some(context.now + context.jittered(context.config.quiet_ms));
+        } else {
+            self.send_heartbeats(context, Beat::Quiet);
+        }
+    }
+
+    /// A silent learner does not keep a group awake. A silent voter does, until it is demoted.
+    fn is_idle(&self, context: &Context<T>) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let last = self.log().last().index;
+        let is_done = |follower: &Follower| match context.peers.is_silent(follower.node) {
+            true => !self.record.layout.is_voter(follower.node),
+            false => follower.keeps_up && self.matched(follower.node) == last,
+        };
+        leadership.serving.is_some()
+            && leadership.holds.len() == 0
+            && leadership.pending.bytes() == 0
+            && self.record.applied.index == last
+            && leadership.followers.iter().all(is_done)
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context<T>, beat: Beat) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.round += 1;
+        if beat != Beat::Quiet {
+            leadership.quiet_round = None;
+        }
+        let (round, oldest) = (leadership.round, self.log().oldest());
+        for node in self.record.layout.nodes() {
+            let is_wanted =
+                node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
+            let Some(progress) = self.raft.prs().get(raft_id(node)).filter(|_| is_wanted) else { continue };
+            let commit = progress.matched.min(self.raft.raft_log.committed);
+            self.send_raft(context, node, RaftMessage::Heartbeat { commit, round, beat });
+            if beat == Beat::Periodic && progress.next_idx <= oldest.index {
+                self.send_raft(context, node, RaftMessage::Oldest(oldest));
+            }
+        }
+    }
+}

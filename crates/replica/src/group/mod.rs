@@ -1,0 +1,209 @@
+//! This node's copy of one group.
+//!
+//! raft-rs decides elections, appends and commits. Timers, heartbeats, changes of members, snapshots
+//! and the order of writing and sending are decided here, around its `Raft` state machine.
+
+mod apply;
+mod birth;
+mod follow;
+mod install;
+mod lead;
+mod persist;
+mod recover;
+mod reshape;
+mod respond;
+
+use std::collections::VecDeque;
+
+use raft::{Raft, StateRole};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, NodeId, ShardId};
+
+use self::follow::Election;
+pub(crate) use self::lead::Leadership;
+use self::recover::Recovery;
+use crate::Role;
+use crate::context::Context;
+use crate::group_log::GroupLog;
+use crate::layout::{Contents, Position, Record, Standing, node_id};
+use crate::peers::PeerChange;
+use crate::wire::Message;
+
+/// Appends that a leader may have on their way to one follower.
+const MAX_APPENDS_IN_FLIGHT: usize = 32;
+
+enum Phase {
+    /// Not a member, as far as it knows. It only answers probes, with what it last knew.
+    Dormant,
+    /// Takes no part in Raft.
+    Recovering(Box<Recovery>),
+    Active,
+}
+
+pub(crate) struct Group<T> {
+    id: ShardId,
+    raft: Raft<GroupLog>,
+    record: Record,
+    phase: Phase,
+    leadership: Option<Leadership<T>>,
+    election: Election,
+    /// While set, only the heartbeats between nodes say that the other copies are alive.
+    quiet_until: Option<Millis>,
+    /// See `LogState::lost`.
+    lost: bool,
+    /// Where the log ended at the last recovery. No earlier start of the process applied beyond it.
+    recovered_index: u64,
+    /// The newest generation that the cluster's map has shown, and its members.
+    rumour: (u64, Vec<NodeId>),
+    written: persist::Written,
+    /// What was applied when each of the last few flushes of the engine began, oldest first.
+    checkpoints: VecDeque<Position>,
+    /// Another copy is catching up from this one until then.
+    log_needed_until: Millis,
+    /// A damaged copy does not try to replace itself again before then.
+    repair_at: Millis,
+    dirty: bool,
+}
+
+impl<T> Group<T> {
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    fn log(&self) -> &GroupLog {
+        self.raft.store()
+    }
+
+    pub fn is_active(&self) -> bool {
+        matches!(self.phase, Phase::Active)
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        matches!(self.phase, Phase::Dormant)
+    }
+
+    /// The range whose rows in the engine are this group's.
+    pub fn claim(&self) -> Option<HashRange> {
+        (self.record.contents != Contents::Absent).then_some(self.record.layout.range)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        (self.is_active() && self.raft.leader_id != raft::INVALID_ID).then(|| node_id(self.raft.leader_id))
+    }
+
+    pub fn role(&self, me: NodeId) -> Role {
+        match self.raft.state {
+            _ if !self.is_active() => Role::Recovering,
+            StateRole::Leader => Role::Leader,
+            _ if self.record.layout.is_voter(me) => Role::Follower,
+            _ => Role::Learner,
+        }
+    }
+
+    pub fn route(&self) -> Option<Route> {
+        let layout = &self.record.layout;
+        let others = layout.members.iter().filter(|(_, standing)| *standing != Standing::Voter);
+        (layout.generation > 0).then(|| Route {
+            shard: self.id,
+            range: layout.range,
+            generation: layout.generation,
+            replicas: layout.voters().chain(others.map(|&(node, _)| node)).collect(),
+            term: self.raft.term,
+            leader: self.leader(),
+        })
+    }
+
+    pub fn mark_dirty(&mut self, context: &mut Context<T>) {
+        if !std::mem::replace(&mut self.dirty, true) {
+            context.dirty.push(self.id);
+        }
+    }
+
+    /// Takes any message but those of a snapshot's transfer.
+    pub fn receive(&mut self, context: &mut Context<T>, from: NodeId, message: Message) {
+        self.mark_dirty(context);
+        match message {
+            Message::Raft { term, message } if self.is_active() => self.on_raft(context, from, term, message),
+            Message::Raft { .. } => self.ask_too(context, from),
+            Message::Probe(probe) => self.on_probe(context, from, probe),
+            Message::Answer(answer) => self.on_answer(context, from, *answer),
+            Message::Fetch { nonce, after } => self.on_fetch(context, from, nonce, after),
+            Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
+            Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
+            Message::Pull(_) | Message::Chunk(_) => {}
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
+        match self.quiet_until {
+            Some(until) if context.now < until => return,
+            _ => self.wake(context),
+        }
+        match &self.phase {
+            Phase::Dormant => {}
+            Phase::Recovering(_) => self.tick_recovery(context),
+            Phase::Active if self.leadership.is_none() => self.tick_election(context),
+            Phase::Active if is_beat => self.beat(context),
+            Phase::Active => {}
+        }
+    }
+
+    /// Does all that has become possible since the last flush.
+    pub fn advance(&mut self, context: &mut Context<T>) {
+        self.propose_writes(context, false);
+        let has_more = self.apply(context);
+        self.advance_leadership(context);
+        self.advance_recovery(context);
+        self.write_state(context);
+        self.dirty = false;
+        if has_more {
+            self.mark_dirty(context);
+        }
+    }
+
+    /// Ends the quiet. Up to now, hearing from a node counted as hearing from its copy.
+    fn wake(&mut self, context: &mut Context<T>) {
+        if self.quiet_until.take().is_none() {
+            return;
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.wake(&context.peers);
+        } else if let Some(leader) = self.leader() {
+            self.election.hear_leader(context.peers.last_heard(leader));
+        }
+    }
+
+    pub fn on_peer_change(&mut self, context: &mut Context<T>, node: NodeId, change: PeerChange) {
+        let is_leader = self.leader() == Some(node);
+        if is_leader || (self.leadership.is_some() && self.record.layout.has(node)) {
+            let is_news = self.leadership.is_some() || change != PeerChange::Returned;
+            if is_news {
+                self.wake(context);
+            }
+            if is_leader && change == PeerChange::Restarted {
+                self.election.lose_leader(context);
+            }
+        }
+    }
+
+    pub fn note_route(&mut self, context: &mut Context<T>, route: &Route) {
+        if route.generation > self.rumour.0.max(self.record.layout.generation) {
+            self.rumour = (route.generation, route.replicas.clone());
+            self.wake(context);
+        }
+    }
+
+    pub fn report_corrupt(&mut self, context: &mut Context<T>) {
+        if self.record.contents == Contents::Whole && !self.is_rewriting() {
+            tracing::error!(group = self.id, "this copy is damaged and will be replaced");
+            self.record.contents = Contents::Damaged;
+            context.engine.record(self.id, &self.record);
+            self.wake(context);
+            self.mark_dirty(context);
+            if let Some(leader) = self.leader() {
+                self.send_probe(context, leader, None);
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! From raft-rs to the log and the network, in a safe order; and cutting the log.
+//!
+//! A message that vouches for this copy's log or vote waits until the group's last write is synced.
+//! Every other waits only for the term, so a leader's appends travel while it syncs them itself.
+
+use raft::{Raft, eraftpb};
+use tidewell_model::NodeId;
+
+use super::Group;
+use crate::context::Context;
+use crate::group_log::{GroupLog, LogState};
+use crate::layout::{Position, encode_stored, node_id};
+use crate::wire::{Message, RaftMessage};
+use crate::{Entry, LogWrite, raft_codec};
+
+/// How many flushes' worth of log is kept for a member that lags...
+const FLUSHES_KEPT_FOR_LAG: usize = 8;
+/// ...and for one that is busy catching up from this copy.
+const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
+
+/// What has been handed to the log, by the tokens of its batches.
+#[derive(Default)]
+pub(super) struct Written {
+    last_token: u64,
+    term_and_vote: (u64, u64),
+    vote_token: u64,
+    state_is_due: bool,
+}
+
+impl Written {
+    pub fn note_vote(&mut self, raft: &Raft<GroupLog>, token: u64) {
+        (self.term_and_vote, self.vote_token) = ((raft.term, raft.vote), token);
+    }
+}
+
+impl<T> Group<T> {
+    pub(super) fn step(&mut self, context: &mut Context<T>, message: eraftpb::Message) {
+        self.raft.step(message).expect("only proposals are refused");
+        self.collect(context);
+    }
+
+    /// Takes over what raft-rs has produced. Follows every call that changes its state.
+    pub(super) fn collect(&mut self, context: &mut Context<T>) {
+        self.mark_dirty(context);
+        let entries: Vec<_> = self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
+        if let Some(last) = entries.last() {
+            self.raft.mut_store().append(&entries);
+            self.raft.raft_log.stable_entries(last.index, last.term);
+            context.log.push(self.id, LogWrite::Append(entries));
+            self.touch_log(context);
+        }
+        if self.written.term_and_vote != (self.raft.term, self.raft.vote) {
+            self.written.note_vote(&self.raft, context.log.token());
+            self.touch_log(context);
+        }
+        self.track_role(context);
+        for sent in self.raft.msgs.drain(..) {
+            let Some(message) = raft_codec::from_raft(&sent) else { continue };
+            let token = match message {
+                RaftMessage::Append(_) | RaftMessage::TakeOver => self.written.vote_token,
+                _ => self.written.last_token,
+            };
+            context.send_after(token, node_id(sent.to), self.id, Message::Raft { term: sent.term, message });
+        }
+    }
+
+    /// Sends a message that does not vouch for the log.
+    pub(super) fn send(&self, context: &mut Context<T>, to: NodeId, message: Message) {
+        context.send_after(self.written.vote_token, to, self.id, message);
+    }
+
+    pub(super) fn send_raft(&self, context: &mut Context<T>, to: NodeId, message: RaftMessage) {
+        self.send(context, to, Message::Raft { term: self.raft.term, message });
+    }
+
+    /// Has the group's state written with the batch that is being gathered.
+    pub(super) fn touch_log(&mut self, context: &mut Context<T>) {
+        self.written.last_token = context.log.token();
+        self.written.state_is_due = true;
+        self.mark_dirty(context);
+    }
+
+    pub(super) fn is_synced(&self, context: &Context<T>) -> bool {
+        context.log.is_synced(self.written.last_token)
+    }
+
+    pub(super) fn write_state(&mut self, context: &mut Context<T>) {
+        if !std::mem::take(&mut self.written.state_is_due) {
+            return;
+        }
+        let (term, vote, commit) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
+        let write = if self.is_dormant() && self.lost && self.log().last().index == 0 {
+            LogWrite::Clear
+        } else {
+            LogWrite::State(encode_stored(&LogState {
+                term,
+                vote,
+                commit,
+                base: self.log().base(),
+                lost: self.lost,
+            }))
+        };
+        context.log.push(self.id, write);
+        context.log.note_end(self.id, self.log().last());
+    }
+
+    pub fn on_synced(&mut self, context: &mut Context<T>, end: Position) {
+        self.raft.on_persist_entries(end.index, end.term);
+        self.collect(context);
+    }
+
+    pub fn on_flush_begun(&mut self) {
+        if self.record.has_state() {
+            self.checkpoints.push_back(self.record.applied);
+        }
+    }
+
+    /// Cuts the log, but keeps what was applied since the flush before, for a copy that is a little behind.
+    pub fn on_flushed(&mut self, context: &mut Context<T>) {
+        if !self.is_active() {
+            self.mark_dirty(context);
+        }
+        let is_in_use = context.now < self.log_needed_until;
+        let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
+        let unneeded = if is_in_use { 0 } else { self.index_held_by_all() };
+        let mut base = self.log().base();
+        while self.checkpoints.len() > 1
+            && (self.checkpoints.len() > most_kept || self.checkpoints[0].index <= unneeded)
+        {
+            base = base.max(self.checkpoints.pop_front().unwrap_or_default());
+        }
+        if base > self.log().base() {
+            self.raft.mut_store().cut(base);
+            context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
+            self.touch_log(context);
+        }
+    }
+
+    /// Only a leader knows of anyone who lags.
+    fn index_held_by_all(&self) -> u64 {
+        let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
+        matched.min().filter(|_| self.leadership.is_some()).unwrap_or(u64::MAX)
+    }
+
+    pub fn keep_log(&mut self, context: &Context<T>) {
+        self.log_needed_until = context.now + context.config.stall_ms();
+    }
+}

@@ -1,0 +1,387 @@
+//! Recovery: how a copy that may have forgotten things comes to take part in Raft again.
+//!
+//! A disk may come back old or empty, and an old one looks valid. So after every start, and whenever
+//! the leader's log cannot help it, a copy stays out of Raft and does this:
+//!
+//! 1. It asks every other contender of the newest committed layout that anyone shows it, and of every
+//!    later layout in anyone's log. A forgotten layout was committed by a quorum of the one before, so
+//!    the answers lead to it.
+//! 2. It takes the highest term, and counts its vote in that term as spent. Whoever got a forgotten
+//!    vote or acknowledgement is among those asked, and is in that term or a later one.
+//! 3. It copies the most up-to-date log, from whoever has it, leader or not. That log holds every
+//!    committed entry, and all that the newest leader believes this copy to have.
+//!
+//! Once that is synced, everything it ever promised is true again. The argument needs the others to
+//! remember: one old, empty or damaged copy at a time, in a group with at least two voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use tidewell_model::{Millis, NodeId};
+
+use super::install::{Install, Rewrite};
+use super::{Election, Group, Phase};
+use crate::Entry;
+use crate::context::Context;
+use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
+use crate::wire::{Answer, Fetched, Message};
+
+pub(super) struct Recovery {
+    /// Names this attempt. An answer that carries it was given after the copy stopped taking part.
+    pub nonce: u64,
+    pub step: Step,
+    /// The newest from each node.
+    pub answers: BTreeMap<NodeId, Answer>,
+    /// Nodes that are asked although no known layout has them.
+    contacts: BTreeSet<NodeId>,
+    /// Set by the operator: the only copies that are left.
+    pub survivors: Option<Vec<NodeId>>,
+    pub resend_at: Millis,
+    /// Without progress until then, the attempt is given up for a new one.
+    pub stalls_at: Millis,
+}
+
+pub(super) enum Step {
+    Probing,
+    Installing(Goal, Install),
+    /// `after` is the last entry known to agree with the source's.
+    Fetching {
+        goal: Goal,
+        after: u64,
+    },
+    /// Waits for the engine's flush.
+    Rewriting(Rewrite),
+    /// Waits for the log's sync.
+    Finishing,
+}
+
+/// The most up-to-date log, and who has it.
+#[derive(Clone, Copy)]
+pub(super) struct Goal {
+    source: NodeId,
+    last: Position,
+}
+
+impl<T> Group<T> {
+    pub(super) fn recovery(&mut self) -> Option<&mut Recovery> {
+        match &mut self.phase {
+            Phase::Recovering(recovery) => Some(recovery),
+            _ => None,
+        }
+    }
+
+    pub(super) fn start_recovery(&mut self, context: &mut Context<T>) {
+        self.end_install(context);
+        let earlier = self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take()));
+        let (contacts, survivors) = earlier.unwrap_or_default();
+        self.phase = Phase::Recovering(Box::new(Recovery {
+            nonce: context.rng.random(),
+            step: Step::Probing,
+            answers: BTreeMap::new(),
+            contacts,
+            survivors,
+            resend_at: context.now,
+            stalls_at: context.now + context.config.stall_ms(),
+        }));
+        self.quiet_until = None;
+        context.reshaped = true;
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.collect(context);
+    }
+
+    /// Gives the attempt up, and begins the next after a pause.
+    pub(super) fn retry_recovery(&mut self, context: &mut Context<T>) {
+        self.start_recovery(context);
+        let pause = context.jittered(2 * context.config.heartbeat_ms);
+        if let Some(recovery) = self.recovery() {
+            recovery.resend_at = context.now + pause;
+        }
+    }
+
+    /// `node` takes this copy for a member, so it can say who the others are.
+    pub(super) fn ask_too(&mut self, context: &mut Context<T>, node: NodeId) {
+        if self.is_dormant() {
+            self.start_recovery(context);
+        }
+        if let Some(recovery) = self.recovery()
+            && recovery.contacts.insert(node)
+            && recovery.contacts.len() > MAX_MEMBERS
+        {
+            recovery.contacts = BTreeSet::from([node]);
+        }
+    }
+
+    pub fn force(&mut self, context: &mut Context<T>, survivors: &[NodeId]) {
+        tracing::warn!(group = self.id, ?survivors, "forcing new members: acknowledged writes may be lost");
+        self.start_recovery(context);
+        if let Some(recovery) = self.recovery() {
+            recovery.survivors = Some(survivors.to_vec());
+        }
+    }
+
+    pub(super) fn rumoured_members(&self) -> impl Iterator<Item = NodeId> {
+        self.rumour.1.iter().copied().filter(|_| self.rumour.0 > self.record.layout.generation)
+    }
+
+    pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {
+        if self.is_active() && self.is_removed_by(context, &answer.record.layout) {
+            self.start_recovery(context);
+            return self.ask_too(context, from);
+        }
+        let known_generation = self.survey().newest.layout.generation;
+        let Some(recovery) = self.recovery() else { return };
+        if answer.nonce != Some(recovery.nonce) || !matches!(recovery.step, Step::Probing) {
+            return;
+        }
+        if answer.record.layout.generation > known_generation {
+            recovery.resend_at = context.now;
+        }
+        let splits = answer.record.splits.iter().map(|split| split.at);
+        let committed: Vec<_> = splits.chain([answer.oldest, answer.record.applied]).collect();
+        recovery.answers.insert(from, answer);
+        for position in committed {
+            self.learn_commit(context, position);
+        }
+    }
+
+    /// Only a committed layout that is newer than every one with this copy in it proves removal.
+    fn is_removed_by(&self, context: &Context<T>, committed: &Layout) -> bool {
+        let outdates =
+            |layout: &Layout| layout.generation < committed.generation || !layout.has(context.me());
+        committed.generation > 0
+            && !committed.has(context.me())
+            && outdates(&self.record.layout)
+            && self.proposed_layouts().all(|layout| outdates(&layout))
+    }
+
+    fn survey(&self) -> Survey {
+        let own = self.own_answer(None);
+        let others = match &self.phase {
+            Phase::Recovering(recovery) => Some(recovery.answers.values()),
+            _ => None,
+        };
+        let all: Vec<_> = others.into_iter().flatten().chain([&own]).collect();
+        let newest = all.iter().map(|answer| &answer.record).max_by_key(|record| record.layout.generation);
+        let newest = newest.unwrap_or(&own.record).clone();
+        let proposed = all.iter().flat_map(|answer| &answer.proposed);
+        let layouts =
+            proposed.filter(|layout| layout.generation > newest.layout.generation).chain([&newest.layout]);
+        Survey {
+            contenders: layouts.clone().flat_map(Layout::contenders).collect(),
+            last_generation: layouts.map(|layout| layout.generation).max().unwrap_or(0),
+            term: all.iter().map(|answer| answer.term).max().unwrap_or(0),
+            newest,
+        }
+    }
+
+    pub(super) fn tick_recovery(&mut self, context: &mut Context<T>) {
+        let is_blank = self.claim().is_none();
+        let Some(recovery) = self.recovery() else { return };
+        match recovery.step {
+            Step::Rewriting(_) | Step::Finishing => {}
+            _ if context.now < recovery.stalls_at.min(recovery.resend_at) => {}
+            Step::Installing(..) | Step::Fetching { .. } if context.now >= recovery.stalls_at => {
+                self.retry_recovery(context);
+            }
+            // If it is a member, its leader will wake it again.
+            Step::Probing if is_blank && context.now >= recovery.stalls_at => self.phase = Phase::Dormant,
+            _ => self.mark_dirty(context),
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self, context: &mut Context<T>) {
+        let is_synced = self.is_synced(context);
+        let Some(recovery) = self.recovery() else { return };
+        match &recovery.step {
+            Step::Probing => self.weigh_answers(context),
+            Step::Rewriting(rewrite) if is_synced && context.engine.is_flushed(rewrite.flush) => {
+                self.finish_rewrite(context);
+            }
+            Step::Finishing if is_synced => self.finish_recovery(context),
+            _ => {}
+        }
+        // Asking for more only when the last is synced bounds what waits for the disk.
+        if self.is_synced(context)
+            && self.recovery().is_some_and(|recovery| context.now >= recovery.resend_at)
+        {
+            self.send_requests(context);
+        }
+    }
+
+    fn send_requests(&mut self, context: &mut Context<T>) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let (nonce, mut wait) = (recovery.nonce, context.config.election_ms / 2);
+        match &recovery.step {
+            Step::Probing => {
+                let mut nodes = self.survey().contenders;
+                nodes.extend(recovery.contacts.iter().chain(recovery.survivors.iter().flatten()));
+                nodes.extend(self.rumoured_members());
+                nodes.into_iter().for_each(|node| self.send_probe(context, node, Some(nonce)));
+                wait = context.config.heartbeat_ms;
+            }
+            Step::Installing(_, install) => {
+                self.send(context, install.source, Message::Pull(install.pull.clone()))
+            }
+            Step::Fetching { goal, after } => {
+                self.send(context, goal.source, Message::Fetch { nonce, after: *after })
+            }
+            Step::Rewriting(_) | Step::Finishing => {}
+        }
+        if let Some(recovery) = self.recovery() {
+            recovery.resend_at = context.now + wait;
+        }
+    }
+
+    pub(super) fn set_step(&mut self, context: &Context<T>, step: Step) {
+        if let Some(recovery) = self.recovery() {
+            recovery.step = step;
+            recovery.resend_at = context.now;
+            recovery.stalls_at = context.now + context.config.stall_ms();
+        }
+    }
+
+    /// Whether a committed entry, which may be a split, has yet to be applied to this copy's state.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.record.has_state() && self.record.applied.index < self.raft.raft_log.committed
+    }
+
+    fn weigh_answers(&mut self, context: &mut Context<T>) {
+        let survey = self.survey();
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let has_answered = |node: &NodeId| *node == context.me() || recovery.answers.contains_key(node);
+        if self.has_backlog() || (self.claim().is_none() && recovery.answers.is_empty()) {
+            return;
+        }
+        if self.is_removed_by(context, &survey.newest.layout) {
+            return self.remove(context, survey.newest);
+        }
+        let is_complete = match &recovery.survivors {
+            Some(survivors) => survivors.iter().all(has_answered),
+            None => {
+                survey.contenders.iter().all(has_answered)
+                    && survey.last_generation >= self.rumour.0
+                    && !self.is_majority_lost(context, recovery, &survey)
+            }
+        };
+        if is_complete && survey.last_generation > 0 {
+            self.spend_vote(context, survey.term.max(Position::BIRTH.term));
+            self.pursue_best_log(context);
+        }
+    }
+
+    /// Then the others may lack acknowledged writes, and only the operator can accept that. Before its
+    /// first election a group has none.
+    fn is_majority_lost(&self, context: &Context<T>, recovery: &Recovery, survey: &Survey) -> bool {
+        let is_lost = |node: &NodeId| match recovery.answers.get(node) {
+            Some(answer) => answer.lost,
+            None => *node == context.me() && self.lost,
+        };
+        let layout = &survey.newest.layout;
+        survey.term > Position::BIRTH.term
+            && layout.voters().filter(is_lost).count() >= layout.quorum().max(2)
+    }
+
+    fn spend_vote(&mut self, context: &mut Context<T>, term: u64) {
+        self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+        self.raft.vote = self.raft.id;
+        self.collect(context);
+    }
+
+    fn pursue_best_log(&mut self, context: &mut Context<T>) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let best = recovery.answers.iter().max_by_key(|(_, answer)| (answer.last, answer.leading));
+        let best = best.filter(|(_, answer)| answer.last > self.log().last());
+        let (goal, oldest) = match best {
+            Some((&source, answer)) => (Goal { source, last: answer.last }, answer.oldest.index),
+            None => (Goal { source: context.me(), last: self.log().last() }, 0),
+        };
+        let needs_snapshot = !self.record.has_state() || self.raft.raft_log.committed < oldest;
+        let wants_repair = self.record.contents == Contents::Damaged
+            && !self.record.layout.is_voter(context.me())
+            && context.now >= self.repair_at;
+        let usable = |answer: &Answer| {
+            self.can_install(&answer.record)
+                && answer.record.applied.index >= oldest
+                && (needs_snapshot || (wants_repair && answer.record.contents == Contents::Whole))
+        };
+        let sources = recovery.answers.iter().filter(|(_, answer)| usable(answer));
+        let source = sources.max_by_key(|(_, it)| (it.record.contents == Contents::Whole, it.record.applied));
+        let install =
+            source.map(|(&node, answer)| Install::new(node, recovery.nonce, &self.record, &answer.record));
+        if wants_repair {
+            self.repair_at = context.now + context.config.quiet_ms;
+        }
+        match install {
+            Some(install) => self.set_step(context, Step::Installing(goal, install)),
+            None if needs_snapshot => self.retry_recovery(context),
+            None => self.fetch_up_to(context, goal, self.raft.raft_log.committed),
+        }
+    }
+
+    pub(super) fn fetch_up_to(&mut self, context: &mut Context<T>, goal: Goal, after: u64) {
+        if self.log().last() < goal.last {
+            return self.set_step(context, Step::Fetching { goal, after });
+        }
+        self.lost = false;
+        self.touch_log(context);
+        self.set_step(context, Step::Finishing);
+    }
+
+    pub(super) fn on_fetched(&mut self, context: &mut Context<T>, nonce: u64, reply: Option<Fetched>) {
+        let Some(&mut Recovery { nonce: wanted, step: Step::Fetching { goal, after }, .. }) = self.recovery()
+        else {
+            return;
+        };
+        if nonce != wanted || reply.as_ref().is_some_and(|reply| reply.append.prev.index != after) {
+            return;
+        }
+        // Entries may give way only to those of a more up-to-date log. The source's may have changed.
+        let usable = reply.filter(|reply| reply.last > self.log().last() && !reply.append.entries.is_empty());
+        let Some(Fetched { term, append, .. }) = usable else { return self.retry_recovery(context) };
+        self.spend_vote(context, term);
+        let committed = self.raft.raft_log.committed;
+        if append.prev.index < committed {
+            return self.fetch_up_to(context, goal, committed);
+        }
+        let entries: Vec<_> = append.entries.into_iter().map(Entry::into_raft).collect();
+        let appended =
+            self.raft.raft_log.maybe_append(append.prev.index, append.prev.term, append.commit, &entries);
+        self.collect(context);
+        match appended {
+            Some((_, after)) => self.fetch_up_to(context, goal, after),
+            None => self.retry_recovery(context),
+        }
+    }
+
+    fn finish_recovery(&mut self, context: &mut Context<T>) {
+        let Some(recovery) = self.recovery() else { return };
+        let has_leader = recovery.answers.values().any(|answer| answer.leading);
+        if recovery.survivors.is_some() {
+            return self.take_over(context);
+        }
+        tracing::debug!(group = self.id, "recovered");
+        self.activate(context);
+        // The first voter stands first, which spreads a new cluster's leaders as its founders chose.
+        let rank = self.record.layout.voters().position(|voter| voter == context.me());
+        if let Some(rank) = rank.filter(|_| !has_leader) {
+            self.election.hurry(context.now + rank as u64 * context.config.election_ms / 2);
+        }
+    }
+
+    pub(super) fn activate(&mut self, context: &mut Context<T>) {
+        self.phase = Phase::Active;
+        self.election = Election::new(context);
+        self.recovered_index = self.log().last().index;
+        context.reshaped = true;
+    }
+}
+
+/// What this copy and the answers so far show together.
+struct Survey {
+    /// The one with the newest committed layout.
+    newest: Record,
+    contenders: BTreeSet<NodeId>,
+    /// Committed or not.
+    last_generation: u64,
+    term: u64,
+}

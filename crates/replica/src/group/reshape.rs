@@ -1,0 +1,210 @@
+//! A leader's changes to its group: members, splits, and who leads.
+//!
+//! One change is in flight at a time, and each adds or takes away at most one voter, so the quorums of
+//! neighbouring layouts overlap. A layout takes effect when it is applied.
+
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{NodeId, ShardId, SpaceHash};
+
+use super::Group;
+use super::lead::{Follower, Handover};
+use crate::command::Reshape;
+use crate::context::Context;
+use crate::layout::{Contents, Layout, Standing};
+use crate::{CopyStatus, Event, Refused};
+
+/// With one voter, no other copy could tell it that its disk is old.
+const MIN_VOTERS: usize = 2;
+
+impl<T> Group<T> {
+    pub fn add_copy(&mut self, context: &mut Context<T>, node: NodeId) -> Result<(), Refused> {
+        self.check_ready()?;
+        if self.record.layout.has(node) {
+            return Ok(());
+        }
+        let layout = self.record.layout.with(node, Some(Standing::Learner));
+        if !layout.is_valid() {
+            return Err(Refused::Invalid("the group can take no more members"));
+        }
+        self.propose_layout(context, layout, None);
+        Ok(())
+    }
+
+    /// A leader that is told to remove itself hands over, and its successor must be told again.
+    pub fn remove_copy(&mut self, context: &mut Context<T>, node: NodeId) -> Result<(), Refused> {
+        self.check_ready()?;
+        match self.record.layout.standing(node) {
+            None => {}
+            Some(Standing::Voter) if !self.can_spare(context, node) => return Err(Refused::TooFewVoters),
+            Some(Standing::Voter) if node == context.me() => {
+                self.hand_over(context);
+                return Err(Refused::Busy);
+            }
+            Some(Standing::Voter) => self.set_standing(context, node, Some(Standing::Leaving)),
+            Some(_) => self.set_standing(context, node, None),
+        }
+        Ok(())
+    }
+
+    pub fn split(&mut self, context: &mut Context<T>, at: SpaceHash, child: ShardId) -> Result<(), Refused> {
+        self.check_ready()?;
+        let whole = &self.record.layout;
+        if self.record.splits.iter().any(|split| split.child == child) {
+            return Ok(());
+        }
+        if self.id == CONTROL_GROUP || child == CONTROL_GROUP || child == self.id {
+            return Err(Refused::Invalid("a split needs a shard and a new id"));
+        }
+        if at == whole.range.first || !whole.range.contains(at) {
+            return Err(Refused::Invalid("a split must leave hashes on both sides"));
+        }
+        let range = HashRange { first: whole.range.first, last: at - 1 };
+        let layout = Layout { generation: whole.generation + 1, range, members: whole.members.clone() };
+        self.propose_layout(context, layout, Some(child));
+        if let Some(leadership) = self.serving() {
+            leadership.serving = Some(range);
+            context.events.push(Event::RangeChanged { group: self.id, range });
+        }
+        Ok(())
+    }
+
+    /// Stops serving, lets what is in flight finish, and then has `to` elected.
+    pub fn transfer(&mut self, context: &mut Context<T>, to: NodeId) -> Result<(), Refused> {
+        self.check_ready()?;
+        if to == context.me() {
+            return Ok(());
+        }
+        if !self.sound_voters(context).any(|voter| voter == to) {
+            return Err(Refused::TooFewVoters);
+        }
+        self.wake(context);
+        self.propose_writes(context, true);
+        self.stop_serving(context);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handover = Some(Handover { to, until: context.now + context.config.election_ms });
+        }
+        self.mark_dirty(context);
+        Ok(())
+    }
+
+    /// Transfers to any sound voter. Groups choose differently, so that the load spreads.
+    pub fn hand_over(&mut self, context: &mut Context<T>) {
+        let others: Vec<_> = self.sound_voters(context).filter(|&voter| voter != context.me()).collect();
+        if !others.is_empty() {
+            let to = others[(self.id.wrapping_add(self.raft.term) % others.len() as u64) as usize];
+            // A group that is busy tries again at its next beat.
+            self.transfer(context, to).ok();
+        }
+    }
+
+    fn check_ready(&self) -> Result<(), Refused> {
+        let leadership = self.leadership.as_ref().ok_or(Refused::NotLeader)?;
+        let is_ready = leadership.serving.is_some()
+            && leadership.reshape_index <= self.record.applied.index
+            && self.unsettled_member().is_none();
+        if is_ready { Ok(()) } else { Err(Refused::Busy) }
+    }
+
+    fn unsettled_member(&self) -> Option<(NodeId, Option<Standing>)> {
+        self.record.layout.members.iter().find_map(|&(node, standing)| match standing {
+            Standing::Demoted => Some((node, Some(Standing::Learner))),
+            Standing::Leaving => Some((node, None)),
+            Standing::Voter | Standing::Learner => None,
+        })
+    }
+
+    /// Takes the second step for a member that has stopped being a voter.
+    pub(super) fn settle_members(&mut self, context: &mut Context<T>) {
+        let applied = self.record.applied.index;
+        if let Some((node, standing)) = self.unsettled_member()
+            && self.serving().is_some_and(|leadership| leadership.reshape_index <= applied)
+        {
+            self.set_standing(context, node, standing);
+        }
+    }
+
+    /// The changes that a leader makes by itself.
+    pub(super) fn steer(&mut self, context: &mut Context<T>) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.handover.take_if(|handover| context.now >= handover.until).is_some()
+        {
+            self.raft.abort_leader_transfer();
+            self.mark_dirty(context);
+        }
+        let is_damaged = self.record.contents == Contents::Damaged;
+        if context.draining || is_damaged {
+            self.hand_over(context);
+        }
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.check_ready().is_ok()) else {
+            return;
+        };
+        // A damaged leader cannot repair others, so it treats them as sound.
+        let needs_repair = |follower: &Follower| follower.damaged && !is_damaged;
+        let change = leadership.followers.iter().find_map(|follower| {
+            let standing = if self.record.layout.is_voter(follower.node) {
+                let is_silent = context.now - follower.heard >= context.config.demote_ms;
+                let must_go = (is_silent || needs_repair(follower)) && self.can_spare(context, follower.node);
+                must_go.then_some(Standing::Demoted)
+            } else {
+                (follower.keeps_up && follower.round > 0 && !needs_repair(follower))
+                    .then_some(Standing::Voter)
+            };
+            Some((follower.node, standing?))
+        });
+        if let Some((node, standing)) = change {
+            self.set_standing(context, node, Some(standing));
+        }
+    }
+
+    /// Whether enough voters keep up for the group to do without `voter`.
+    fn can_spare(&self, context: &Context<T>, voter: NodeId) -> bool {
+        let rest = self.record.layout.with(voter, None);
+        let keeps_up =
+            |node: &NodeId| *node == context.me() || self.follower(*node).is_some_and(|it| it.keeps_up);
+        rest.voters().count() >= MIN_VOTERS && rest.voters().filter(keeps_up).count() >= rest.quorum()
+    }
+
+    fn follower(&self, node: NodeId) -> Option<&Follower> {
+        self.leadership.as_ref()?.follower(node)
+    }
+
+    fn is_sound(&self, context: &Context<T>, node: NodeId) -> bool {
+        match self.follower(node) {
+            Some(follower) => follower.keeps_up && !follower.damaged && !context.peers.is_silent(node),
+            None => node == context.me() && self.record.contents == Contents::Whole,
+        }
+    }
+
+    fn sound_voters(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
+        self.record.layout.voters().filter(move |&voter| self.is_sound(context, voter))
+    }
+
+    pub fn copies(&self, context: &Context<T>) -> Vec<CopyStatus> {
+        let status = |node| CopyStatus {
+            node,
+            voter: self.record.layout.is_voter(node),
+            caught_up: self.is_sound(context, node),
+            silent_ms: if context.peers.is_silent(node) {
+                context.now - context.peers.last_heard(node)
+            } else {
+                0
+            },
+        };
+        self.record.layout.nodes().filter(|_| self.leadership.is_some()).map(status).collect()
+    }
+
+    fn set_standing(&mut self, context: &mut Context<T>, node: NodeId, standing: Option<Standing>) {
+        tracing::info!(group = self.id, ?node, ?standing, "changing a member");
+        self.propose_layout(context, self.record.layout.with(node, standing), None);
+    }
+
+    fn propose_layout(&mut self, context: &mut Context<T>, layout: Layout, child: Option<ShardId>) {
+        self.propose_writes(context, true);
+        self.propose(context, Reshape { layout, child }.encode());
+        let index = self.log().last().index;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.reshape_index = index;
+        }
+    }
+}

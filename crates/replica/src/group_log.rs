@@ -1,0 +1,201 @@
+//! One group's part of the log: the newest entries in memory, and older ones read from the disk.
+//!
+//! Only applied entries leave memory. Those are synced and never overwritten, so a read from the disk
+//! cannot race a write that is on its way there.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use serde::{Deserialize, Serialize};
+use tidewell_model::ShardId;
+use tidewell_model::storage::ReadError;
+
+use crate::command::Reshape;
+use crate::layout::{Layout, Position};
+use crate::{Entry, Log};
+
+/// Kept in the log beside a group's entries, and rewritten in every batch that changes them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+    /// The entries up to here have been cut.
+    pub base: Position,
+    /// This copy started with nothing and has not recovered since.
+    pub lost: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct GroupLog {
+    group: ShardId,
+    disk: Arc<dyn Log>,
+    base: Position,
+    /// The entries up to here are not offered to anyone, because reading one has failed.
+    unreadable: Cell<Position>,
+    before_cache: Position,
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+}
+
+impl GroupLog {
+    pub fn empty(group: ShardId, disk: Arc<dyn Log>, base: Position) -> Self {
+        let (unreadable, cache) = Default::default();
+        Self { group, disk, base, unreadable, before_cache: base, cache, cache_bytes: 0 }
+    }
+
+    /// Reads the entries after `applied`. `None` if the stored log does not pass through `applied`.
+    pub fn load(
+        group: ShardId,
+        disk: Arc<dyn Log>,
+        base: Position,
+        applied: Position,
+        last_index: u64,
+    ) -> Result<Option<Self>, ReadError> {
+        let mut log = Self { before_cache: applied, ..Self::empty(group, disk, base) };
+        let is_stored = base.index < applied.index && applied.index <= last_index;
+        if applied != base
+            && !(is_stored && log.read(applied.index, applied.index + 1, 0)?[0].term == applied.term)
+        {
+            return Ok(None);
+        }
+        while log.last().index < last_index {
+            let entries = log.read(log.last().index + 1, last_index + 1, 1 << 20)?;
+            log.append(&entries);
+        }
+        Ok(Some(log))
+    }
+
+    pub fn emptied(&self, base: Position) -> Self {
+        Self::empty(self.group, self.disk.clone(), base)
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    /// The entries after this one can be had.
+    pub fn oldest(&self) -> Position {
+        self.base.max(self.unreadable.get())
+    }
+
+    pub fn last(&self) -> Position {
+        self.cache.back().map_or(self.before_cache, Entry::position)
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        match [self.before_cache, self.oldest()].into_iter().find(|known| known.index == index) {
+            None if index > self.before_cache.index => {
+                self.cached_after(index - 1).next().map(Entry::position)
+            }
+            None => self.entries(index, index + 1, 0)?.first().map(Entry::position),
+            known => known,
+        }
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    /// The entries after `index`, which must not be below the applied one.
+    pub fn cached_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        let skipped = (index - self.before_cache.index).min(self.cache.len() as u64);
+        self.cache.range(skipped as usize..)
+    }
+
+    /// The layouts that the entries after `index` propose, with each entry's index.
+    pub fn layouts_after(&self, index: u64) -> impl Iterator<Item = (u64, Layout)> {
+        self.cached_after(index).filter_map(|entry| Some((entry.index, Reshape::decode(&entry.data)?.layout)))
+    }
+
+    /// A prefix of `start..end` that stops once it has `max_bytes`. `None` if `start` cannot be had.
+    pub fn entries(&self, start: u64, end: u64, max_bytes: usize) -> Option<Vec<Entry>> {
+        if start > self.before_cache.index {
+            let mut bytes = 0;
+            let fits = |entry: &&Entry| {
+                let has_room = bytes == 0 || bytes < max_bytes;
+                bytes += entry.data.len();
+                entry.index < end && has_room
+            };
+            return Some(self.cached_after(start - 1).take_while(fits).cloned().collect());
+        }
+        if start <= self.oldest().index {
+            return None;
+        }
+        let entries = self.read(start, end.min(self.before_cache.index + 1), max_bytes);
+        let give_up = |error: &ReadError| {
+            tracing::warn!(group = self.group, %error, "lagging copies will need a snapshot");
+            self.unreadable.set(self.before_cache);
+        };
+        entries.inspect_err(give_up).ok()
+    }
+
+    fn read(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
+        let entries = self.disk.entries(self.group, start, end, max_bytes)?;
+        if entries.is_empty() || !entries.iter().zip(start..).all(|(entry, index)| entry.index == index) {
+            return Err(ReadError(format!("the log of group {} has a gap after {start}", self.group)));
+        }
+        Ok(entries)
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        while let Some(replaced) = self.cache.pop_back_if(|entry| entry.index >= entries[0].index) {
+            self.cache_bytes -= replaced.data.len();
+        }
+        self.cache_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.cache.extend(entries.iter().cloned());
+    }
+
+    /// Drops applied entries from memory: those up to `sent`, and more while over `max_bytes`.
+    pub fn evict(&mut self, applied: u64, sent: u64, max_bytes: usize) {
+        while let Some(entry) = self.cache.pop_front_if(|entry| {
+            entry.index <= applied && (entry.index <= sent || self.cache_bytes > max_bytes)
+        }) {
+            self.cache_bytes -= entry.data.len();
+            self.before_cache = entry.position();
+        }
+    }
+
+    pub fn cut(&mut self, base: Position) {
+        self.evict(base.index, base.index, 0);
+        self.base = base;
+    }
+}
+
+impl raft::Storage for GroupLog {
+    /// The group sets the term, vote and members itself.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::default())
+    }
+
+    fn entries(
+        &self,
+        start: u64,
+        end: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let entries = self.entries(start, end, max_bytes).ok_or(StorageError::Compacted)?;
+        Ok(entries.into_iter().map(Entry::into_raft).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.position(index).ok_or(StorageError::Compacted)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Leaders push no snapshots. A copy that needs one pulls it while it recovers.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

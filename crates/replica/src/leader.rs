@@ -1,0 +1,72 @@
+//! The handle through which a core reads and writes a group that this node serves.
+
+use bytes::Bytes;
+use tidewell_model::ShardId;
+use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+
+use crate::command::Territory;
+use crate::group::Leadership;
+
+/// Back-pressure sets in above this many held items.
+const MAX_HELD: usize = 1 << 16;
+
+/// Applied state under this leader's pending writes. What is read may never commit, and this node may
+/// have been deposed, so nothing that rests on it may leave except through [`Leader::hold`].
+pub struct Leader<'a, E, T> {
+    pub(crate) group: ShardId,
+    pub(crate) range: HashRange,
+    pub(crate) engine: &'a E,
+    pub(crate) leadership: &'a mut Leadership<T>,
+    pub(crate) max_pending_bytes: usize,
+}
+
+impl<E, T> Leader<'_, E, T> {
+    pub fn group(&self) -> ShardId {
+        self.group
+    }
+
+    pub fn range(&self) -> HashRange {
+        self.range
+    }
+
+    pub fn term(&self) -> u64 {
+        self.leadership.term
+    }
+
+    /// The item comes back, in order, as [`Released`](crate::Event::Released) or
+    /// [`Dropped`](crate::Event::Dropped).
+    pub fn hold(&mut self, item: T) {
+        self.leadership.holds.push(item);
+    }
+
+    /// Too much is waiting to commit. New work must be refused or delayed: nothing else bounds it.
+    pub fn is_congested(&self) -> bool {
+        self.leadership.pending.bytes() >= self.max_pending_bytes || self.leadership.holds.len() >= MAX_HELD
+    }
+
+    fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
+        let is_owned = Territory::of(self.group, self.range).contains(table, &key);
+        assert!(is_owned, "group {} does not own the key {key:?} of {table:?}", self.group);
+        self.leadership.pending.write(table, key, value);
+    }
+}
+
+impl<E: View, T> View for Leader<'_, E, T> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.leadership.pending.get(self.engine, table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        self.leadership.pending.scan(self.engine, scan, visit)
+    }
+}
+
+impl<E: View, T> Txn for Leader<'_, E, T> {
+    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
+        self.write(table, key, Some(value));
+    }
+
+    fn delete(&mut self, table: Table, key: Bytes) {
+        self.write(table, key, None);
+    }
+}

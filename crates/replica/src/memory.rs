@@ -1,0 +1,245 @@
+//! A log and an engine in memory, for simulators. Each is a handle: clones share one disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewell_model::ShardId;
+use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
+
+use crate::command::Territory;
+use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
+
+#[derive(Clone, Default)]
+struct LogDisk {
+    synced: BTreeMap<ShardId, (Option<Bytes>, VecDeque<Entry>)>,
+    unsynced: VecDeque<LogBatch>,
+    failing: bool,
+}
+
+/// An empty one stands for a wiped disk.
+#[derive(Clone, Default)]
+pub struct MemoryLog(Arc<Mutex<LogDisk>>);
+
+impl MemoryLog {
+    pub fn write(&self, batch: LogBatch) {
+        self.0.lock().unsynced.push_back(batch);
+    }
+
+    /// Makes the batches up to `token` durable.
+    pub fn sync(&self, token: u64) {
+        let disk = &mut *self.0.lock();
+        while let Some(batch) = disk.unsynced.pop_front_if(|batch| batch.token <= token) {
+            for (group, write) in batch.writes {
+                let (state, entries) = disk.synced.entry(group).or_default();
+                match write {
+                    LogWrite::Append(new) => {
+                        while entries.pop_back_if(|entry| entry.index >= new[0].index).is_some() {}
+                        assert!(entries.back().is_none_or(|last| last.index + 1 == new[0].index), "a gap");
+                        entries.extend(new);
+                    }
+                    LogWrite::State(new) => *state = Some(new),
+                    LogWrite::CutBefore(index) => {
+                        while entries.pop_front_if(|it| it.index < index).is_some() {}
+                    }
+                    LogWrite::Clear => drop(disk.synced.remove(&group)),
+                }
+            }
+        }
+    }
+
+    /// Loses what is not synced.
+    pub fn crash(&self) {
+        self.0.lock().unsynced.clear();
+    }
+
+    /// A separate disk with what a crash would leave now, to roll back to later.
+    pub fn duplicate(&self) -> Self {
+        Self(Arc::new(Mutex::new(LogDisk { synced: self.0.lock().synced.clone(), ..LogDisk::default() })))
+    }
+
+    /// Makes reads of entries fail, or work again.
+    pub fn fail_reads(&self, failing: bool) {
+        self.0.lock().failing = failing;
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.0.lock().synced.values().map(|(_, entries)| entries.len()).sum()
+    }
+}
+
+impl Log for MemoryLog {
+    fn groups(&self) -> Result<Vec<StoredGroup>, ReadError> {
+        let disk = self.0.lock();
+        let groups = disk.synced.iter().filter_map(|(&group, (state, entries))| {
+            Some(StoredGroup {
+                group,
+                state: state.clone()?,
+                last_index: entries.back().map(|last| last.index),
+            })
+        });
+        Ok(groups.collect())
+    }
+
+    fn entries(
+        &self,
+        group: ShardId,
+        start: u64,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let disk = self.0.lock();
+        if disk.failing {
+            return Err(ReadError("injected".into()));
+        }
+        let stored = disk.synced.get(&group).map(|(_, entries)| entries);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in start..end {
+            let entry =
+                stored.and_then(|stored| stored.get(index.checked_sub(stored.front()?.index)? as usize));
+            let entry = entry.ok_or_else(|| ReadError(format!("group {group} has no entry {index}")))?;
+            entries.push(entry.clone());
+            bytes += entry.data.len();
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+}
+
+/// The engine's contents at one moment.
+#[derive(Clone, Default)]
+pub struct MemorySnapshot {
+    tables: Arc<MemoryTables>,
+    records: Arc<BTreeMap<ShardId, Bytes>>,
+    /// Rows that fail every read until they are written or deleted.
+    unreadable: Vec<(Table, Bytes)>,
+}
+
+impl MemorySnapshot {
+    pub fn tables(&self) -> &MemoryTables {
+        &self.tables
+    }
+
+    fn check(&self, table: Table, key: &[u8]) -> Result<(), ReadError> {
+        let is_unreadable = self.unreadable.iter().any(|row| row.0 == table && row.1 == key);
+        if is_unreadable { Err(ReadError("injected".into())) } else { Ok(()) }
+    }
+
+    fn delete(&mut self, table: Table, key: Bytes) {
+        self.unreadable.retain(|row| row.0 != table || row.1 != key);
+        Arc::make_mut(&mut self.tables).delete(table, key);
+    }
+
+    fn apply(&mut self, write: EngineWrite<'_>) {
+        match write {
+            EngineWrite::Put { table, key, value } => {
+                self.unreadable.retain(|row| row.0 != table || row.1 != key);
+                Arc::make_mut(&mut self.tables).put(table, key.to_vec().into(), value.to_vec().into());
+            }
+            EngineWrite::Delete { table, key } => self.delete(table, key.to_vec().into()),
+            EngineWrite::DeleteRange { table, start, end } => {
+                let from_start =
+                    self.tables.0.range((table, Bytes::from(start.to_vec()))..).map(|(row, _)| row);
+                let rows =
+                    from_start.take_while(|row| row.0 == table && end.is_none_or(|end| &row.1[..] < end));
+                rows.cloned()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|(table, key)| self.delete(table, key));
+            }
+            EngineWrite::Record { group, record } => {
+                Arc::make_mut(&mut self.records).insert(group, record.to_vec().into());
+            }
+        }
+    }
+}
+
+impl View for MemorySnapshot {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.check(table, key)?;
+        self.tables.get(table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        let mut result = Ok(());
+        self.tables.scan(scan, &mut |key, value| {
+            result = self.check(scan.table, key);
+            result.is_ok() && visit(key, value)
+        })?;
+        result
+    }
+}
+
+#[derive(Default)]
+struct EngineDisk {
+    current: MemorySnapshot,
+    flushed: MemorySnapshot,
+}
+
+/// An empty one stands for a wiped disk. The first write after a snapshot or flush copies all rows.
+#[derive(Clone, Default)]
+pub struct MemoryEngine(Arc<Mutex<EngineDisk>>);
+
+impl MemoryEngine {
+    /// Makes all writes so far durable. A real engine also does this when nobody asks.
+    pub fn flush(&self) {
+        let disk = &mut *self.0.lock();
+        disk.flushed = disk.current.clone();
+    }
+
+    /// Loses what is not flushed.
+    pub fn crash(&self) {
+        let disk = &mut *self.0.lock();
+        disk.current = disk.flushed.clone();
+    }
+
+    /// A separate disk with what a crash would leave now, to roll back to later.
+    pub fn duplicate(&self) -> Self {
+        let flushed = self.0.lock().flushed.clone();
+        Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed })))
+    }
+
+    /// Makes every read of a row fail, until it is written or deleted.
+    pub fn fail_reads(&self, table: Table, key: Bytes) {
+        let disk = &mut *self.0.lock();
+        disk.flushed.unreadable.push((table, key.clone()));
+        disk.current.unreadable.push((table, key));
+    }
+}
+
+impl View for MemoryEngine {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.0.lock().current.get(table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        self.snapshot().scan(scan, visit)
+    }
+}
+
+impl Engine for MemoryEngine {
+    type Snapshot = MemorySnapshot;
+
+    fn snapshot(&self) -> MemorySnapshot {
+        self.0.lock().current.clone()
+    }
+
+    fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
+        let current = &mut self.0.lock().current;
+        batch.iter().for_each(|&write| current.apply(write));
+        Ok(())
+    }
+
+    fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
+        Ok(self.snapshot().records.iter().map(|(&group, record)| (group, record.clone())).collect())
+    }
+
+    fn size(&self, range: HashRange) -> u64 {
+        let (territory, snapshot) = (Territory::of_shard(range), self.snapshot());
+        let rows = snapshot.tables.0.iter().filter(|((table, key), _)| territory.contains(*table, key));
+        rows.map(|((_, key), value)| (key.len() + value.len()) as u64).sum()
+    }
+}

@@ -1,0 +1,131 @@
+//! The other nodes: whether they are alive, and the messages that wait to go to them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tidewell_model::{BootId, Millis, NodeId, ShardId};
+
+use crate::wire::{self, Message};
+
+/// An envelope of this size takes no more messages.
+const FULL_ENVELOPE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PeerChange {
+    FellSilent,
+    Returned,
+    Restarted,
+}
+
+struct Peer {
+    boot: Option<BootId>,
+    heard: Millis,
+    silent: bool,
+    sent_since_beat: bool,
+}
+
+/// Tracks the nodes that share a group with this one, and no others.
+pub(crate) struct Peers {
+    boot: BootId,
+    peers: BTreeMap<NodeId, Peer>,
+    open: BTreeMap<NodeId, Vec<u8>>,
+    full: Vec<(NodeId, Bytes)>,
+    /// In the order of the log batches that they wait for.
+    deferred: VecDeque<(u64, NodeId, ShardId, Message)>,
+}
+
+impl Peers {
+    pub fn new(boot: BootId) -> Self {
+        let (peers, open, full, deferred) = Default::default();
+        Self { boot, peers, open, full, deferred }
+    }
+
+    pub fn track(&mut self, nodes: &BTreeSet<NodeId>, now: Millis) {
+        self.peers.retain(|node, _| nodes.contains(node));
+        for &node in nodes {
+            self.peers.entry(node).or_insert(Peer {
+                boot: None,
+                heard: now,
+                silent: false,
+                sent_since_beat: false,
+            });
+        }
+    }
+
+    pub fn hear(&mut self, node: NodeId, boot: BootId, now: Millis) -> Option<PeerChange> {
+        let peer = self.peers.get_mut(&node)?;
+        peer.heard = now;
+        let was_silent = std::mem::take(&mut peer.silent);
+        match peer.boot.replace(boot) {
+            Some(known) if known != boot => Some(PeerChange::Restarted),
+            known => (known.is_none() || was_silent).then_some(PeerChange::Returned),
+        }
+    }
+
+    pub fn last_heard(&self, node: NodeId) -> Millis {
+        self.peers.get(&node).map_or(0, |peer| peer.heard)
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silent)
+    }
+
+    /// Marks the nodes that have not been heard since `since`, and returns those that are new.
+    pub fn newly_silent(&mut self, since: Millis) -> Vec<NodeId> {
+        let falling = self.peers.iter_mut().filter(|(_, peer)| !peer.silent && peer.heard < since);
+        let mark = |(&node, peer): (&NodeId, &mut Peer)| {
+            peer.silent = true;
+            node
+        };
+        falling.map(mark).collect()
+    }
+
+    /// Sends an empty envelope to each node that got nothing since the last beat.
+    pub fn beat(&mut self) {
+        for (&node, peer) in &mut self.peers {
+            if !std::mem::take(&mut peer.sent_since_beat) {
+                envelope(&mut self.open, self.boot, node);
+            }
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, group: ShardId, message: &Message) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.sent_since_beat = true;
+        }
+        let envelope = envelope(&mut self.open, self.boot, to);
+        wire::encode(group, message, envelope);
+        if envelope.len() >= FULL_ENVELOPE_BYTES {
+            self.full.extend(self.open.remove(&to).map(|envelope| (to, envelope.into())));
+        }
+    }
+
+    pub fn defer(&mut self, token: u64, to: NodeId, group: ShardId, message: Message) {
+        let at = self.deferred.partition_point(|(earlier, ..)| *earlier <= token);
+        self.deferred.insert(at, (token, to, group, message));
+    }
+
+    pub fn send_deferred(&mut self, synced: u64) {
+        while let Some((_, to, group, message)) = self.deferred.pop_front_if(|(token, ..)| *token <= synced) {
+            self.send(to, group, &message);
+        }
+    }
+
+    pub fn has_envelopes(&self) -> bool {
+        !self.open.is_empty() || !self.full.is_empty()
+    }
+
+    pub fn take_envelopes(&mut self) -> Vec<(NodeId, Bytes)> {
+        let mut envelopes = std::mem::take(&mut self.full);
+        envelopes.extend(std::mem::take(&mut self.open).into_iter().map(|(to, bytes)| (to, bytes.into())));
+        envelopes
+    }
+}
+
+fn envelope(open: &mut BTreeMap<NodeId, Vec<u8>>, boot: BootId, to: NodeId) -> &mut Vec<u8> {
+    open.entry(to).or_insert_with(|| {
+        let mut envelope = Vec::with_capacity(256);
+        wire::start_envelope(boot, &mut envelope);
+        envelope
+    })
+}

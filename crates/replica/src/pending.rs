@@ -1,0 +1,151 @@
+//! A leader's writes that are not applied yet, and reading through them.
+//!
+//! Each log entry is one small layer. A write costs one insertion, and applying an entry drops its
+//! layer whole. The leader keeps the number of layers small by merging flushes while many are in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use tidewell_model::storage::{ReadError, Scan, Table, View};
+
+use crate::command::{Row, RowWriter, TABLES, table_number};
+
+#[derive(Default)]
+struct Layer {
+    tables: [BTreeMap<Bytes, Option<Bytes>>; TABLES.len()],
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Pending {
+    open: Layer,
+    /// By the index of their entries.
+    sealed: VecDeque<(u64, Layer)>,
+    sealed_bytes: usize,
+}
+
+impl Pending {
+    pub fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
+        let row_bytes = Row { table, key: &key, value: None }.encoded_len();
+        self.open.bytes += value.as_ref().map_or(0, Bytes::len);
+        match self.open.tables[table_number(table)].insert(key, value) {
+            Some(replaced) => self.open.bytes -= replaced.map_or(0, |value| value.len()),
+            None => self.open.bytes += row_bytes,
+        }
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.open.bytes
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.open.bytes + self.sealed_bytes
+    }
+
+    pub fn sealed_count(&self) -> usize {
+        self.sealed.len()
+    }
+
+    /// Turns the open layer into the data of the entry `index`.
+    pub fn seal(&mut self, index: u64) -> Bytes {
+        let layer = std::mem::take(&mut self.open);
+        let mut writer = RowWriter::with_capacity(layer.bytes);
+        for (table, rows) in TABLES.into_iter().zip(&layer.tables) {
+            for (key, value) in rows {
+                writer.push(Row { table, key, value: value.as_deref() });
+            }
+        }
+        self.sealed_bytes += layer.bytes;
+        self.sealed.push_back((index, layer));
+        writer.finish()
+    }
+
+    pub fn drop_applied(&mut self, applied: u64) {
+        while let Some((_, layer)) = self.sealed.pop_front_if(|(index, _)| *index <= applied) {
+            self.sealed_bytes -= layer.bytes;
+        }
+    }
+
+    fn oldest_first(&self, table: Table) -> impl DoubleEndedIterator<Item = &BTreeMap<Bytes, Option<Bytes>>> {
+        let table = table_number(table);
+        self.sealed.iter().map(|(_, layer)| layer).chain([&self.open]).map(move |layer| &layer.tables[table])
+    }
+
+    pub fn get(&self, below: &impl View, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        match self.oldest_first(table).rev().find_map(|rows| rows.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => below.get(table, key),
+        }
+    }
+
+    pub fn scan(
+        &self,
+        below: &impl View,
+        scan: Scan<'_>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), ReadError> {
+        if scan.end.is_some_and(|end| end <= scan.start) {
+            return Ok(());
+        }
+        let mut above = Merge::new(self.oldest_first(scan.table), scan);
+        let mut going = true;
+        below.scan(scan, &mut |key, value| {
+            while let Some((newer_key, newer)) = above.pop_up_to(Some(key)) {
+                going = newer.is_none_or(|newer| visit(newer_key, newer));
+                if !going || newer_key == key {
+                    return going;
+                }
+            }
+            going = visit(key, value);
+            going
+        })?;
+        while going && let Some((key, value)) = above.pop_up_to(None) {
+            going = value.is_none_or(|value| visit(key, value));
+        }
+        Ok(())
+    }
+}
+
+type LayerRange<'a> = std::collections::btree_map::Range<'a, Bytes, Option<Bytes>>;
+type LayerRow<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// The layers' rows in a scan's order, each key once with its newest value.
+struct Merge<'a> {
+    /// Newest first: each layer's next row, and the rest.
+    layers: Vec<(LayerRow<'a>, LayerRange<'a>)>,
+    reverse: bool,
+}
+
+impl<'a> Merge<'a> {
+    fn new(
+        oldest_first: impl DoubleEndedIterator<Item = &'a BTreeMap<Bytes, Option<Bytes>>>,
+        scan: Scan<'_>,
+    ) -> Self {
+        let bounds = (Bound::Included(scan.start), scan.end.map_or(Bound::Unbounded, Bound::Excluded));
+        let layers = oldest_first.rev().filter_map(|rows| {
+            let mut rest = rows.range::<[u8], _>(bounds);
+            Some((next_row(&mut rest, scan.reverse)?, rest))
+        });
+        Self { layers: layers.collect(), reverse: scan.reverse }
+    }
+
+    /// The next row, unless it comes after `limit`.
+    fn pop_up_to(&mut self, limit: Option<&[u8]>) -> Option<LayerRow<'a>> {
+        let reverse = self.reverse;
+        let order = |a: &[u8], b: &[u8]| if reverse { b.cmp(a) } else { a.cmp(b) };
+        let row = self.layers.iter().map(|(row, _)| *row).min_by(|a, b| order(a.0, b.0))?;
+        if limit.is_some_and(|limit| order(row.0, limit).is_gt()) {
+            return None;
+        }
+        self.layers.retain_mut(|(next, rest)| {
+            next.0 != row.0 || next_row(rest, reverse).map(|following| *next = following).is_some()
+        });
+        Some(row)
+    }
+}
+
+fn next_row<'a>(rest: &mut LayerRange<'a>, reverse: bool) -> Option<LayerRow<'a>> {
+    let (key, value) = if reverse { rest.next_back() } else { rest.next() }?;
+    Some((key, value.as_deref()))
+}

@@ -1,0 +1,368 @@
+//! All the groups of one process, as its driver sees them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, ReadError};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
+
+use crate::context::{Birth, Context, Offspring};
+use crate::group::Group;
+use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
+use crate::peers::PeerChange;
+use crate::sources::Sources;
+use crate::wire::{self, Answer, Message};
+use crate::{Config, Engine, GroupStatus, Leader, Log, Output, Refused, WriteError};
+
+/// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`]s, and
+/// calls [`Replicas::flush`] whenever it has nothing else to do. `T` is what those cores hold.
+pub struct Replicas<E: Engine, T> {
+    context: Context<T>,
+    engine: E,
+    disk: Arc<dyn Log>,
+    groups: BTreeMap<ShardId, Box<Group<T>>>,
+    /// The shards that claim a range here. No two overlap.
+    by_first_hash: BTreeMap<SpaceHash, ShardId>,
+    sources: Sources<E::Snapshot>,
+    last_tick: Millis,
+    next_beat: Millis,
+}
+
+impl<E: Engine, T> Replicas<E, T> {
+    pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Millis) -> Result<Self, ReadError> {
+        let mut context = Context::new(config);
+        let mut found = BTreeMap::new();
+        for (id, record) in engine.records()? {
+            found.insert(id, (decode_stored(id, &record)?, None));
+        }
+        for stored in log.groups()? {
+            let id = stored.group;
+            found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored);
+        }
+        let mut groups = BTreeMap::new();
+        for (id, (record, stored)) in found {
+            groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
+        }
+        let (by_first_hash, sources) = (BTreeMap::new(), Sources::new());
+        let mut replicas =
+            Self { context, engine, disk: log, groups, by_first_hash, sources, last_tick: now, next_beat: 0 };
+        replicas.reindex();
+        Ok(replicas)
+    }
+
+    /// Creates an empty group. Every founder makes the same call, and the first member stands for
+    /// election first. Does nothing if this node knows of the group, or of another in its range.
+    pub fn found(&mut self, group: ShardId, range: HashRange, members: &[NodeId]) {
+        let members = members.iter().map(|&node| (node, Standing::Voter)).collect();
+        let layout = Layout { generation: 1, range, members };
+        assert!(layout.is_valid(), "group {group} cannot be founded as {layout:?}");
+        if layout.has(self.context.me()) && self.route(group).is_none() && !self.is_taken(group, range) {
+            let birth = Birth { layout, is_first: false, lost: true, campaigns: false };
+            self.context.offspring.push((group, Offspring::Born(birth)));
+            self.raise_offspring();
+            self.reindex();
+        }
+    }
+
+    /// Takes a `Message::Replica`. Malformed input is dropped.
+    pub fn receive(&mut self, from: NodeId, envelope: Bytes) {
+        let Some((boot, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
+            return;
+        };
+        if let Some(change) = self.context.peers.hear(from, boot, self.context.now) {
+            self.on_peer_change(from, change);
+        }
+        for (group, message) in messages {
+            self.deliver(from, group, message);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, id: ShardId, message: Message) {
+        let is_taken =
+            matches!(&message, Message::Chunk(chunk) if self.is_taken(id, chunk.record.layout.range));
+        if let Message::PullEnded { nonce } = message {
+            self.sources.end(from, nonce);
+        }
+        let context = &mut self.context;
+        match (self.groups.get_mut(&id), message) {
+            (Some(group), Message::Chunk(chunk)) => group.on_chunk(context, *chunk, is_taken),
+            (Some(group), Message::Pull(pull)) => {
+                group.keep_log(context);
+                self.sources.on_pull(from, id, pull, context.now);
+            }
+            (Some(group), message) => group.receive(context, from, message),
+            (None, Message::Probe(probe)) => {
+                context.peers.send(from, id, &Message::Answer(Box::new(Answer::blank(probe.nonce))));
+            }
+            (None, message @ Message::Raft { .. }) => {
+                let (group, context) = self.group_or_blank(id);
+                group.receive(context, from, message);
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// To be called every few milliseconds under load, and at least twice a heartbeat when idle.
+    pub fn tick(&mut self, now: Millis) {
+        let context = &mut self.context;
+        let elapsed = now.saturating_sub(self.last_tick).min(2 * context.config.heartbeat_ms);
+        self.last_tick = now;
+        context.now += elapsed;
+        self.sources.tick(context, elapsed);
+        for node in context.peers.newly_silent(context.now - context.config.election_ms) {
+            self.on_peer_change(node, PeerChange::FellSilent);
+        }
+        let context = &mut self.context;
+        let is_beat = context.now >= self.next_beat;
+        if is_beat {
+            self.next_beat = context.now + context.config.heartbeat_ms;
+            context.peers.beat();
+        }
+        self.groups.values_mut().for_each(|group| group.tick(context, is_beat));
+    }
+
+    fn on_peer_change(&mut self, node: NodeId, change: PeerChange) {
+        self.groups.values_mut().for_each(|group| group.on_peer_change(&mut self.context, node, change));
+    }
+
+    /// Reports that the log batch `token`, and all before it, are on the disk.
+    pub fn log_synced(&mut self, token: u64) {
+        self.context.log.set_synced(token);
+        while let Some((id, end)) = self.context.log.pop_synced_end() {
+            if let Some(group) = self.groups.get_mut(&id) {
+                group.on_synced(&mut self.context, end);
+            }
+        }
+        self.context.peers.send_deferred(token);
+    }
+
+    /// For flushing it. Writing to it breaks the copies.
+    pub fn engine_mut(&mut self) -> &mut E {
+        &mut self.engine
+    }
+
+    /// Reports the end of the flush that [`Output::flush_engine`] asked for.
+    pub fn engine_flushed(&mut self) {
+        self.context.engine.end_flush();
+        self.groups.values_mut().for_each(|group| group.on_flushed(&mut self.context));
+    }
+
+    pub fn needs_flush(&self) -> bool {
+        let Context { dirty, events, peers, engine, config, now, .. } = &self.context;
+        !dirty.is_empty()
+            || !events.is_empty()
+            || peers.has_envelopes()
+            || self.sources.has_work()
+            || engine.is_flush_due(config, *now)
+    }
+
+    /// Proposes what was written, applies what has committed, and hands out the driver's work. After an
+    /// error the process must stop.
+    pub fn flush(&mut self) -> Result<Output<T>, WriteError> {
+        self.raise_offspring();
+        // A split's two records must share the engine's batch, so its child joins the round.
+        let mut round = std::mem::take(&mut self.context.dirty);
+        while let Some(id) = round.pop() {
+            if let Some(group) = self.groups.get_mut(&id) {
+                group.advance(&mut self.context);
+            }
+            round.extend(self.context.offspring.iter().map(|&(child, _)| child));
+            self.raise_offspring();
+        }
+        self.context.engine.write_to(&mut self.engine, self.context.now)?;
+        self.reindex();
+        let Context { engine, config, now, .. } = &mut self.context;
+        let flush_engine = engine.is_flush_due(config, *now);
+        if flush_engine {
+            engine.begin_flush();
+            self.groups.values_mut().for_each(|group| group.on_flush_begun());
+        }
+        self.send_chunk();
+        Ok(Output {
+            messages: self.context.peers.take_envelopes(),
+            log: self.context.log.take_batch(),
+            flush_engine,
+            events: std::mem::take(&mut self.context.events),
+        })
+    }
+
+    fn raise_offspring(&mut self) {
+        for (id, offspring) in std::mem::take(&mut self.context.offspring) {
+            let (group, context) = self.group_or_blank(id);
+            match offspring {
+                Offspring::Born(birth) => group.be_born(context, birth),
+                Offspring::Missed => group.note_missed_birth(context),
+            }
+        }
+    }
+
+    fn send_chunk(&mut self) {
+        let open = |id| {
+            let group =
+                self.groups.get(&id).filter(|group| group.record().has_state() && !group.is_rewriting())?;
+            Some((group.record().clone(), self.engine.snapshot()))
+        };
+        if let Err(unreadable) = self.sources.serve(&mut self.context, open) {
+            self.report_corrupt(unreadable);
+        }
+    }
+
+    fn group_or_blank(&mut self, id: ShardId) -> (&mut Group<T>, &mut Context<T>) {
+        let blank = || Box::new(Group::blank(&mut self.context, id, self.disk.clone()));
+        (self.groups.entry(id).or_insert_with(blank), &mut self.context)
+    }
+
+    fn claims(&self) -> impl Iterator<Item = (ShardId, HashRange)> {
+        let shards = self.groups.iter().filter(|&(&id, _)| id != CONTROL_GROUP);
+        shards.filter_map(|(&id, group)| Some((id, group.claim()?)))
+    }
+
+    fn is_taken(&self, group: ShardId, range: HashRange) -> bool {
+        group != CONTROL_GROUP && self.claims().any(|(other, claim)| other != group && claim.overlaps(range))
+    }
+
+    fn reindex(&mut self) {
+        if std::mem::take(&mut self.context.reshaped) {
+            self.by_first_hash = self.claims().map(|(id, range)| (range.first, id)).collect();
+            let live = self.groups.values().filter(|group| !group.is_dormant());
+            let members = live.flat_map(|group| group.record().layout.nodes());
+            let others = members.filter(|&node| node != self.context.me()).collect();
+            self.context.peers.track(&others, self.context.now);
+        }
+    }
+}
+
+/// Reading and writing.
+impl<E: Engine, T> Replicas<E, T> {
+    /// `Some` from [`Leading`](crate::Event::Leading) until just before
+    /// [`SteppedDown`](crate::Event::SteppedDown) is handed out.
+    pub fn leader(&mut self, id: ShardId) -> Option<Leader<'_, E, T>> {
+        let group = self.groups.get_mut(&id)?;
+        let range = group.serving()?.serving?;
+        group.mark_dirty(&mut self.context);
+        let max_pending_bytes = self.context.config.pending_bytes;
+        Some(Leader {
+            group: id,
+            range,
+            engine: &self.engine,
+            leadership: group.serving()?,
+            max_pending_bytes,
+        })
+    }
+
+    /// The shard that this node serves the hash in, if it does.
+    pub fn leader_of(&mut self, hash: SpaceHash) -> Option<Leader<'_, E, T>> {
+        self.leader(self.group_of(hash)?).filter(|leader| leader.range().contains(hash))
+    }
+
+    /// The shard that has the hash, if this node has a copy of it.
+    pub fn group_of(&self, hash: SpaceHash) -> Option<ShardId> {
+        let (_, &id) = self.by_first_hash.range(..=hash).next_back()?;
+        self.groups[&id].claim()?.contains(hash).then_some(id)
+    }
+
+    /// Whether a [`Replicas::snapshot`] taken now has committed state for the hash, from a recovered copy.
+    pub fn holds(&self, hash: SpaceHash) -> bool {
+        self.group_of(hash).is_some_and(|id| self.groups[&id].is_active())
+    }
+
+    /// All that has been applied, which includes whatever a released item rests on.
+    pub fn snapshot(&self) -> E::Snapshot {
+        self.engine.snapshot()
+    }
+
+    /// A read of the group's rows has failed. The copy goes on serving what it can until it is replaced.
+    pub fn report_corrupt(&mut self, group: ShardId) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.report_corrupt(&mut self.context);
+        }
+    }
+}
+
+/// For the control plane. A change is only begun, and may be lost with its leader: repeat the call
+/// until the group's route shows it.
+impl<E: Engine, T> Replicas<E, T> {
+    /// What this node last knew of a group, even if its copy has been removed.
+    pub fn route(&self, group: ShardId) -> Option<Route> {
+        self.groups.get(&group)?.route()
+    }
+
+    /// The routes of the groups that this node has a copy of.
+    pub fn routes(&self) -> impl Iterator<Item = Route> {
+        self.groups.values().filter(|group| !group.is_dormant()).filter_map(|group| group.route())
+    }
+
+    pub fn status(&self) -> Vec<GroupStatus> {
+        let status = |(&id, group): (&ShardId, &Box<Group<T>>)| GroupStatus {
+            group: id,
+            role: group.role(self.context.me()),
+            route: group.route(),
+            applied_index: group.record().applied.index,
+            damaged: group.record().contents == Contents::Damaged,
+            size_bytes: group
+                .claim()
+                .filter(|_| id != CONTROL_GROUP)
+                .map_or(0, |range| self.engine.size(range)),
+            copies: group.copies(&self.context),
+        };
+        self.groups.iter().filter(|(_, group)| !group.is_dormant()).map(status).collect()
+    }
+
+    /// Tells a copy whom else to ask, should all the members that it remembers be gone. It deletes nothing
+    /// on this word alone.
+    pub fn note_route(&mut self, route: &Route) {
+        if let Some(group) = self.groups.get_mut(&route.shard) {
+            group.note_route(&mut self.context, route);
+        }
+    }
+
+    fn led(&mut self, group: ShardId) -> Result<(&mut Group<T>, &mut Context<T>), Refused> {
+        Ok((self.groups.get_mut(&group).ok_or(Refused::NotLeader)?, &mut self.context))
+    }
+
+    /// The node gets a snapshot, and becomes a voter when it has caught up.
+    pub fn add_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.add_copy(context, node))
+    }
+
+    pub fn remove_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.remove_copy(context, node))
+    }
+
+    pub fn transfer(&mut self, group: ShardId, to: NodeId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.transfer(context, to))
+    }
+
+    /// Gives the hashes from `at` up to a new group with the same members. Its id must be unused.
+    pub fn split(&mut self, group: ShardId, at: SpaceHash, new_group: ShardId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.split(context, at, new_group))
+    }
+
+    /// Before a shutdown: from now on, every group that can find another leader does.
+    pub fn hand_over_all(&mut self) {
+        self.context.draining = true;
+        self.groups.values_mut().for_each(|group| group.hand_over(&mut self.context));
+    }
+
+    /// The operator's remedy for a lost majority, to be used on one surviving copy. It takes the best log
+    /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
+    /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
+    pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
+        let nodes: std::collections::BTreeSet<_> =
+            survivors.iter().copied().chain([self.context.me()]).collect();
+        match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
+            None => Err(Refused::Invalid("this node has no copy of the group")),
+            Some(_) if nodes.len() > crate::layout::MAX_MEMBERS => {
+                Err(Refused::Invalid("too many survivors"))
+            }
+            Some(group) if group.is_rewriting() => Err(Refused::Busy),
+            Some(group) => {
+                group.force(&mut self.context, &Vec::from_iter(nodes));
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! What the replicas of two nodes say to each other.
+//!
+//! An envelope is a version, the sender's boot id, and any number of messages, each for one group. An
+//! empty one is the heartbeat between a pair of nodes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_model::{BootId, ShardId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::layout::{Layout, MAX_COUNT, Position, Record};
+use crate::{Entry, command};
+
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft {
+        term: u64,
+        message: RaftMessage,
+    },
+    Probe(Probe),
+    Answer(Box<Answer>),
+    /// Asks for the entries after a committed one, or after one that came from the same source.
+    Fetch {
+        nonce: u64,
+        after: u64,
+    },
+    /// `None` if the source does not have them.
+    Fetched {
+        nonce: u64,
+        reply: Option<Fetched>,
+    },
+    Pull(Pull),
+    Chunk(Box<Chunk>),
+    /// Ends a snapshot's transfer, from either side.
+    PullEnded {
+        nonce: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RaftMessage {
+    Append(Append),
+    /// The leader has no entries up to this one. A follower that lacks it needs a snapshot.
+    Oldest(Position),
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+        round: u64,
+        beat: Beat,
+    },
+    HeartbeatReply {
+        round: u64,
+        beat: Beat,
+        damaged: bool,
+    },
+    AskVote {
+        ballot: Ballot,
+        last: Position,
+    },
+    Vote {
+        trial: bool,
+        granted: bool,
+    },
+    TakeOver,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub prev: Position,
+    pub commit: u64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Beat {
+    /// Only confirms leadership.
+    Confirm,
+    Periodic,
+    /// The last one, until something happens.
+    Quiet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    /// Raft's pre-vote.
+    Trial,
+    Election,
+    /// An election that the leader asked for.
+    Handover,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// `None` from a recovered copy that only wonders whether it is still a member.
+    pub nonce: Option<u64>,
+    pub applied: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub nonce: Option<u64>,
+    pub term: u64,
+    /// The log holds the entries after `oldest`, up to `last`.
+    pub oldest: Position,
+    pub last: Position,
+    pub record: Record,
+    /// The layouts that are in the log but not applied.
+    pub proposed: Vec<Layout>,
+    /// The copy knows that it may have forgotten everything.
+    pub lost: bool,
+    pub leading: bool,
+}
+
+impl Answer {
+    /// From a node that has never heard of the group.
+    pub fn blank(nonce: Option<u64>) -> Self {
+        let (oldest, last) = Default::default();
+        Self {
+            nonce,
+            term: 0,
+            oldest,
+            last,
+            record: Record::BLANK,
+            proposed: vec![],
+            lost: true,
+            leading: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetched {
+    pub term: u64,
+    pub last: Position,
+    pub append: Append,
+}
+
+/// A place in a snapshot: one of the group's tables, and the least key still to come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub table: u8,
+    pub key: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub nonce: u64,
+    pub from: Cursor,
+    /// The source reads the rows but does not send them.
+    pub rehearsal: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub pull: Pull,
+    pub next: Option<Cursor>,
+    pub record: Record,
+    pub rows: Bytes,
+    pub checksum: u64,
+}
+
+impl Chunk {
+    pub fn right_checksum(&self, group: ShardId) -> u64 {
+        let header = (group, &self.pull, &self.next, &self.record);
+        xxh3_64_with_seed(&self.rows, xxh3_64(&postcard::to_stdvec(&header).expect("encoding into memory")))
+    }
+}
+
+impl Append {
+    fn is_valid(&self, term: u64) -> bool {
+        let mut prev = self.prev;
+        let follows = |entry: &Entry| {
+            let fits = entry.index == prev.index + 1 && (prev.term..=term).contains(&entry.term);
+            prev = entry.position();
+            fits && command::is_valid(&entry.data)
+        };
+        self.prev.is_valid() && (1..=term).contains(&self.prev.term) && self.entries.iter().all(follows)
+    }
+}
+
+impl Message {
+    fn is_valid(&self, group: ShardId) -> bool {
+        match self {
+            Self::Raft { term, .. } if !(1..MAX_COUNT).contains(term) => false,
+            Self::Raft { term, message: RaftMessage::Append(append) } => append.is_valid(*term),
+            Self::Raft { message: RaftMessage::Rejected { hint, .. }, .. } => hint.is_valid(),
+            Self::Answer(answer) => {
+                answer.term < MAX_COUNT
+                    && answer.record.is_valid()
+                    && answer.proposed.iter().all(Layout::is_valid)
+            }
+            Self::Fetched { reply: Some(reply), .. } => {
+                reply.term < MAX_COUNT && reply.append.is_valid(reply.term)
+            }
+            Self::Chunk(chunk) => {
+                chunk.checksum == chunk.right_checksum(group)
+                    && chunk.record.is_valid()
+                    && chunk.record.has_state()
+            }
+            _ => true,
+        }
+    }
+}
+
+pub(crate) fn start_envelope(boot: BootId, envelope: &mut Vec<u8>) {
+    envelope.push(VERSION);
+    envelope.extend_from_slice(&boot.to_le_bytes());
+}
+
+pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
+    postcard::to_io(&(group, message), envelope).expect("encoding into memory");
+}
+
+/// The sender's boot id and the well-formed messages. Whatever follows a malformed one is dropped.
+pub(crate) fn decode(envelope: &[u8]) -> Option<(BootId, impl Iterator<Item = (ShardId, Message)>)> {
+    let (boot, mut rest) = envelope.strip_prefix(&[VERSION])?.split_first_chunk()?;
+    let messages = std::iter::from_fn(move || {
+        let ((group, message), tail) = postcard::take_from_bytes::<(ShardId, Message)>(rest).ok()?;
+        rest = tail;
+        message.is_valid(group).then_some((group, message))
+    });
+    Some((BootId::from_le_bytes(*boot), messages))
+}

@@ -1,0 +1,141 @@
+//! The writes that all groups gather for the log and for the engine between two flushes of the core.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewell_model::{Millis, ShardId};
+
+use crate::command::{Row, Rows, Territory};
+use crate::layout::{Position, Record, encode_stored};
+use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
+
+#[derive(Default)]
+pub(crate) struct LogQueue {
+    writes: Vec<(ShardId, LogWrite)>,
+    handed_out: u64,
+    synced: u64,
+    /// Where each group's log ends once a batch is synced.
+    ends: VecDeque<(u64, ShardId, Position)>,
+}
+
+impl LogQueue {
+    /// The token of the batch that is being gathered.
+    pub fn token(&self) -> u64 {
+        self.handed_out + 1
+    }
+
+    pub fn is_synced(&self, token: u64) -> bool {
+        token <= self.synced
+    }
+
+    pub fn push(&mut self, group: ShardId, write: LogWrite) {
+        self.writes.push((group, write));
+    }
+
+    pub fn note_end(&mut self, group: ShardId, end: Position) {
+        self.ends.push_back((self.token(), group, end));
+    }
+
+    pub fn take_batch(&mut self) -> Option<LogBatch> {
+        (!self.writes.is_empty()).then(|| {
+            self.handed_out += 1;
+            LogBatch { token: self.handed_out, writes: std::mem::take(&mut self.writes) }
+        })
+    }
+
+    pub fn set_synced(&mut self, token: u64) {
+        assert!(token <= self.handed_out, "log batch {token} was never handed out");
+        self.synced = self.synced.max(token);
+    }
+
+    pub fn pop_synced_end(&mut self) -> Option<(ShardId, Position)> {
+        self.ends.pop_front_if(|(token, ..)| *token <= self.synced).map(|(_, group, end)| (group, end))
+    }
+}
+
+enum Staged {
+    Rows(Bytes),
+    Clear(Territory),
+    Record(ShardId, Bytes),
+}
+
+/// Also decides when the engine is flushed. Flushes are numbered from 1.
+#[derive(Default)]
+pub(crate) struct EngineQueue {
+    staged: Vec<Staged>,
+    unflushed_bytes: usize,
+    unflushed_since: Option<Millis>,
+    flush_wanted: bool,
+    flushes_begun: u64,
+    flushes_done: u64,
+}
+
+impl EngineQueue {
+    /// Takes an entry or a chunk. Entries of other kinds only count toward the next flush.
+    pub fn rows(&mut self, data: Bytes) {
+        const ENTRY_OVERHEAD_BYTES: usize = 64;
+        self.unflushed_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
+        self.staged.push(Staged::Rows(data));
+    }
+
+    pub fn clear(&mut self, territory: Territory) {
+        self.staged.push(Staged::Clear(territory));
+    }
+
+    pub fn record(&mut self, group: ShardId, record: &Record) {
+        self.staged.push(Staged::Record(group, encode_stored(record)));
+    }
+
+    pub fn write_to(&mut self, engine: &mut impl Engine, now: Millis) -> Result<(), WriteError> {
+        if self.staged.is_empty() {
+            return Ok(());
+        }
+        let mut batch = Vec::with_capacity(8 * self.staged.len());
+        for staged in &self.staged {
+            match staged {
+                Staged::Rows(data) => batch.extend(Rows::of(data).unwrap_or_default().map(row_write)),
+                Staged::Clear(territory) => batch.extend(territory.tables.iter().map(|&table| {
+                    EngineWrite::DeleteRange { table, start: territory.start(), end: territory.end() }
+                })),
+                Staged::Record(group, record) => batch.push(EngineWrite::Record { group: *group, record }),
+            }
+        }
+        engine.write(&batch)?;
+        self.staged.clear();
+        self.unflushed_since.get_or_insert(now);
+        Ok(())
+    }
+
+    /// Returns the number of a flush that covers all that is staged so far.
+    pub fn want_flush(&mut self) -> u64 {
+        self.flush_wanted = true;
+        self.flushes_begun + 1
+    }
+
+    pub fn is_flush_due(&self, config: &Config, now: Millis) -> bool {
+        let is_old = self.unflushed_since.is_some_and(|since| now - since >= config.flush_ms);
+        self.flushes_begun == self.flushes_done
+            && (self.flush_wanted || is_old || self.unflushed_bytes >= config.flush_bytes)
+    }
+
+    pub fn begin_flush(&mut self) {
+        (self.unflushed_bytes, self.unflushed_since, self.flush_wanted) = Default::default();
+        self.flushes_begun += 1;
+    }
+
+    pub fn end_flush(&mut self) {
+        assert!(self.flushes_done < self.flushes_begun, "no flush of the engine was asked for");
+        self.flushes_done += 1;
+    }
+
+    pub fn is_flushed(&self, flush: u64) -> bool {
+        flush <= self.flushes_done
+    }
+}
+
+fn row_write(Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
+    match value {
+        Some(value) => EngineWrite::Put { table, key, value },
+        None => EngineWrite::Delete { table, key },
+    }
+}
