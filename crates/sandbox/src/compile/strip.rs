@@ -9,7 +9,7 @@ use oxc::ast::ast::{Argument, ImportOrExportKind, StringLiteral};
 use oxc::ast_visit::{Visit, walk};
 use oxc::codegen::{Codegen, CodegenOptions, CommentOptions};
 use oxc::diagnostics::Diagnostics;
-use oxc::parser::Parser;
+use oxc::parser::{ParseOptions, Parser};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::{GetSpan, SourceType, Span};
 use oxc::transformer::{TransformOptions, Transformer};
@@ -36,7 +36,9 @@ pub fn strip(source: &str) -> Result<Stripped, CompileError> {
     let source = source.strip_prefix('\u{feff}').unwrap_or(source);
     let path = Path::new("program.ts");
     let arena = Allocator::default();
-    let parsed = Parser::new(&arena, source, SourceType::ts().with_module(true)).parse();
+    let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
+    let parsed =
+        Parser::new(&arena, source, SourceType::ts().with_module(true)).with_options(options).parse();
     first_error(source, &parsed.diagnostics)?;
     let mut program = parsed.program;
 

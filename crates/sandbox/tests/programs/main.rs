@@ -1,4 +1,8 @@
 //! Programs as their authors meet them.
 
+mod compiling;
 mod context;
+mod isolation;
+mod limits;
 mod support;
+mod values;

@@ -1,0 +1,144 @@
+//! What one run costs, clean state included: `cargo bench -p tidewell-sandbox [-- CASE]`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use serde_json::json;
+use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::program::Code;
+use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
+use tidewell_model::wave::DerivedValue;
+use tidewell_model::{DocId, Json, Name};
+use tidewell_sandbox::{Config, Sandbox};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SOURCES: usize = 5000;
+const ROUNDS: usize = 9;
+const ROUND: Duration = Duration::from_millis(150);
+
+/// The handler or derived value in `small.ts`, how many sources take turns, and how many threads run.
+const CASES: [(&str, usize, usize); 9] = [
+    ("small", 1, 1),
+    ("small", SOURCES, 1),
+    ("small", SOURCES, 8),
+    ("total", 1, 1),
+    ("total", SOURCES, 1),
+    ("touch", 1, 1),
+    ("edit", 1, 1),
+    ("review", 1, 1),
+    ("compute", 1, 1),
+];
+
+fn main() -> anyhow::Result<()> {
+    let start = Instant::now();
+    let sandbox = Sandbox::new(Config::new([0; 32], 8))?;
+    println!("start: {:.1?}", start.elapsed());
+    let source = |variant| include_str!("small.ts").replace("VARIANT = 0", &format!("VARIANT = {variant}"));
+    let codes = (0..SOURCES).map(|variant| sandbox.compile(&source(variant)).map(Arc::new));
+    let codes = codes.collect::<Result<Vec<_>, _>>()?;
+    println!("compile: {:.0?} a source", start.elapsed() / SOURCES as u32);
+    let resident = memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem);
+    println!("resident with {SOURCES} sources: {} MiB", resident >> 20);
+
+    let only = env::args().skip(1).find(|argument| !argument.starts_with('-'));
+    for (entry, sources, threads) in
+        CASES.into_iter().filter(|case| only.as_ref().is_none_or(|it| it == case.0))
+    {
+        let mut rounds: Vec<f64> = thread::scope(|scope| {
+            let (sandbox, codes) = (&sandbox, &codes[..sources]);
+            let spawn =
+                |index| scope.spawn(move || measure(sandbox, codes, entry, index * sources / threads));
+            let workers: Vec<_> = (0..threads).map(spawn).collect();
+            workers.into_iter().flat_map(|worker| worker.join().expect("no run fails")).collect()
+        });
+        rounds.sort_by(f64::total_cmp);
+        let (best, median, worst) = (rounds[0], rounds[rounds.len() / 2], rounds[rounds.len() - 1]);
+        println!(
+            "{entry:8} {sources:4} sources, {threads} threads: {median:7.1} µs ({best:.1} to {worst:.1})"
+        );
+    }
+    Ok(())
+}
+
+/// The mean microseconds for a run, in each round.
+fn measure(sandbox: &Sandbox, codes: &[Arc<Code>], entry: &str, first: usize) -> Vec<f64> {
+    let name = Name::new(entry).expect("a valid name");
+    let event = event(&name);
+    let entry = if entry == "total" { Entry::Derived(&name) } else { Entry::Handler(&event) };
+    let config = &Json::of(&json!({ "doc": "requests/42" }));
+    let mut host = Documents { small: document(500), board: document(50_000) };
+    let mut runner = sandbox.runner();
+    let mut codes = codes.iter().cycle().skip(first);
+    let round = |_| {
+        let (start, mut runs) = (Instant::now(), 0);
+        while start.elapsed() < ROUND {
+            let code = codes.next().expect("it cycles");
+            let mut step =
+                runner.start(RunSpec { space: &name, program: &name, config, code, entry }, &mut host);
+            while let Step::Preempted(run) = step {
+                step = runner.resume(run, &mut host);
+            }
+            assert!(matches!(&step, Step::Finished(output) if output.outcome.is_ok()), "{step:?}");
+            runs += 1;
+        }
+        start.elapsed().as_secs_f64() * 1e6 / f64::from(runs)
+    };
+    (0..ROUNDS).map(round).collect()
+}
+
+fn event(name: &Name) -> Event {
+    Event {
+        id: EventId::Local { space: name.clone(), seq: 1 },
+        seq: 1,
+        program: name.clone(),
+        stream: name.as_str().into(),
+        payload: Json::of(&json!({ "token": 12345, "amount": 99.5, "user": "u17", "memo": "m".repeat(145) })),
+        source: Source::User { user: "u17".into() },
+        key: None,
+        accepted_at: 0,
+        attempt: 1,
+        hops: 0,
+        reply_to: None,
+    }
+}
+
+/// Eight fields, and notes of about 100 bytes up to the size.
+fn document(bytes: usize) -> Json {
+    let note = |n: usize| {
+        let text = format!("note {n} about the plans for the third quarter's end");
+        json!({ "author": format!("user-{n}"), "text": text, "done": n.is_multiple_of(3), "votes": n })
+    };
+    Json::of(&json!({
+        "count": 7, "digest": 3_000_000_000u32, "title": "Travel to the autumn conference", "owner": "user-17",
+        "createdAt": 1_700_000_000_000u64, "amount": 1250.75, "tags": ["travel", "finance", "urgent"],
+        "notes": (0..(bytes - 180) / 104).map(note).collect::<Vec<_>>(),
+    }))
+}
+
+struct Documents {
+    small: Json,
+    board: Json,
+}
+
+impl Host for Documents {
+    fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked> {
+        Ok(Some(Ok(if id.as_str() == "board" { &self.board } else { &self.small }.clone())))
+    }
+
+    fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Option<DerivedValue>>, Blocked> {
+        ids.iter().map(|id| self.get(id)).collect()
+    }
+
+    fn list(&mut self, _: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked> {
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, id: DocId, value: Option<Json>) {
+        if let ("board", Some(value)) = (id.as_str(), value) {
+            self.board = value;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What a deploy accepts and refuses.
+
+use tidewell_model::limits::SOURCE_BYTES;
+
+use crate::support::*;
+
+#[test]
+fn a_bad_source_is_refused_with_its_place() {
+    for (source, words, line) in [
+        ("let a = 1;\nlet b = ;", "Unexpected token", 2),
+        ("let a;\r\n\r\nlet a;", "already been declared", 1),
+        ("\nimport fs from 'node:fs';", "only \"tidewell\"", 2),
+        ("export * from './other';", "only \"tidewell\"", 1),
+        ("\n\nconst load = () => import('tidewell');", "only statically", 3),
+        ("import { other } from 'tidewell'; other();", "other", 1),
+        ("type T = 1;\n\n\nthrow new Error('at the top');", "at the top", 4),
+        ("type T = 1;\n\nconst r = /(/;", "regular expression", 3),
+        ("", "export default", 1),
+        ("export default { handlers: {} }", "no option \"handlers\"", 1),
+        ("export default { on: { a: 1 } }", "must be a function", 1),
+        ("export default { derive: { 'a/b'() {} } }", "not a valid name", 1),
+        ("await new Promise(() => {})", "never settles", 1),
+        ("for (;;);", "CPU time", 1),
+        ("new ArrayBuffer(1e8)", "64 MiB", 1),
+        (&" ".repeat(SOURCE_BYTES + 1), "the limit is", 1),
+    ] {
+        let error = SANDBOX.compile(source).unwrap_err();
+        assert!(
+            error.message.contains(words) && error.line == line && !error.retryable,
+            "{source:.80}: {error:?}"
+        );
+    }
+}
+
+#[test]
+fn typescript_that_leaves_code_behind_works() {
+    let code = compile(
+        "#!/usr/bin/env node
+        import { type Context, program } from 'tidewell';
+        import type { Shared } from './types';
+        namespace Units { export const dozen = 12 }
+        const enum Size { One = 1, Two }
+        abstract class Base { constructor(protected readonly n: number) {} }
+        class Box<T> extends Base { get total() { return this.n! * (Units.dozen as number) } }
+        export default program({ on: { go: (_: Context) => new Box<Shared>(Size.Two).total } } satisfies object);",
+    );
+    assert_eq!(Space::new().handle(&code).outcome, Ok(json("24")));
+}
+
+#[test]
+fn nesting_is_limited_to_256_but_long_chains_are_not_nesting() {
+    let nested = |depth| format!("const a = {}{}; export default {{}}", "[".repeat(depth), "]".repeat(depth));
+    compile(&nested(256));
+    let error = SANDBOX.compile(&nested(257)).unwrap_err();
+    assert!(error.message.contains("256") && error.column == 267, "{error:?}");
+    let chains = format!(
+        "if (!ctx) {{}} {} return ''{}{}",
+        "else if (!ctx) {}".repeat(400),
+        ".trim()".repeat(400),
+        "+1".repeat(400)
+    );
+    assert_eq!(Space::new().result(&chains).len(), 402);
+}
+
+#[test]
+fn no_way_to_nest_takes_the_process_down() {
+    let openers = [
+        "[",
+        "(",
+        "{",
+        "x={a:",
+        "!",
+        "- ",
+        "await ",
+        "new ",
+        "a=>",
+        "a=",
+        "a?a:",
+        "a.",
+        "1+",
+        "a**",
+        "a:",
+        "if(a)",
+        "`${",
+        "f(",
+        "a<",
+        "<T>",
+        "(a=",
+        "async(",
+        "a?(a):",
+        "a as ",
+        "class a extends ",
+        "function f(){",
+    ];
+    let types = ["A<", "()=>", "keyof ", "A extends A?A:"];
+    let starts =
+        openers.map(|opener| ("", opener)).into_iter().chain(types.map(|opener| ("type T=", opener)));
+    for (start, opener) in starts.chain([("/", "(")]) {
+        let source = format!("{start}{}a", opener.repeat((SOURCE_BYTES - 16) / opener.len()));
+        let error = SANDBOX.compile(&source).unwrap_err();
+        assert!(!error.retryable, "{opener}: {error:?}");
+    }
+    assert_eq!(Space::new().result("return 1"), "1");
+}
+
+#[test]
+fn a_large_source_compiles() {
+    let functions: String = (0..9000)
+        .map(|n| format!("function f{n}(a: number) {{ return [a, {n}].map((x) => x + 1) }}\n"))
+        .collect();
+    let code = compile(&format!("{functions} export default {{ on: {{ go: () => f8999(1) }} }}"));
+    assert_eq!(Space::new().handle(&code).outcome, Ok(json("[2,9000]")));
+}

@@ -1,0 +1,129 @@
+//! Runs pause unobserved, and leave nothing behind.
+
+use std::thread;
+
+use tidewell_model::run::{Runner, Step};
+use tidewell_sandbox::{Config, Paused, Sandbox};
+
+use crate::support::*;
+
+fn blocked(space: &mut Space, mut step: Step<Paused>) -> Paused {
+    loop {
+        match step {
+            Step::Blocked(run) => return run,
+            Step::Preempted(run) => step = space.runner.resume(run, &mut space.docs),
+            Step::Finished(output) => panic!("{output:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_read_waits_for_its_load_and_the_run_goes_on_from_there() {
+    let mut space = Space::new();
+    space.docs.loading.insert("a");
+    let step =
+        space.start(&program("ctx.send('p/s'); try { return ctx.get('a') } catch { return 'caught' }"), None);
+    let run = blocked(&mut space, step);
+    let step = space.runner.resume(run, &mut space.docs);
+    let run = blocked(&mut space, step);
+    space.docs.loading.clear();
+    space.put("a", "7");
+    let step = space.runner.resume(run, &mut space.docs);
+    let output = space.finish(step);
+    assert_eq!((output.outcome, output.effects.len()), (Ok(json("7")), 1));
+}
+
+#[test]
+fn a_dropped_run_does_nothing_more_and_its_machine_stays_sound() {
+    let mut space = Space::new();
+    space.docs.loading.insert("a");
+    let waits = program(
+        "const down = (n) => (n ? down(n - 1) : ctx.get('a')); try { down(200) } finally { ctx.set('b', 1) }",
+    );
+    let (rejects, works) = (program("[1].map(() => ctx.reject('no'))"), program("return 1"));
+    for _ in 0..500 {
+        let step = space.start(&waits, None);
+        drop(blocked(&mut space, step));
+        assert!(space.handle(&rejects).outcome.is_err());
+    }
+    assert!(space.docs.values.is_empty());
+    assert_eq!(space.handle(&works).outcome, Ok(json("1")));
+}
+
+#[test]
+fn paused_runs_are_bounded_and_each_keeps_its_own_state() {
+    let mut space = Space::new();
+    space.docs.loading.insert("a");
+    let code =
+        compile("let mine; export default { on: { go(ctx, n) { mine = n; ctx.get('a'); return mine } } }");
+    let mut runs = Vec::new();
+    while space.runner.has_room() {
+        space.event.payload = json(&runs.len().to_string());
+        let step = space.start(&code, None);
+        runs.push(blocked(&mut space, step));
+    }
+    assert!((200..2000).contains(&runs.len()), "{}", runs.len());
+    space.docs.loading.clear();
+    for (index, run) in runs.into_iter().enumerate() {
+        let step = space.runner.resume(run, &mut space.docs);
+        assert_eq!(space.finish(step).outcome, Ok(json(&index.to_string())));
+    }
+    assert!(space.runner.has_room());
+}
+
+#[test]
+fn nothing_reaches_the_next_run_or_another_space() {
+    let code = compile(
+        "let count = 0; const kept = new Map(); const next = (function* () { for (let i = 0; ; ) yield i++ })();
+        export default { on: { go(ctx) {
+            const seen = [count++, kept.size, next.next().value, globalThis.left, [].left, ctx.left, ctx.config.left,
+                Symbol.keyFor(Symbol.for('s')), new Uint8Array(99999).some(Boolean), ctx.space];
+            kept.set(1, 1);
+            globalThis.left = Array.prototype.left = ctx.left = ctx.config.left = ctx.space;
+            new Uint8Array(99999).fill(1);
+            Promise.resolve().then(() => { Object.keys = ctx.get = null });
+            return seen;
+        } } }",
+    );
+    let mut space = Space::new();
+    for tenant in ["one", "one", "two"] {
+        space.name = name(tenant);
+        let clean = format!(r#"[0,0,0,null,null,null,null,"s",false,"{tenant}"]"#);
+        assert_eq!(space.handle(&code).outcome, Ok(json(&clean)));
+        assert_eq!(space.result("return [typeof left, Object.keys({ a: 1 })]"), r#"["undefined",["a"]]"#);
+    }
+}
+
+#[test]
+fn a_module_that_uses_its_event_is_evaluated_for_each() {
+    let code =
+        compile("console.log('up'); const at = await Date.now(); export default { on: { go: () => at } }");
+    let mut space = Space::new();
+    for time in [1, 2] {
+        space.event.accepted_at = time;
+        let output = space.handle(&code);
+        assert_eq!((output.outcome, output.logs.len()), (Ok(json(&time.to_string())), 1));
+    }
+}
+
+#[test]
+fn threads_get_the_right_code_from_a_cache_that_is_too_small() {
+    let source = |n: usize| {
+        format!(
+            "const big = Array({}).fill({n}); export default {{ on: {{ go: () => big.pop() }} }}",
+            1 << (n % 20)
+        )
+    };
+    let codes: Vec<_> = (0..60).map(|n| compile(&source(n))).collect();
+    let sandbox = Sandbox::new(Config { code_cache_bytes: 400 << 10, ..Config::new([1; 32], 3) }).unwrap();
+    thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let mut space = Space { runner: sandbox.runner(), ..Space::new() };
+                for (n, code) in codes.iter().enumerate().cycle().take(180) {
+                    assert_eq!(space.handle(code).outcome, Ok(json(&n.to_string())));
+                }
+            });
+        }
+    });
+}

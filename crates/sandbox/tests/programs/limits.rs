@@ -1,0 +1,125 @@
+//! The limits of one run.
+
+use std::time::Duration;
+
+use tidewell_model::EventErrorCode::LimitExceeded;
+use tidewell_model::limits::HOPS;
+use tidewell_model::run::{Runner, Step};
+
+use crate::support::*;
+
+/// The run fails for a limit that its error names, no `catch` or `finally` runs, and the next run is sound.
+#[track_caller]
+fn assert_stopped(body: &str, limit: &str) {
+    let mut space = Space::new();
+    let error = space.error(&format!("try {{ {body} }} finally {{ ctx.set('after', 1) }}"));
+    assert!(error.code == LimitExceeded && error.message.contains(limit), "{body}: {error:?}");
+    assert!(!space.docs.values.contains_key("after"), "{body}");
+    assert_eq!(space.result("return [1, 2].map((n) => n * 2)"), "[2,4]");
+}
+
+#[test]
+fn loops_in_the_program_and_in_the_engine_run_out_of_time() {
+    for body in [
+        "for (;;) try { for (;;); } catch {}",
+        "new Array(2 ** 32 - 1).join('')",
+        "Array.prototype.indexOf.call({ length: 2 ** 53 - 1 }, 1)",
+        "'a'.repeat(1e7).indexOf('a'.repeat(1e5) + 'b')",
+        "/(a+)+$/.test('a'.repeat(64) + 'b')",
+        "for (;;) new Promise(() => { for (;;); })",
+        "for (;;) (async function* () { for (;;); })().next()",
+        "for (;;) ctx.get('a')",
+    ] {
+        assert_stopped(body, "CPU time");
+    }
+    for body in
+        ["return { then() { for (;;); } }", "const again = () => void Promise.resolve().then(again); again()"]
+    {
+        assert!(Space::new().error(body).message.contains("CPU time"), "{body}");
+    }
+}
+
+#[test]
+fn memory_bombs_are_stopped() {
+    for body in [
+        "const all = []; for (;;) try { all.push(new Uint8Array(1 << 20)) } catch {}",
+        "new ArrayBuffer(65 << 20)",
+        "'x'.repeat(1 << 29)",
+        "let v = ['x'.repeat(9999)]; for (let i = 0; i < 40; i++) v = [v, v]; ctx.set('a', v)",
+    ] {
+        assert_stopped(body, "64 MiB");
+    }
+    assert_eq!(Space::new().result("return new Uint8Array(60 << 20).fill(1).length >> 20"), "60");
+}
+
+#[test]
+fn garbage_does_not_count_as_memory() {
+    let body =
+        "for (let i = 0; i < 2000; i++) { const o = { bytes: new ArrayBuffer(1e5) }; o.self = o } return 1";
+    assert_eq!(Space::new().result(body), "1");
+}
+
+#[test]
+fn deep_recursion_fails_the_run_alone() {
+    let mut space = Space::new();
+    for body in [
+        "(function down() { down() })()",
+        "const o = { get a() { return this.a } }; o.a",
+        "const o = { toJSON() { ctx.set('a', o) } }; ctx.set('a', o)",
+        "JSON.parse('['.repeat(1e6))",
+        "let v = []; for (let i = 0; i < 1e5; i++) v = [v]; v.flat(Infinity)",
+        "let p = {}; for (let i = 0; i < 1e5; i++) p = new Proxy(p, {}); p.a",
+        "eval('('.repeat(1e6))",
+    ] {
+        assert_eq!(space.error(body).code, LimitExceeded, "{body}");
+    }
+    assert_eq!(space.result("const down = (n) => n && down(n - 1) + 1; return down(1000)"), "1000");
+}
+
+#[test]
+fn counts_and_sizes_hold_exactly() {
+    let cases = [
+        ("ctx.getMany(Array.from({ length: N }, (_, i) => 'd' + i))", 100_000, "documents read"),
+        ("for (let i = 0; i < N; i++) ctx.delete('d' + i)", 10_000, "documents written"),
+        ("for (let i = 0; i < N; i++) ctx.send('p/s', i)", 10_000, "effects"),
+        ("ctx.set('a', 'x'.repeat(N))", (1 << 20) - 2, "1048576 bytes"),
+        ("ctx.send('p/s', 'x'.repeat(N))", (256 << 10) - 2, "262144 bytes"),
+        ("for (let i = 0; i < N; i++) ctx.set('d' + i, 'x'.repeat(1e6))", 8, "bytes of output"),
+        ("let v = 0; for (let i = 0; i < N; i++) v = [v]; ctx.set('a', v)", 64, "limit of 64"),
+    ];
+    for (body, most, limit) in cases {
+        Space::new().result(&body.replace('N', &most.to_string()));
+        assert_stopped(&body.replace('N', &(most + 1).to_string()), limit);
+    }
+    let large = program("return 'x'.repeat(300_000)");
+    assert_eq!(Space::new().handle(&large).outcome.unwrap_err().code, LimitExceeded);
+    assert!(Space::new().derive(&large).outcome.is_ok());
+}
+
+#[test]
+fn one_document_counts_once_however_often_it_is_used() {
+    let body = "const text = 'x'.repeat(1000); for (let i = 0; i < 11_000; i++) ctx.set('a', text);
+        for (let i = 0; i < 11; i++) ctx.getMany(Array(10_000).fill('b'))";
+    assert_eq!(Space::new().result(body), "null");
+}
+
+#[test]
+fn a_chain_of_events_ends_unless_it_waits() {
+    let mut space = Space::new();
+    space.event.hops = HOPS - 1;
+    space.result("ctx.send('p/s')");
+    space.event.hops = HOPS;
+    space.result("ctx.send('p/s', 1, { delayMs: 1000 })");
+    assert_eq!(space.error("ctx.send('p/s', 1, { delayMs: 999 })").code, LimitExceeded);
+}
+
+#[test]
+fn a_long_run_gives_way_and_time_spent_paused_is_free() {
+    let mut space = Space::new();
+    let step = space.start(&program("while (!ctx.get('stop')); return 1"), None);
+    let Step::Preempted(run) = step else { panic!("{step:?}") };
+    std::thread::sleep(Duration::from_millis(1100));
+    let step = space.runner.resume(run, &mut space.docs);
+    space.put("stop", "true");
+    assert_eq!(space.finish(step).outcome, Ok(json("1")));
+}
