@@ -11,7 +11,9 @@ mod folder;
 mod key;
 mod layers;
 mod log;
+#[cfg_attr(feature = "fjall", path = "fjall.rs")]
 mod rocks;
+#[cfg_attr(feature = "fjall", allow(dead_code))]
 mod tuning;
 mod worker;
 mod write_back;
