@@ -1,12 +1,24 @@
 // The guest's entry points, and its one way out. The engine is included, not linked, because moving
 // values quickly needs its internals.
 
+#include "quickjs.h"
+
+// The engine has data properties whose value is made on first use, and no free kind of them. This
+// renames the function of one kind where it is defined, and leaves its name in the table to views.
+static JSValue js_bytecode_autoinit(JSContext *, JSObject *, JSAtom, void *);
+#define js_bytecode_autoinit(...) engine_bytecode_autoinit(__VA_ARGS__)
 #include "quickjs.c"
+#undef js_bytecode_autoinit
 
 #include "abi.h"
 
 static JSRuntime *rt;
 static JSContext *ctx;
+
+// Tells a view's number from the engine's own small ones.
+#define VIEW_BIT 0x80000000u
+
+static JSValue checked(JSValue value);
 
 #include "tape_in.h"
 #include "tape_out.h"
@@ -58,6 +70,12 @@ static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValue
     JSValue thrown = JS_Call(ctx, hooks[HookRaise], JS_UNDEFINED, 1, vc(&value));
     JS_FreeValue(ctx, value);
     return thrown;
+}
+
+static JSValue js_bytecode_autoinit(JSContext *realm, JSObject *object, JSAtom key, void *opaque) {
+    if (!((uintptr_t)opaque & VIEW_BIT)) return engine_bytecode_autoinit(realm, object, key, opaque);
+    JSValue number = js_int32((uintptr_t)opaque & ~VIEW_BIT);
+    return call_host(ctx, JS_UNDEFINED, 1, vc(&number), CallOpenView);
 }
 
 // `host(Call.Get)` in the prelude: a function that makes that call.

@@ -16,7 +16,8 @@ static inline JSValue take_string(const uint8_t **at, uint8_t tag) {
 }
 
 // Not JS_NewAtomLen, which confuses UTF-8 with Latin-1 keys of the same bytes.
-static JSAtom take_key(const uint8_t **at) {
+static JSAtom take_key(const uint8_t **at, int *flags) {
+    *flags = *(*at)++ ? JS_PROP_C_W_E | JS_PROP_AUTOINIT : JS_PROP_C_W_E;
     uint8_t tag = *(*at)++;
     return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
 }
@@ -29,9 +30,10 @@ static JSShape *take_shape(const uint8_t **at) {
     js_shape_hash_unlink(rt, shape);
     shape->is_hashed = false;
     for (uint32_t i = 0; i < count; i++) {
-        JSAtom key = take_key(at);
-        add_shape_property(ctx, &shape, NULL, key, JS_PROP_C_W_E);
-        shape->hash = shape_hash(rt, shape->hash, key, JS_PROP_C_W_E);
+        int flags;
+        JSAtom key = take_key(at, &flags);
+        add_shape_property(ctx, &shape, NULL, key, flags);
+        shape->hash = shape_hash(rt, shape->hash, key, flags);
         JS_FreeAtom(ctx, key);
     }
     // Only a hashed shape may be shared.
@@ -40,23 +42,33 @@ static JSShape *take_shape(const uint8_t **at) {
     return shape;
 }
 
-static JSValue take_loose_object(const uint8_t **at, uint32_t count, JSValue *values) {
-    JSValue object = JS_NewObject(ctx);
+static JSValue take_loose_object(const uint8_t **at, uint32_t count, const JSProperty *values) {
+    JSValue value = JS_NewObject(ctx);
+    JSObject *object = JS_VALUE_GET_OBJ(value);
     for (uint32_t i = 0; i < count; i++) {
-        JSAtom key = take_key(at);
-        JS_DefinePropertyValue(ctx, object, key, values[i], JS_PROP_C_W_E);
+        int flags;
+        JSAtom key = take_key(at, &flags);
+        JSProperty *place;
+        JSShapeProperty *earlier = find_own_property(&place, object, key);
+        if (earlier) {
+            js_shape_prepare_update(ctx, object, &earlier);
+            free_property(rt, place, earlier->flags);
+            earlier->flags = flags;
+        } else {
+            place = add_property(ctx, object, key, flags);
+        }
+        *place = values[i];
         JS_FreeAtom(ctx, key);
     }
-    return object;
+    return value;
 }
 
 // A tape starts with the most values that it holds at once. `last` gets the tag that ends it.
-// Running out of memory stops the guest, so only an integer with too many digits can throw.
+// It never throws: running out of memory, or an integer with too many digits, ends the run.
 static JSValue read_tape(const uint8_t *at, uint8_t *last) {
     static JSShape *shapes[SHAPE_SLOTS];
     static_assert(SHAPE_SLOTS <= 64 && sizeof(JSProperty) == sizeof(JSValue), "");
     uint64_t used_slots = 0;
-    bool threw = false;
     JSValue *stack = js_malloc(ctx, take_word(&at) * sizeof(JSValue)), *top = stack;
     for (;;) {
         uint8_t tag = *at++;
@@ -73,10 +85,13 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             break;
         case TagLatin1:
         case TagUtf8: value = take_string(&at, tag); break;
-        case TagBigInt:
-            value = JS_StringToBigInt(ctx, take_string(&at, TagLatin1));
-            threw |= JS_IsException(value);
+        case TagBigInt: value = checked(JS_StringToBigInt(ctx, take_string(&at, TagLatin1))); break;
+        case TagView: {
+            JSProperty view = {.u.init = {(uintptr_t)JS_DupContext(ctx) | JS_AUTOINIT_ID_BYTECODE}};
+            view.u.init.opaque = (void *)(uintptr_t)(take_word(&at) | VIEW_BIT);
+            value = view.u.value;
             break;
+        }
         case TagArray: {
             uint32_t count = take_word(&at);
             value = JS_NewArrayFrom(ctx, count, top -= count);
@@ -97,7 +112,7 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
         }
         case TagLooseObject: {
             uint32_t count = take_word(&at);
-            value = take_loose_object(&at, count, top -= count);
+            value = take_loose_object(&at, count, (JSProperty *)(top -= count));
             break;
         }
         default:
@@ -105,9 +120,7 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             value = top[-1];
             js_free(ctx, stack);
             for (; used_slots; used_slots &= used_slots - 1) js_free_shape(rt, shapes[ctz64(used_slots)]);
-            if (!threw) return value;
-            JS_FreeValue(ctx, value);
-            return JS_EXCEPTION;
+            return value;
         }
         *top++ = value;
     }

@@ -62,12 +62,33 @@ static int put_elements(JSValueConst array, const Parent *self) {
     return Written;
 }
 
+// An unopened view can go back as its text, unless a toJSON would apply to something in it.
+static bool put_view(JSProperty *property) {
+    uintptr_t number = (uintptr_t)property->u.init.opaque;
+    if (js_autoinit_get_id(property) != JS_AUTOINIT_ID_BYTECODE || !(number & VIEW_BIT)) return false;
+    JSObject *base = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
+    static const JSClassID classes[] = {JS_CLASS_OBJECT, JS_CLASS_ARRAY, JS_CLASS_BIG_INT};
+    for (size_t i = 0; i < countof(classes); i++) {
+        JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[classes[i]]);
+        if (find_own_property1(prototype, JS_ATOM_toJSON)) return false;
+        if (prototype != base && prototype->shape->proto != base) return false;
+    }
+    *(Word *)put(TagView, 4) = number & ~VIEW_BIT;
+    return true;
+}
+
 // Goes in the order in which the keys were added, which the language hides for integer-like keys.
 static int put_properties(JSValueConst value, const Parent *self) {
     JSObject *object = self->object;
     put(TagObject, 0);
-    // Holding a shared shape freezes it, whatever a getter or toJSON does to the object meanwhile.
-    JSShape *shape = object->shape->is_hashed ? js_dup_shape(object->shape) : js_clone_shape(ctx, object->shape);
+    // The engine copies a shared shape before changing it, so this one stays as it is whatever a getter
+    // or toJSON does to the object. Only hashed shapes may be shared, and any hash will do.
+    JSShape *shape = js_dup_shape(object->shape);
+    if (!shape->is_hashed) {
+        shape->is_hashed = true;
+        shape->hash = (uintptr_t)shape * 0x9E3779B1u;
+        js_shape_hash_link(rt, shape);
+    }
     int status = Written;
     for (int i = 0; i < shape->prop_count && !status; i++) {
         JSShapeProperty *property = &get_shape_prop(shape)[i];
@@ -75,8 +96,10 @@ static int put_properties(JSValueConst value, const Parent *self) {
         if (key == JS_ATOM_NULL || !(property->flags & JS_PROP_ENUMERABLE)) continue;
         if (JS_AtomGetKind(ctx, key) != JS_ATOM_KIND_STRING) continue;
         put_key(key);
-        bool direct = object->shape == shape && !(property->flags & JS_PROP_TMASK);
-        status = put_value(direct ? js_dup(object->prop[i].u.value) : JS_GetProperty(ctx, value, key), key, self);
+        int kind = object->shape == shape ? property->flags & JS_PROP_TMASK : JS_PROP_GETSET;
+        if (kind == JS_PROP_AUTOINIT && put_view(&object->prop[i])) continue;
+        JSValue member = kind == JS_PROP_NORMAL ? js_dup(object->prop[i].u.value) : JS_GetProperty(ctx, value, key);
+        status = put_value(member, key, self);
     }
     js_free_shape(rt, shape);
     if (!status) put(TagEnd, 0);

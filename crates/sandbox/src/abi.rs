@@ -72,10 +72,13 @@ numbered! {
         Array,
         /// To the guest, with the slot of its keys.
         Object,
-        /// To the guest: a slot, a count and that many distinct strings.
+        /// To the guest: a slot, a count and that many distinct strings, each after a byte that says
+        /// whether its value is a view.
         Keys,
-        /// To the guest: an object in which a key repeats, with a count and that many strings.
+        /// To the guest: an object in which a key repeats, with a count and that many keys.
         LooseObject,
+        /// The number of a property's value that is still text on the host.
+        View,
         End,
         /// Ends a tape to the guest whose value describes an error to throw.
         Throw,
@@ -112,6 +115,7 @@ numbered! {
         List,
         NextId,
         NextValue,
+        OpenView,
         Set,
         Delete,
         Send,

@@ -47,6 +47,8 @@ pub struct Letters {
     pub slice_end: Option<Instant>,
     /// How far the guest's memory has grown beyond its initial size.
     pub grown_bytes: usize,
+    /// What the host kept for the run when it last asked a question.
+    pub held_bytes: usize,
 }
 
 impl Letters {

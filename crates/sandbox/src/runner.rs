@@ -75,7 +75,8 @@ impl SandboxRunner {
     }
 
     fn claim_for(&self, run: &Paused) -> Claim {
-        let bytes = PAUSED_RUN_BYTES + run.mailbox.lock().grown_bytes;
+        let letters = run.mailbox.lock();
+        let bytes = PAUSED_RUN_BYTES + letters.grown_bytes + letters.held_bytes;
         self.paused_bytes.fetch_add(bytes, Relaxed);
         Claim { total: self.paused_bytes.clone(), bytes }
     }

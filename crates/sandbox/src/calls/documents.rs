@@ -28,27 +28,10 @@ impl Documents {
         }
     }
 
-    pub fn next_value(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-        match self.answered.next() {
-            None | Some((_, None)) => Ok(()),
-            Some((_, Some(Ok(value)))) => put_json(reply, &value),
-            Some((_, Some(Err(error)))) if error.code == EventErrorCode::LoadFailed => {
-                Err(Refusal::Fail(error))
-            }
-            Some((id, Some(Err(error)))) => Err(Refusal::Raise(Json::of(
-                &serde_json::json!({ "message": error.message, "code": error.code, "id": id }),
-            ))),
-        }
-    }
-
-    fn count_read(&mut self, id: &DocId) -> Result<(), Refusal> {
-        self.read.insert(id.clone());
-        within(self.read.len(), RUN_READS, "documents read")
-    }
-
     fn id_to_read(&mut self, args: &mut Arguments<'_>) -> Result<DocId, Refusal> {
         let id = DocId::new(&args.string("a document id")?)?;
-        self.count_read(&id)?;
+        self.read.insert(id.clone());
+        within(self.read.len(), RUN_READS, "documents read")?;
         Ok(id)
     }
 }
@@ -61,7 +44,7 @@ impl Run {
     ) -> Result<(), Refusal> {
         let id = self.documents.id_to_read(args)?;
         self.ask(Question::Get(id)).await;
-        self.documents.next_value(reply)
+        self.next_value(reply)
     }
 
     pub(super) async fn get_many(
@@ -96,22 +79,36 @@ impl Run {
             return Ok(());
         }
         let query = ListQuery { prefix, after, limit: Some(limit), reverse: args.skip(Tag::True) };
-        let entries = mailbox::ask(&self.mailbox, Question::List(query)).await;
-        entries.iter().try_for_each(|(id, _)| self.documents.count_read(id))?;
-        reply.int(entries.len() as i32);
-        self.documents.answered = entries.into_iter();
-        Ok(())
+        self.ask(Question::List(query)).await;
+        let Documents { read, answered, .. } = &mut self.documents;
+        read.extend(answered.as_slice().iter().map(|(id, _)| id.clone()));
+        reply.int(answered.len() as i32);
+        within(read.len(), RUN_READS, "documents read")
+    }
+
+    pub(super) fn next_value(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        match self.documents.answered.next() {
+            None | Some((_, None)) => Ok(()),
+            Some((_, Some(Ok(value)))) => put_json(reply, value, &mut self.views),
+            Some((_, Some(Err(error)))) if error.code == EventErrorCode::LoadFailed => {
+                Err(Refusal::Fail(error))
+            }
+            Some((id, Some(Err(error)))) => Err(Refusal::Raise(Json::of(
+                &serde_json::json!({ "message": error.message, "code": error.code, "id": id }),
+            ))),
+        }
     }
 
     async fn ask(&mut self, question: Question) {
+        self.mailbox.lock().held_bytes = self.output_bytes + self.views.held_bytes();
         self.documents.answered = mailbox::ask(&self.mailbox, question).await.into_iter();
     }
 
     pub(super) fn set(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
         self.job.event("ctx.set")?;
         let id = DocId::writable(&args.string("a document id")?)?;
-        let Some(value) =
-            args.json(Bound { what: &format_args!("the document {id:?}"), max_bytes: DOC_BYTES })?
+        let Some(value) = args
+            .json(Bound { what: &format_args!("the document {id:?}"), max_bytes: DOC_BYTES }, &self.views)?
         else {
             let message = format!("the document {id:?} cannot be set to undefined; ctx.delete removes one");
             return Err(Refusal::fail(EventErrorCode::InvalidValue, message));

@@ -8,7 +8,7 @@ use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
 
 use super::{Refusal, Run, short_text, within};
 use crate::abi::Tag;
-use crate::value::{Arguments, Bound};
+use crate::value::{Arguments, Bound, Views};
 
 /// Of a request's URL and headers together.
 const REQUEST_HEAD_BYTES: usize = 32 << 10;
@@ -20,8 +20,9 @@ impl Run {
     pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
         let hops = self.job.event("ctx.send")?.hops;
         let (target, program, stream) = self.address(&args.string("an address")?)?;
-        let payload =
-            args.json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES })?.unwrap_or(Json::NULL);
+        let payload = args
+            .json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES }, &self.views)?
+            .unwrap_or(Json::NULL);
         let delay_ms =
             args.optional(|args| args.amount("`delayMs`"))?.map_or(0, |delay| delay.ceil() as Millis);
         let key = args.optional(|args| short_text(args, "`key`"))?;
@@ -48,7 +49,7 @@ impl Run {
         let url = head.url(args)?;
         let method = args.optional(|args| head.token(args, "`method`"))?;
         let mut headers = args.array("`headers`", |args| head.header(args))?;
-        let body = args.optional(|args| body(args, &mut headers))?;
+        let body = args.optional(|args| body(args, &mut headers, &self.views))?;
         let reply_to = self.reply_to(args)?;
         if hops >= HOPS && reply_to.is_some() {
             return Err(too_many_hops());
@@ -83,7 +84,7 @@ impl Run {
                 "`replyTo` must name a stream of this program, not {shown:?}"
             )));
         };
-        let context = args.json(Bound { what: &"`context`", max_bytes: PAYLOAD_BYTES })?;
+        let context = args.json(Bound { what: &"`context`", max_bytes: PAYLOAD_BYTES }, &self.views)?;
         Ok(Some(ReplyTo { stream: stream.clone(), context }))
     }
 
@@ -106,7 +107,11 @@ fn context_bytes(reply_to: &Option<ReplyTo>) -> usize {
 }
 
 /// A string is sent as it is, and any other value as JSON.
-fn body(args: &mut Arguments<'_>, headers: &mut Vec<(Text, MaybeSecret)>) -> Result<String, Refusal> {
+fn body(
+    args: &mut Arguments<'_>,
+    headers: &mut Vec<(Text, MaybeSecret)>,
+    views: &Views,
+) -> Result<String, Refusal> {
     if args.is_string() {
         let text = args.string("`body`")?;
         within(text.len(), PAYLOAD_BYTES, "bytes in the body of a request")?;
@@ -115,7 +120,10 @@ fn body(args: &mut Arguments<'_>, headers: &mut Vec<(Text, MaybeSecret)>) -> Res
     if !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("content-type")) {
         headers.push(("content-type".into(), MaybeSecret::Plain("application/json".into())));
     }
-    Ok(args.json(Bound { what: &"`body`", max_bytes: PAYLOAD_BYTES })?.unwrap_or(Json::NULL).to_string())
+    Ok(args
+        .json(Bound { what: &"`body`", max_bytes: PAYLOAD_BYTES }, views)?
+        .unwrap_or(Json::NULL)
+        .to_string())
 }
 
 /// Reads the parts of a request's head, which must stay the text that they are, and counts their bytes.

@@ -22,7 +22,7 @@ use tidewell_model::{ApiError, EventError, EventErrorCode, Json, Name};
 use crate::abi::{Call, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
-use crate::value::{Arguments, Bound, Reply};
+use crate::value::{Arguments, Bound, Reply, Views};
 
 const MESSAGE_BYTES: usize = 4096;
 
@@ -116,6 +116,7 @@ pub struct Run {
     result: Option<Json>,
     output_bytes: usize,
     documents: documents::Documents,
+    views: Views,
     effects: Vec<Effect>,
     ambient: ambient::Ambient,
 }
@@ -131,6 +132,7 @@ impl Run {
             result: None,
             output_bytes: 0,
             documents: Default::default(),
+            views: Views::default(),
             effects: Vec::new(),
             ambient: ambient::Ambient::new(secret),
         }
@@ -177,7 +179,7 @@ impl Run {
             }
         };
         let mut reply = Reply::new(tape);
-        let is_written = reply.json(thrown.as_bytes()).is_some();
+        let is_written = reply.json(&thrown.into_bytes(), &mut self.views).is_some();
         reply.close(Tag::Throw);
         is_written
     }
@@ -195,13 +197,14 @@ impl Run {
             Call::NoHandler => return Err(self.no_handler()),
             Call::Space => reply.string(&self.job.space),
             Call::Program => reply.string(&self.job.program),
-            Call::Config => put_json(reply, &self.job.config)?,
-            Call::Event => put_json(reply, &ambient::describe(self.job.event("ctx.event")?))?,
+            Call::Config => put_json(reply, self.job.config.clone(), &mut self.views)?,
+            Call::Event => put_json(reply, ambient::describe(self.job.event("ctx.event")?), &mut self.views)?,
             Call::Get => self.get(args, reply).await?,
             Call::GetMany => self.get_many(args, reply).await?,
             Call::List => self.list(args, reply).await?,
             Call::NextId => self.documents.next_id(reply),
-            Call::NextValue => self.documents.next_value(reply)?,
+            Call::NextValue => self.next_value(reply)?,
+            Call::OpenView => self.open_view(args, reply)?,
             Call::Set => self.set(args)?,
             Call::Delete => self.delete(args)?,
             Call::Send => self.send(args)?,
@@ -218,12 +221,12 @@ impl Run {
     }
 
     /// `[section, key, payload]`, with the section as its index in `run.js`.
-    fn begin(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+    fn begin(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         match &self.job.task {
             Task::Handle(event) => {
                 reply.int(if event.source == Source::Change { 2 } else { 0 });
                 reply.string(&event.stream);
-                put_json(reply, &event.payload)?;
+                put_json(reply, event.payload.clone(), &mut self.views)?;
                 reply.array(3);
             }
             Task::Derive(name) => {
@@ -236,12 +239,18 @@ impl Run {
         Ok(())
     }
 
+    fn open_view(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        let Some(view) = self.views.get(args.amount("a view")? as usize) else { return Ok(()) };
+        put_json(reply, Json::from_compact(view.text.clone()), &mut self.views)
+    }
+
     fn set_result(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
-        self.result = args.json(match self.job.task {
+        let bound = match self.job.task {
             Task::Handle(_) => Bound { what: &"the result", max_bytes: PAYLOAD_BYTES },
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
             Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
-        })?;
+        };
+        self.result = args.json(bound, &self.views)?;
         self.add_output(self.result.as_ref().map_or(0, Json::byte_len))
     }
 
@@ -275,7 +284,8 @@ impl Run {
     fn rejection(&self, args: &mut Arguments<'_>) -> Result<Box<EventError>, Refusal> {
         self.job.event("ctx.reject")?;
         let reason = short_text(args, "the code of a rejection")?;
-        let data = args.json(Bound { what: &"the data of the rejection", max_bytes: PAYLOAD_BYTES })?;
+        let data =
+            args.json(Bound { what: &"the data of the rejection", max_bytes: PAYLOAD_BYTES }, &self.views)?;
         let error = EventError::new(EventErrorCode::Rejected, format!("rejected: {reason}"));
         Ok(Box::new(EventError { reason: Some(reason), data, ..error }))
     }
@@ -301,7 +311,7 @@ fn short_text(args: &mut Arguments<'_>, what: &str) -> Result<tidewell_model::Te
     Ok(text.into())
 }
 
-fn put_json(reply: &mut Reply<'_>, json: &Json) -> Result<(), Refusal> {
+fn put_json(reply: &mut Reply<'_>, json: Json, views: &mut Views) -> Result<(), Refusal> {
     let malformed = || Refusal::fail(EventErrorCode::InvalidValue, "a stored value is malformed".into());
-    reply.json(json.as_bytes()).ok_or_else(malformed)
+    reply.json(&json.into_bytes(), views).ok_or_else(malformed)
 }

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use tidewell_model::ids::excerpt;
 use tidewell_model::{EventErrorCode, Json};
 
-use super::MAX_EXACT_INTEGER;
+use super::{MAX_EXACT_INTEGER, Views};
 use crate::abi::{Tag, VALUE_NESTING};
 use crate::calls::Refusal;
 
@@ -28,6 +28,7 @@ enum Item<'a> {
     Float(f64),
     BigInt(&'a [u8]),
     Text(Units<'a>),
+    View(u32),
     /// One that has no more to it than its tag.
     Mark(Tag),
 }
@@ -115,12 +116,12 @@ impl<'a> Arguments<'a> {
     }
 
     /// `None` for `undefined`, a function or a symbol.
-    pub fn json(&mut self, bound: Bound<'_>) -> Result<Option<Json>, Refusal> {
+    pub fn json(&mut self, bound: Bound<'_>, views: &Views) -> Result<Option<Json>, Refusal> {
         if self.tape.is_empty() || self.skip(Tag::Undefined) {
             return Ok(None);
         }
         let out = Vec::with_capacity(self.tape.len().min(bound.max_bytes));
-        let mut renderer = Renderer { arguments: self, out, max_bytes: bound.max_bytes };
+        let mut renderer = Renderer { arguments: self, views, out, max_bytes: bound.max_bytes };
         match renderer.value(0) {
             // The text may be kept for long, so it gives back the room that it does not need.
             Ok(()) => Ok(Some(Json::from_compact(renderer.out.into_boxed_slice()))),
@@ -134,6 +135,7 @@ impl<'a> Arguments<'a> {
         Some(match Tag::from_number(tag.into())? {
             Tag::Int => Item::Int(i32::from_le_bytes(self.bytes()?)),
             Tag::Float => Item::Float(f64::from_le_bytes(self.bytes()?)),
+            Tag::View => Item::View(u32::from_le_bytes(self.bytes()?)),
             Tag::BigInt => Item::BigInt(self.counted()?),
             Tag::Latin1 => Item::Text(Units::Latin1(self.counted()?)),
             Tag::Utf16 => Item::Text(Units::Utf16(self.counted()?)),
@@ -193,6 +195,7 @@ impl Flaw {
 
 struct Renderer<'r, 'a> {
     arguments: &'r mut Arguments<'a>,
+    views: &'r Views,
     out: Vec<u8>,
     max_bytes: usize,
 }
@@ -207,6 +210,7 @@ impl Renderer<'_, '_> {
                 self.out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes())
             }
             Some(Item::Float(number)) => self.float(number)?,
+            Some(Item::View(number)) => self.view(number, depth)?,
             Some(Item::BigInt(digits)) if is_integer(digits) => self.out.extend_from_slice(digits),
             Some(Item::Mark(Tag::Null | Tag::Undefined)) => self.out.extend(b"null"),
             Some(Item::Mark(Tag::True)) => self.out.extend(b"true"),
@@ -222,6 +226,17 @@ impl Renderer<'_, '_> {
             _ => return Err(Flaw::not_json("an unknown value")),
         }
         if self.out.len() > self.max_bytes { Err(Box::new(Flaw::TooLarge)) } else { Ok(()) }
+    }
+
+    fn view(&mut self, number: u32, depth: usize) -> Rendered {
+        let view = self.views.get(number as usize).ok_or_else(|| Flaw::not_json("an unknown view"))?;
+        if depth + view.nesting > VALUE_NESTING {
+            return Err(Box::new(Flaw::TooDeep));
+        }
+        // With room for what follows, so that a few more fields do not move all of this again.
+        self.out.reserve(view.text.len() + self.arguments.tape.len());
+        self.out.extend_from_slice(&view.text);
+        Ok(())
     }
 
     fn array(&mut self, depth: usize) -> Rendered {

@@ -2,10 +2,13 @@
 //! builds or walks values, by way of a tape whose format `abi::Tag` gives.
 
 mod from_guest;
+mod scan;
 mod to_guest;
+mod views;
 
 pub use from_guest::{Arguments, Bound};
 pub use to_guest::Reply;
+pub use views::Views;
 
 /// A double holds every integer up to this one. Those beyond it are `BigInt`s.
 const MAX_EXACT_INTEGER: u64 = 1 << 53;

@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::MAX_EXACT_INTEGER;
+use super::scan::{container_end, string_end};
+use super::views::{MIN_VIEW_BYTES, View, Views};
 use crate::abi::{SHAPE_SLOTS, Tag, VALUE_NESTING};
 
 /// The system wraps users' values, as in a reply's `{ context, result }`.
@@ -55,9 +59,13 @@ impl<'a> Reply<'a> {
     }
 
     /// `None` if the text is not compact JSON, which the system never stores.
-    pub fn json(&mut self, text: &[u8]) -> Option<()> {
+    pub fn json(&mut self, text: &Bytes, views: &mut Views) -> Option<()> {
         let mut parser = Parser {
             reply: self,
+            views,
+            source: text,
+            unheld_bytes: text.len(),
+            small_until: 0,
             text,
             at: 0,
             keys: Vec::with_capacity(32),
@@ -93,14 +101,26 @@ struct Quoted<'t> {
     is_plain: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Key<'t> {
+    name: Quoted<'t>,
+    has_view: bool,
+}
+
 struct Parser<'r, 'a, 't> {
     reply: &'r mut Reply<'a>,
+    views: &'r mut Views,
+    source: &'t Bytes,
+    /// The text's length, until a view holds it.
+    unheld_bytes: usize,
+    /// Up to here the text lies in a container that was too small for a view.
+    small_until: usize,
     text: &'t [u8],
     at: usize,
     /// The keys so far of all the objects that are open.
-    keys: Vec<Quoted<'t>>,
+    keys: Vec<Key<'t>>,
     /// The keys in each of the guest's slots, so that objects of one kind send them once.
-    shapes: Vec<Vec<Quoted<'t>>>,
+    shapes: Vec<Vec<Key<'t>>>,
     next_slot: usize,
 }
 
@@ -149,10 +169,11 @@ impl<'t> Parser<'_, '_, 't> {
     fn object(&mut self, depth: usize) -> Option<()> {
         let first = self.keys.len();
         let count = self.members(b'}', |parser| {
-            let key = parser.quoted()?;
-            parser.keys.push(key);
+            let name = parser.quoted()?;
             parser.at += 1;
-            parser.value(depth + 1)
+            let has_view = parser.property(depth + 1)?;
+            parser.keys.push(Key { name, has_view });
+            Some(())
         })?;
         let keys = &self.keys[first..];
         if let Some(slot) = self.shapes.iter().position(|shape| shape == keys) {
@@ -178,8 +199,53 @@ impl<'t> Parser<'_, '_, 't> {
         Some(())
     }
 
+    /// Reads a property's value, and returns whether it became a view.
+    fn property(&mut self, depth: usize) -> Option<bool> {
+        let start = self.at;
+        let rest = self.text.get(start..)?;
+        match *rest.first()? {
+            _ if !self.views.has_room() => {}
+            b'"' => {
+                let string = self.quoted()?;
+                if string.text.len() >= MIN_VIEW_BYTES {
+                    return Some(self.view(start, 0));
+                }
+                self.write_string(string)?;
+                self.reply.replace(0);
+                return Some(false);
+            }
+            b'{' | b'[' if start >= self.small_until && rest.len() >= MIN_VIEW_BYTES => {
+                let (end, nesting) = container_end(self.text, start)?;
+                if end - start >= MIN_VIEW_BYTES {
+                    self.at = end;
+                    return Some(self.view(start, nesting));
+                }
+                self.small_until = end;
+            }
+            b'-' | b'0'..=b'9' if may_be_respelt(number_text(rest)) => {
+                self.at += number_text(rest).len();
+                return Some(self.view(start, 0));
+            }
+            _ => {}
+        }
+        self.value(depth).map(|()| false)
+    }
+
+    /// Makes a view of the text from `start` to here.
+    fn view(&mut self, start: usize, nesting: usize) -> bool {
+        let view = View { text: self.source.slice(start..self.at), nesting };
+        let number = self.views.add(view, std::mem::take(&mut self.unheld_bytes));
+        self.reply.counted(Tag::View, number);
+        self.reply.replace(0);
+        true
+    }
+
     fn write_keys(&mut self, mut keys: Range<usize>) -> Option<()> {
-        keys.try_for_each(|index| self.write_string(self.keys[index]))
+        keys.try_for_each(|index| {
+            let Key { name, has_view } = self.keys[index];
+            self.reply.tape.push(has_view.into());
+            self.write_string(name)
+        })
     }
 
     fn write_string(&mut self, string: Quoted<'t>) -> Option<()> {
@@ -212,7 +278,7 @@ impl<'t> Parser<'_, '_, 't> {
         if end == sign {
             return None;
         } else if matches!(rest.get(end), Some(b'.' | b'e' | b'E')) {
-            end = rest.iter().position(|byte| matches!(byte, b',' | b']' | b'}')).unwrap_or(rest.len());
+            end = number_text(rest).len();
             self.reply.float(str::from_utf8(&rest[..end]).ok()?.parse().ok()?);
         } else if magnitude > MAX_EXACT_INTEGER {
             self.reply.text(Tag::BigInt, &rest[..end]);
@@ -227,39 +293,26 @@ impl<'t> Parser<'_, '_, 't> {
     }
 }
 
-/// Equal strings have equal text in the compact form.
-fn has_repeats(keys: &[Quoted<'_>]) -> bool {
-    if keys.len() <= 16 {
-        return (1..keys.len()).any(|index| keys[..index].contains(&keys[index]));
-    }
-    let mut sorted = keys.to_vec();
-    sorted.sort_unstable();
-    sorted.windows(2).any(|pair| pair[0] == pair[1])
+fn number_text(text: &[u8]) -> &[u8] {
+    &text[..text.iter().position(|byte| matches!(byte, b',' | b']' | b'}')).unwrap_or(text.len())]
 }
 
-/// The index of the quote that closes a string, and whether the string is ASCII without escapes.
-fn string_end(text: &[u8], mut at: usize) -> Option<(usize, bool)> {
-    const ONES: u64 = u64::MAX / 255;
-    const HIGH: u64 = ONES * 0x80;
-    // The lowest bit of the result is in the first byte of `word` that equals `byte`.
-    let find = |word: u64, byte: u8| {
-        let difference = word ^ (ONES * u64::from(byte));
-        difference.wrapping_sub(ONES) & !difference & HIGH
-    };
-    let mut is_plain = true;
-    loop {
-        while let Some(word) = text.get(at..)?.first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
-            let stops = find(word, b'"') | find(word, b'\\') | if is_plain { word & HIGH } else { 0 };
-            at += stops.trailing_zeros() as usize / 8;
-            if stops != 0 {
-                break;
-            }
-        }
-        let byte = *text.get(at)?;
-        if byte == b'"' {
-            return Some((at, is_plain));
-        }
-        is_plain &= byte != b'\\' && byte.is_ascii();
-        at += if byte == b'\\' { 2 } else { 1 };
+/// Whether a double may not give this text back, as with `1.50` or thirty digits of pi. As a view it
+/// stays as it is in a document whose other fields change.
+fn may_be_respelt(number: &[u8]) -> bool {
+    match number.iter().rfind(|byte| !byte.is_ascii_digit()) {
+        Some(b'.') => number.ends_with(b"0") || number.len() > 20,
+        Some(b'-') => number[1..].contains(&b'-'),
+        other => other.is_some(),
     }
+}
+
+/// Equal strings have equal text in the compact form.
+fn has_repeats(keys: &[Key<'_>]) -> bool {
+    if keys.len() <= 16 {
+        return (1..keys.len()).any(|index| keys[..index].iter().any(|key| key.name == keys[index].name));
+    }
+    let mut sorted: Vec<_> = keys.iter().map(|key| key.name).collect();
+    sorted.sort_unstable();
+    sorted.windows(2).any(|pair| pair[0] == pair[1])
 }

@@ -6,3 +6,4 @@ mod isolation;
 mod limits;
 mod support;
 mod values;
+mod views;

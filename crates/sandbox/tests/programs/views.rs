@@ -1,0 +1,82 @@
+//! Large parts of a document are built only when they are used, and no program can tell.
+
+use tidewell_model::EventErrorCode::LimitExceeded;
+
+use crate::support::*;
+
+fn document() -> String {
+    let long = "x\\\"]}\\\\".repeat(60);
+    let list = (0..80).map(|n| n.to_string()).collect::<Vec<_>>().join(",");
+    let inner = format!(r#"{{"text":"{long}","list":[{list}],"big":[18446744073709551616,"{long}"]}}"#);
+    format!(r#"{{"n":1,"a":{inner},"7":[{list}],"rows":[{inner},{inner}],"__proto__":{inner},"s":"{long}"}}"#)
+}
+
+#[test]
+fn a_document_behaves_as_one_that_was_built_whole() {
+    let mut space = Space::new();
+    space.put("doc", &document());
+    for steps in [
+        "return [Object.keys(d), 'a' in d, Object.hasOwn(d, 'rows'), Array.isArray(d[7]), d.a === d.a]",
+        "return Object.entries(Object.getOwnPropertyDescriptors(d))",
+        "return [{ ...d }, Object.assign([], d.a).list, Object.values(d), structuredClone(d)]",
+        "const { a, ...rest } = d; a.list.push(1); return [d, rest]",
+        "const keys = []; for (const key in d) keys.push(key); return keys",
+        "d.a = 1; d[7] = 2; delete d.s; d.s = 3; return d",
+        "d.rows[0].list.length = 2; d.rows[1].text += '!'; return d",
+        "Object.freeze(d); d.a.list.pop(); return [Reflect.set(d, 's', 1), Object.isFrozen(d), d]",
+        "Object.seal(d); d.s = 1; return [Reflect.deleteProperty(d, 'a'), Object.isSealed(d), d]",
+        "Object.preventExtensions(d); d.s = 1; return d",
+        "Object.defineProperty(d, 'a', { enumerable: false }); return [d, d.a]",
+        "Object.defineProperty(d, 'a', { get: () => 5 }); return d",
+        "const child = Object.create(d); child.a = 1; child.rows.pop(); return [child, d]",
+        "const other = ctx.get('doc'); other.a.list.pop(); return [d, Reflect.set({}, 's', 1, d), d]",
+        "return [new Proxy(d, {}), JSON.stringify(d, (_, v) => (typeof v === 'bigint' ? 0 : v))]",
+        "BigInt.prototype.toJSON = function () { return `${this}` }; return d",
+        "Array.prototype.toJSON = function () { return this.length }; return d",
+        "Object.setPrototypeOf(Array.prototype, { toJSON: () => 0 }); return d",
+        "d.n = { toJSON() { d.a.list = 0; delete d.rows; return 1 } }; return d",
+        "return new Function('d', 'with (d) { s += 1; return [a, d] }')(d)",
+    ] {
+        let whole =
+            "const open = (v) => { if (typeof v === 'object') Object.values(v).forEach(open) }; open(d);";
+        let expected = space.result(&format!("const d = ctx.get('doc'); {whole} {steps}"));
+        assert_eq!(space.result(&format!("const d = ctx.get('doc'); {steps}")), expected, "{steps}");
+    }
+}
+
+#[test]
+fn a_part_keeps_the_value_that_was_read() {
+    let mut space = Space::new();
+    space.put("doc", &document());
+    assert_eq!(
+        space.result("const d = ctx.get('doc'); ctx.delete('doc'); ctx.get('doc'); return d"),
+        document()
+    );
+}
+
+#[test]
+fn numbers_that_a_handler_leaves_alone_keep_their_spelling() {
+    let mut space = Space::new();
+    let fields = r#""price":1.50,"o":{"f":5.0,"e":-1E-2,"g":1e3},"pi":3.14159265358979323846264338327950288"#;
+    space.put("doc", &format!(r#"{{"n":1,{fields}}}"#));
+    space.result("const d = ctx.get('doc'); d.n++; ctx.set('doc', d)");
+    assert_eq!(space.doc("doc"), format!(r#"{{"n":2,{fields}}}"#));
+    assert_eq!(space.result("const d = ctx.get('doc'); return [d.price, d.o.f, d.o.e]"), "[1.5,5,-0.01]");
+}
+
+#[test]
+fn a_repeated_key_may_be_large() {
+    let (mut space, doc) = (Space::new(), document());
+    space.put("doc", &format!(r#"{{"a":{doc},"b":1,"a":2,"b":{doc}}}"#));
+    assert_eq!(space.result("return ctx.get('doc')"), format!(r#"{{"a":2,"b":{doc}}}"#));
+}
+
+#[test]
+fn limits_count_the_parts_that_were_never_opened() {
+    let mut space = Space::new();
+    space.put("deep", &format!(r#"{{"a":{}"{}"{}}}"#, "[".repeat(63), "x".repeat(600_000), "]".repeat(63)));
+    space.result("ctx.set('copy', ctx.get('deep'))");
+    assert!(space.error("ctx.set('copy', [ctx.get('deep')])").message.contains("nested"));
+    assert_eq!(space.error("return ctx.get('deep')").code, LimitExceeded);
+    assert!(space.error("const all = []; for (;;) all.push(ctx.get('deep'))").message.contains("64 MiB"));
+}
