@@ -11,9 +11,7 @@ mod folder;
 mod key;
 mod layers;
 mod log;
-#[cfg_attr(feature = "fjall", path = "fjall.rs")]
 mod rocks;
-#[cfg_attr(feature = "fjall", allow(dead_code))]
 mod tuning;
 mod worker;
 mod write_back;
