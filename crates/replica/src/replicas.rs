@@ -9,7 +9,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
-use crate::context::{Birth, Context, Offspring};
+use crate::context::{Context, Offspring};
 use crate::group::Group;
 use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
 use crate::peers::PeerChange;
@@ -59,10 +59,9 @@ impl<E: Engine, T> Replicas<E, T> {
         let members = members.iter().map(|&node| (node, Standing::Voter)).collect();
         let layout = Layout { generation: 1, range, members };
         assert!(layout.is_valid(), "group {group} cannot be founded as {layout:?}");
-        if layout.has(self.context.me()) && self.route(group).is_none() && !self.is_taken(group, range) {
-            let birth = Birth { layout, is_first: false, lost: true, campaigns: false };
-            self.context.offspring.push((group, Offspring::Born(birth)));
-            self.raise_offspring();
+        if layout.has(self.context.me()) && !self.is_taken(group, range) {
+            let (group, context) = self.group_or_blank(group);
+            group.found(context, layout);
             self.reindex();
         }
     }

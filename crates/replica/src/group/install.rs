@@ -1,4 +1,4 @@
-//! The three ways in which a copy's state changes without an entry: a snapshot, removal, and force.
+//! The ways in which a copy's state changes without an entry: founding, a snapshot, removal, and force.
 //!
 //! Each ends with a new record in the engine. The log follows only when that is flushed, so a crash
 //! finds either the old log, or a state that is at least as new as the log's start. A snapshot's rows
@@ -38,11 +38,29 @@ impl Install {
 pub(super) struct Rewrite {
     pub flush: u64,
     record: Record,
-    /// What is left to do after a snapshot.
-    goal: Option<Goal>,
+    then: Then,
+}
+
+/// How recovery goes on after a rewrite.
+enum Then {
+    Probe,
+    Fetch(Goal),
+    Finish,
+    Sleep,
 }
 
 impl<T> Group<T> {
+    /// A founder may be one whose disk was emptied, so it recovers like any other copy.
+    pub fn found(&mut self, context: &mut Context<T>, layout: Layout) {
+        if self.record.layout.generation > 0 || self.log().base() > Position::BIRTH {
+            return;
+        }
+        self.start_recovery(context);
+        (self.record.layout, self.record.contents) = (layout, Contents::Partial);
+        let record = Record { applied: Position::BIRTH, contents: Contents::Whole, ..self.record.clone() };
+        self.rewrite(context, record, Then::Probe);
+    }
+
     pub(super) fn can_install(&self, theirs: &Record) -> bool {
         theirs.has_state()
             && theirs.applied >= self.record.applied.max(Position::BIRTH)
@@ -78,7 +96,7 @@ impl<T> Group<T> {
                 return self.rewrite(
                     context,
                     Record { contents: Contents::Whole, ..chunk.record },
-                    Some(goal),
+                    Then::Fetch(goal),
                 );
             }
         }
@@ -138,9 +156,9 @@ impl<T> Group<T> {
             self.phase = Phase::Dormant;
             return;
         }
-        tracing::info!(group = self.id, "removing this copy");
+        tracing::info!(group = self.id, generation = tombstone.layout.generation, "removing this copy");
         self.clear_claim(context);
-        self.rewrite(context, tombstone, None);
+        self.rewrite(context, tombstone, Then::Sleep);
     }
 
     /// Makes this copy the only voter, with all of the survivors' best log. They rejoin by snapshot.
@@ -160,13 +178,13 @@ impl<T> Group<T> {
         };
         record.applied =
             Position { term: self.raft.term + FORCED_LEAP, index: record.applied.index + FORCED_LEAP };
-        self.rewrite(context, record, None);
+        self.rewrite(context, record, Then::Finish);
     }
 
-    fn rewrite(&mut self, context: &mut Context<T>, record: Record, goal: Option<Goal>) {
+    fn rewrite(&mut self, context: &mut Context<T>, record: Record, then: Then) {
         context.engine.record(self.id, &record);
         let flush = context.engine.want_flush();
-        self.set_step(context, Step::Rewriting(Rewrite { flush, record, goal }));
+        self.set_step(context, Step::Rewriting(Rewrite { flush, record, then }));
     }
 
     /// Whether the engine's record is ahead of the one in memory.
@@ -176,15 +194,17 @@ impl<T> Group<T> {
 
     pub(super) fn finish_rewrite(&mut self, context: &mut Context<T>) {
         let step = self.recovery().map(|recovery| std::mem::replace(&mut recovery.step, Step::Finishing));
-        let Some(Step::Rewriting(Rewrite { record, goal, .. })) = step else { return };
+        let Some(Step::Rewriting(Rewrite { record, then, .. })) = step else { return };
         self.record = record;
-        if self.claim().is_none() {
-            (self.phase, self.lost) = (Phase::Dormant, true);
-            return self.restart_log(context);
-        }
         self.follow_record(context);
-        if let Some(goal) = goal {
-            self.fetch_up_to(context, goal, self.raft.raft_log.committed);
+        match then {
+            Then::Probe => self.start_recovery(context),
+            Then::Fetch(goal) => self.fetch_up_to(context, goal, self.raft.raft_log.committed),
+            Then::Finish => {}
+            Then::Sleep => {
+                (self.phase, self.lost) = (Phase::Dormant, true);
+                self.restart_log(context);
+            }
         }
     }
 }

@@ -359,7 +359,7 @@ impl<T> Group<T> {
         if recovery.survivors.is_some() {
             return self.take_over(context);
         }
-        tracing::debug!(group = self.id, "recovered");
+        tracing::debug!(group = self.id, last = ?self.log().last(), members = ?self.record.layout.members, "recovered");
         self.activate(context);
         // The first voter stands first, which spreads a new cluster's leaders as its founders chose.
         let rank = self.record.layout.voters().position(|voter| voter == context.me());

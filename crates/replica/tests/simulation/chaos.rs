@@ -1,0 +1,168 @@
+//! Random faults and changes under load, then healing. One seed gives one run.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewell_model::{Millis, ShardId};
+use tidewell_replica::{Config, Role};
+
+use crate::cluster::{Cluster, Disk, STEP_MS, Weather, id};
+use crate::history::{SPACES, hash};
+
+const STORM_MS: Millis = 60_000;
+
+/// Small enough for logs to be cut, and snapshots to take several chunks.
+pub fn tiny(config: &mut Config) {
+    config.flush_bytes = 2_000;
+    config.chunk_bytes = 1_000;
+    config.snapshot_bytes_per_s = 100_000;
+    config.demote_ms = 3_000;
+    config.quiet_ms = 10_000;
+}
+
+struct Chaos {
+    cluster: Cluster,
+    backups: Vec<Vec<Disk>>,
+    /// The node whose disk was harmed last, until it has recovered.
+    harmed: Option<usize>,
+    next_group: ShardId,
+    /// The chance of an operation in each step.
+    load: f64,
+    /// Whether nodes are shown the newest routes.
+    has_map: bool,
+}
+
+/// Returns how many operations were released.
+pub fn run(seed: u64) -> u64 {
+    let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
+    let cluster = Cluster::new(seed, nodes, shards, tiny);
+    let backups = cluster.nodes.iter().map(|node| vec![node.disk.duplicate()]).collect();
+    let mut chaos =
+        Chaos { cluster, backups, harmed: None, next_group: shards + 1, load: 0.3, has_map: seed % 2 == 0 };
+    let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
+    for _ in 0..STORM_MS / STEP_MS {
+        chaos.offer_load();
+        if chaos.cluster.rng.random_bool(STEP_MS as f64 / mean_gap_ms) {
+            chaos.disturb();
+        }
+        chaos.cluster.step();
+    }
+    chaos.heal();
+    chaos.cluster.weather = Weather::default();
+    chaos.show_map();
+    chaos.cluster.check();
+    chaos.cluster.history.released
+}
+
+impl Chaos {
+    fn offer_load(&mut self) {
+        let cluster = &mut self.cluster;
+        while cluster.rng.random_bool(self.load) {
+            let (space, writes) = (cluster.rng.random_range(0..SPACES), cluster.rng.random_bool(0.6));
+            for node in 0..cluster.nodes.len() {
+                if cluster.nodes[node].paused_until <= cluster.now + STEP_MS {
+                    cluster.begin(node, space, writes);
+                }
+            }
+        }
+    }
+
+    fn disturb(&mut self) {
+        let cluster = &mut self.cluster;
+        let count = cluster.nodes.len();
+        let (node, other) = (cluster.rng.random_range(0..count), cluster.rng.random_range(0..count));
+        match cluster.rng.random_range(0..100) {
+            0..3 => cluster.crash(node),
+            3..7 => cluster.restart_with(node, cluster.nodes[node].disk.clone()),
+            7..8 => (0..count).for_each(|node| cluster.restart_with(node, cluster.nodes[node].disk.clone())),
+            8..11 => cluster.nodes[node].paused_until = cluster.now + cluster.rng.random_range(0..4_000),
+            11..15 => cluster.isolate(node),
+            15..21 => drop(cluster.cuts.insert((node, other))),
+            21..29 => cluster.start(node),
+            29..41 => self.heal(),
+            41..46 => self.change_weather(),
+            46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
+            50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
+            57..70 => self.harm_disk(node),
+            70..74 => self.show_map(),
+            _ => self.reshape(node),
+        }
+    }
+
+    fn heal(&mut self) {
+        self.cluster.cuts.clear();
+        (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
+    }
+
+    fn change_weather(&mut self) {
+        let rng = &mut self.cluster.rng;
+        self.cluster.weather = Weather {
+            loss: *[0.0, 0.0, 0.02, 0.2].choose(rng).unwrap(),
+            duplication: *[0.0, 0.1].choose(rng).unwrap(),
+            straggling: *[0.0, 0.02].choose(rng).unwrap(),
+            max_delay_ms: *[0, 30, 150].choose(rng).unwrap(),
+            max_sync_ms: *[0, 30, 400].choose(rng).unwrap(),
+        };
+    }
+
+    fn show_map(&mut self) {
+        for route in self.cluster.learn_routes().iter().filter(|_| self.has_map) {
+            let cores = self.cluster.nodes.iter_mut().filter_map(|node| node.core.as_mut());
+            cores.for_each(|core| core.note_route(route));
+        }
+    }
+
+    fn has_recovered(&mut self, node: usize) -> bool {
+        let routes = self.cluster.learn_routes();
+        let Some(copies) = self.cluster.nodes[node].core.as_ref().map(|core| core.status()) else {
+            return false;
+        };
+        let mut due = routes.iter().filter(|route| route.replicas.contains(&id(node)));
+        copies.iter().all(|copy| copy.role != Role::Recovering && !copy.damaged)
+            && due.all(|route| copies.iter().any(|copy| copy.group == route.shard))
+    }
+
+    fn harm_disk(&mut self, node: usize) {
+        if self.harmed.is_some_and(|harmed| harmed != node && !self.has_recovered(harmed)) {
+            return;
+        }
+        self.harmed = Some(node);
+        let (cluster, backups) = (&mut self.cluster, &self.backups[node]);
+        let old = if cluster.rng.random() { backups.last() } else { backups.choose(&mut cluster.rng) };
+        let (old, present) = (old.unwrap().duplicate(), cluster.nodes[node].disk.clone());
+        let kind = cluster.rng.random_range(0..9);
+        tracing::info!(node, kind, cluster.now, "harming a disk");
+        match kind {
+            0 => cluster.restart_with(node, Disk::default()),
+            1 => {
+                cluster.restart_with(node, Disk::default());
+                cluster.found(node);
+            }
+            2 => cluster.restart_with(node, Disk { log: old.log, engine: present.engine }),
+            3 => cluster.restart_with(node, Disk { log: present.log, engine: old.engine }),
+            4 => {
+                cluster.crash(node);
+                present.log.fail_reads(true);
+                cluster.start(node);
+                present.log.fail_reads(false);
+            }
+            _ => cluster.restart_with(node, old),
+        }
+    }
+
+    /// Every node is asked, so deposed leaders try too.
+    fn reshape(&mut self, node: usize) {
+        let routes = self.cluster.learn_routes();
+        let rng = &mut self.cluster.rng;
+        let route = routes.choose(rng).unwrap();
+        let (kind, at) = (rng.random_range(0..10), hash(rng.random_range(0..SPACES)));
+        for core in self.cluster.nodes.iter_mut().filter_map(|node| node.core.as_mut()) {
+            self.next_group += 1;
+            match kind {
+                0..3 => core.add_copy(route.shard, id(node)).ok(),
+                3..6 => core.remove_copy(route.shard, id(node)).ok(),
+                6..8 => core.transfer(route.shard, id(node)).ok(),
+                _ => core.split(route.shard, at, self.next_group).ok(),
+            };
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! Nodes, their disks and the network between them, in simulated time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_replica::memory::{MemoryEngine, MemoryLog};
+use tidewell_replica::{Config, GroupStatus, Replicas, Role};
+
+use crate::history::{History, Op};
+
+pub const STEP_MS: Millis = 10;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: MemoryLog,
+    pub engine: MemoryEngine,
+}
+
+impl Disk {
+    pub fn duplicate(&self) -> Self {
+        Self { log: self.log.duplicate(), engine: self.engine.duplicate() }
+    }
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: Disk,
+    pub core: Option<Replicas<MemoryEngine, Op>>,
+    pub paused_until: Millis,
+    /// When each log batch will be synced.
+    syncs: VecDeque<(Millis, u64)>,
+    flush_ends: Option<Millis>,
+    inbox: Vec<(usize, Bytes)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of messages that are held up for seconds.
+    pub straggling: f64,
+    pub max_delay_ms: Millis,
+    pub max_sync_ms: Millis,
+}
+
+pub type Tamper = Box<dyn FnMut(&mut Bytes)>;
+
+pub struct Cluster {
+    pub now: Millis,
+    pub rng: ChaCha8Rng,
+    pub nodes: Vec<Node>,
+    pub weather: Weather,
+    /// From and to.
+    pub cuts: BTreeSet<(usize, usize)>,
+    pub history: History,
+    pub tune: fn(&mut Config),
+    /// Sees every message on its way.
+    pub tamper: Option<Tamper>,
+    pub bytes_sent: usize,
+    pub messages_sent: usize,
+    pub log_batches: usize,
+    founded: Vec<(ShardId, HashRange, Vec<NodeId>)>,
+    /// The newest that any node has shown.
+    routes: BTreeMap<ShardId, Route>,
+    in_flight: BTreeMap<(Millis, usize), (usize, usize, Bytes)>,
+}
+
+pub fn id(node: usize) -> NodeId {
+    NodeId(node as u64)
+}
+
+impl Cluster {
+    /// Founds shards 1, 2, … of equal ranges on the first three nodes.
+    pub fn new(seed: u64, nodes: usize, shards: u64, tune: fn(&mut Config)) -> Self {
+        let (width, copies) = (u64::MAX / shards, nodes.min(3));
+        let founding = |n: u64| {
+            let last = if n + 1 == shards { u64::MAX } else { (n + 1) * width - 1 };
+            let members = (0..copies).map(|copy| id((n as usize + copy) % copies)).collect();
+            (n + 1, HashRange { first: n * width, last }, members)
+        };
+        let mut cluster = Self {
+            now: 0,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            nodes: (0..nodes).map(|_| Node::default()).collect(),
+            weather: Weather::default(),
+            cuts: BTreeSet::new(),
+            history: History::default(),
+            tune,
+            tamper: None,
+            bytes_sent: 0,
+            messages_sent: 0,
+            log_batches: 0,
+            founded: (0..shards).map(founding).collect(),
+            routes: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+        };
+        for node in 0..nodes {
+            cluster.start(node);
+            cluster.found(node);
+        }
+        cluster.await_that("founding", |cluster| cluster.is_whole());
+        cluster
+    }
+
+    pub fn start(&mut self, node: usize) {
+        if self.nodes[node].core.is_none() {
+            let mut config = Config::new(id(node), self.rng.random(), self.rng.random());
+            (self.tune)(&mut config);
+            let disk = self.nodes[node].disk.clone();
+            let core =
+                Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
+            self.nodes[node] = Node { disk, core: Some(core), ..Node::default() };
+        }
+    }
+
+    pub fn found(&mut self, node: usize) {
+        for (group, range, members) in self.founded.clone() {
+            self.core(node).found(group, range, &members);
+        }
+    }
+
+    /// Some of what was not synced may have reached the disk all the same.
+    pub fn crash(&mut self, node: usize) {
+        tracing::info!(node, self.now, "crash");
+        self.learn_routes();
+        let Node { disk, syncs, .. } = std::mem::take(&mut self.nodes[node]);
+        if let Some(&(_, token)) = syncs.get(self.rng.random_range(0..=2 * syncs.len())) {
+            disk.log.sync(token);
+        }
+        if self.rng.random_bool(0.2) {
+            disk.engine.flush();
+        }
+        disk.log.crash();
+        disk.engine.crash();
+        self.nodes[node].disk = disk;
+    }
+
+    pub fn restart_with(&mut self, node: usize, disk: Disk) {
+        self.crash(node);
+        self.nodes[node].disk = disk;
+        self.start(node);
+    }
+
+    pub fn isolate(&mut self, node: usize) {
+        self.cuts.extend((0..self.nodes.len()).flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    pub fn core(&mut self, node: usize) -> &mut Replicas<MemoryEngine, Op> {
+        self.nodes[node].core.as_mut().expect("the node is up")
+    }
+
+    pub fn status(&self, node: usize, group: ShardId) -> Option<GroupStatus> {
+        self.nodes[node].core.as_ref()?.status().into_iter().find(|status| status.group == group)
+    }
+
+    pub fn role(&self, node: usize, group: ShardId) -> Option<Role> {
+        self.status(node, group).map(|status| status.role)
+    }
+
+    /// The node that serves the group in the highest term.
+    pub fn leader(&mut self, group: ShardId) -> Option<usize> {
+        let terms = self.nodes.iter_mut().map(|node| Some(node.core.as_mut()?.leader(group)?.term()));
+        terms.zip(0..).filter(|(term, _)| term.is_some()).max().map(|(_, node)| node)
+    }
+
+    pub fn learn_routes(&mut self) -> Vec<Route> {
+        for route in self.nodes.iter().filter_map(|node| node.core.as_ref()).flat_map(|core| core.routes()) {
+            if self.routes.get(&route.shard).is_none_or(|known| known.generation < route.generation) {
+                self.routes.insert(route.shard, route);
+            }
+        }
+        self.routes.values().cloned().collect()
+    }
+
+    /// Every group is served, with all of its members caught up as voters, and there is no other copy.
+    pub fn is_whole(&mut self) -> bool {
+        let (routes, founded) = (self.learn_routes(), self.founded.len());
+        let all: Vec<_> =
+            self.nodes.iter().filter_map(|node| node.core.as_ref()).flat_map(|it| it.status()).collect();
+        let is_whole = |route: &Route| {
+            let copies = || all.iter().filter(|status| status.group == route.shard);
+            let Some(leader) = copies().find(|status| status.role == Role::Leader) else { return false };
+            self.leader(route.shard).is_some()
+                && leader.copies.iter().all(|copy| copy.voter && copy.caught_up)
+                && copies().count() == route.replicas.len()
+                && copies()
+                    .all(|copy| copy.role != Role::Recovering && copy.applied_index == leader.applied_index)
+        };
+        routes.len() >= founded
+            && all.iter().all(|status| routes.iter().any(|route| route.shard == status.group))
+            && routes.iter().all(is_whole)
+    }
+
+    pub fn run(&mut self, span: Millis) {
+        (0..span / STEP_MS).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took.
+    pub fn await_that(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) -> Millis {
+        let start = self.now;
+        while !holds(self) {
+            if self.now - start > 300_000 {
+                let cores =
+                    self.nodes.iter().enumerate().filter_map(|(at, node)| Some((at, node.core.as_ref()?)));
+                let lines = cores
+                    .flat_map(|(at, it)| it.status().into_iter().map(move |it| format!("{at}: {it:?}\n")));
+                panic!("waited in vain for {what}:\n{}", lines.collect::<String>());
+            }
+            self.run(STEP_MS * (1 + (self.now - start) / 2_000));
+        }
+        self.now - start
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP_MS;
+        while let Some(due) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (from, to, bytes) = due.remove();
+            if self.nodes[to].core.is_some() {
+                self.nodes[to].inbox.push((from, bytes));
+            }
+        }
+        (0..self.nodes.len()).for_each(|node| self.drive(node));
+    }
+
+    fn drive(&mut self, at: usize) {
+        let (now, node) = (self.now, &mut self.nodes[at]);
+        let Some(core) = node.core.as_mut().filter(|_| now >= node.paused_until) else { return };
+        let _span = tracing::info_span!("node", at, now).entered();
+        core.tick(now);
+        node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
+        while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now) {
+            node.disk.log.sync(token);
+            core.log_synced(token);
+        }
+        if node.flush_ends.take_if(|due| *due <= now).is_some() {
+            node.disk.engine.flush();
+            core.engine_flushed();
+        }
+        let (mut messages, mut flushes) = (Vec::new(), 0);
+        while core.needs_flush() {
+            flushes += 1;
+            assert!(flushes < 1_000, "node {at} never runs out of work");
+            let output = core.flush().unwrap();
+            messages.extend(output.messages);
+            output.events.into_iter().for_each(|event| self.history.observe(event));
+            if let Some(batch) = output.log {
+                self.log_batches += 1;
+                node.syncs
+                    .push_back((now + self.rng.random_range(0..=self.weather.max_sync_ms), batch.token));
+                node.disk.log.write(batch);
+            }
+            if output.flush_engine {
+                node.flush_ends = Some(now + self.rng.random_range(0..=5 * self.weather.max_sync_ms));
+            }
+        }
+        messages.into_iter().for_each(|(to, bytes)| self.send(at, to.0 as usize, bytes));
+    }
+
+    fn send(&mut self, from: usize, to: usize, mut bytes: Bytes) {
+        self.bytes_sent += bytes.len();
+        if let Some(tamper) = &mut self.tamper {
+            tamper(&mut bytes);
+        }
+        for _ in 0..1 + usize::from(self.rng.random_bool(self.weather.duplication)) {
+            self.messages_sent += 1;
+            if to < self.nodes.len()
+                && !self.cuts.contains(&(from, to))
+                && !self.rng.random_bool(self.weather.loss)
+            {
+                let most = if self.rng.random_bool(self.weather.straggling) {
+                    6_000
+                } else {
+                    self.weather.max_delay_ms
+                };
+                let due = self.now + self.rng.random_range(0..=most);
+                self.in_flight.insert((due, self.messages_sent), (from, to, bytes.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The replica core on a simulated network, disks and clock.
+//!
+//! `SEEDS=0..100000 cargo test --release -p tidewell-replica --test simulation storms` runs more seeds,
+//! and `RUST_LOG=debug` tells the story of one.
+
+mod chaos;
+mod cluster;
+mod history;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Seeds that once found a bug.
+const REGRESSIONS: &[u64] = &[];
+
+#[test]
+fn storms_lose_nothing_and_heal() {
+    if let Ok(filter) = std::env::var("RUST_LOG") {
+        tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .without_time()
+            .with_target(false)
+            .with_ansi(false)
+            .init();
+    }
+    let range = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let (start, end) = range.split_once("..").expect("SEEDS=start..end");
+    let seeds =
+        parking_lot::Mutex::new((start.parse().unwrap()..end.parse().unwrap()).chain(REGRESSIONS.to_vec()));
+    let (failed, released) = (parking_lot::Mutex::new(Vec::new()), AtomicU64::new(0));
+    let work = || {
+        while let Some(seed) = { seeds.lock().next() } {
+            match std::panic::catch_unwind(|| chaos::run(seed)) {
+                Ok(count) => drop(released.fetch_add(count, Ordering::Relaxed)),
+                Err(_) => {
+                    eprintln!("seed {seed} failed");
+                    failed.lock().push(seed);
+                }
+            }
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    println!("{released:?} operations were released");
+    assert_eq!(failed.into_inner(), [0; 0]);
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    assert_eq!(chaos::run(7), chaos::run(7));
+}
