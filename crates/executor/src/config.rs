@@ -9,7 +9,8 @@ pub struct Config {
     pub lane: u16,
     /// Bytes for all that can be loaded again. What unfinished work rests on may exceed it.
     pub memory_budget: usize,
-    /// Documents, ranges and pages that may be on their way from the store at once.
+    /// Documents, ranges and pages that may be on their way from the store at once. Each space
+    /// may have a handful beyond it, so that a shard that is down cannot hold up the others.
     pub loads_in_flight: usize,
     /// How long a space has nothing to do before its lease is given back.
     pub idle_after: Millis,

@@ -28,3 +28,28 @@ pub struct Stats {
     pub loads: u64,
     pub effects_delivered: u64,
 }
+
+/// The mean wait of the events that started in the last window.
+#[derive(Debug, Default)]
+pub(crate) struct WaitMeter {
+    window_ends: Millis,
+    total: Millis,
+    count: u64,
+}
+
+impl WaitMeter {
+    const WINDOW: Millis = 200;
+
+    pub fn record(&mut self, wait: Millis) {
+        self.total += wait;
+        self.count += 1;
+    }
+
+    /// The mean, each time that a window ends.
+    pub fn tick(&mut self, now: Millis) -> Option<Millis> {
+        (now >= self.window_ends).then(|| {
+            let ended = std::mem::replace(self, Self { window_ends: now + Self::WINDOW, total: 0, count: 0 });
+            ended.total / ended.count.max(1)
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! What a space knows about one id.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewell_model::event::LogLine;
+use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::{DocId, Seq};
+
+use crate::size::Size;
+
+/// A cell's place in its cache. Whoever keeps one pins the cell, or reads it as a [`Reader`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CellIx(pub(super) u32);
+
+/// Rises with each job of a space, so a lower one is older.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId(pub u64);
+
+/// A document, a derived value, or `None` for absence.
+pub type Value = Option<DerivedValue>;
+
+/// Something that must hear when what it read changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reader {
+    Node(CellIx),
+    Job(JobId),
+}
+
+/// Something read. A range of derived values stands only for which of them exist; their values are
+/// edges of their own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Edge {
+    Cell(CellIx),
+    Range(Arc<IdRange>),
+}
+
+pub struct Cell {
+    pub id: DocId,
+    /// The store's value at the feed's seq. `None` is not knowing, and is never shown to a run.
+    pub(super) stored: Option<Value>,
+    pub(super) version: Seq,
+    /// The newest value that has not committed, which hides `stored`.
+    pub(super) pending: Option<Value>,
+    /// The runs in the journal that wrote it.
+    pub writers: u32,
+    pub(super) pins: u32,
+    /// Used since eviction last came by.
+    pub recent: bool,
+    pub(super) readers: BTreeSet<Reader>,
+    /// Present if a program defines a derived value with this id.
+    pub node: Option<Box<Node>>,
+    pub ledger: Ledger,
+}
+
+impl Cell {
+    pub(super) fn new(id: DocId) -> Self {
+        Self {
+            id,
+            stored: None,
+            version: 0,
+            pending: None,
+            writers: 0,
+            pins: 0,
+            recent: true,
+            readers: BTreeSet::new(),
+            node: None,
+            ledger: Ledger::default(),
+        }
+    }
+
+    /// What a run sees, if that is known.
+    pub fn visible(&self) -> Option<&Value> {
+        self.pending.as_ref().or(self.stored.as_ref())
+    }
+
+    pub fn pending(&self) -> Option<&Value> {
+        self.pending.as_ref()
+    }
+
+    pub fn stored(&self) -> Option<&Value> {
+        self.stored.as_ref()
+    }
+
+    pub fn version(&self) -> Seq {
+        self.version
+    }
+
+    pub fn pins(&self) -> u32 {
+        self.pins
+    }
+
+    pub fn readers(&self) -> impl Iterator<Item = Reader> + '_ {
+        self.readers.iter().copied()
+    }
+
+    pub fn is_read_by_a_node(&self) -> bool {
+        matches!(self.readers.first(), Some(Reader::Node(_)))
+    }
+
+    pub(super) fn is_listed(&self) -> bool {
+        matches!(self.visible(), Some(Some(_))) && !self.id.is_derived()
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        self.stored.size() + self.pending.size()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Status {
+    /// Right for the view. All the derived values that it read are clean too.
+    #[default]
+    Clean,
+    /// Something that it read through other derived values has changed.
+    Suspect,
+    /// Something that it read has changed.
+    Dirty,
+}
+
+/// A derived value in the graph.
+#[derive(Default)]
+pub struct Node {
+    pub status: Status,
+    /// What its last evaluation read, in order.
+    pub inputs: Vec<Edge>,
+    /// The job that is bringing it up to date.
+    pub job: Option<JobId>,
+    /// It is in line to be brought up to date.
+    pub queued: bool,
+    /// A load that it needs failed for good. Only a reader, a change or a slow timer tries again.
+    pub stuck: bool,
+    /// The highest hop count of the events that made it dirty.
+    pub hops: u8,
+    pub logs: Vec<LogLine>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StoredNode {
+    #[default]
+    Missing,
+    Fresh,
+    Stale,
+}
+
+/// How a derived value differs from what the store will hold once the waves sent so far commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ledger {
+    pub stored: StoredNode,
+    /// The next wave will look at it.
+    pub listed: bool,
+    pub value_changed: bool,
+    pub inputs_changed: bool,
+    pub hops: u8,
+}

@@ -1,0 +1,243 @@
+//! A space's documents and derived values, and who has read them.
+//!
+//! Every `stored` value is the store's at the feed's seq. A change replaces it whole, and a load only
+//! fills a cell that is still unknown, so a load from an older snapshot is right: had the value changed
+//! since, the cell would be known. That needs the cell to survive from the request to the reply. A
+//! document's load pins it; while a range is loading, every change gets a cell that eviction spares.
+
+mod cell;
+mod range_readers;
+pub mod span;
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use tidewell_model::load::Page;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, HashMap, Json, Seq};
+
+pub use cell::{Cell, CellIx, Edge, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
+use range_readers::RangeReaders;
+use span::{Span, SpanSet, just_above};
+
+const CELL_BYTES: usize = size_of::<Cell>() + 96;
+const EDGE_BYTES: usize = 96;
+const SPAN_BYTES: usize = 128;
+/// Empty spans hold no cell whose eviction would remove them, so their number has its own bound.
+const SPANS_KEPT: usize = 1024;
+
+#[derive(Default)]
+pub struct Cache {
+    cells: Vec<Option<Cell>>,
+    free: Vec<CellIx>,
+    by_id: HashMap<DocId, CellIx>,
+    /// The documents that a run would see, in order. Built for the first listing.
+    listed: Option<BTreeMap<DocId, CellIx>>,
+    /// Where every stored document has a known cell, so that any other id is absent.
+    complete: SpanSet,
+    /// How many ranges in flight were asked for at each seq.
+    range_loads: BTreeMap<Seq, usize>,
+    range_readers: RangeReaders,
+    hand: usize,
+    bytes: usize,
+}
+
+impl Index<CellIx> for Cache {
+    type Output = Cell;
+
+    fn index(&self, ix: CellIx) -> &Cell {
+        self.cells[ix.0 as usize].as_ref().expect("a cell in use is not evicted")
+    }
+}
+
+impl IndexMut<CellIx> for Cache {
+    fn index_mut(&mut self, ix: CellIx) -> &mut Cell {
+        self.cells[ix.0 as usize].as_mut().expect("a cell in use is not evicted")
+    }
+}
+
+impl Cache {
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.complete.len() * SPAN_BYTES
+    }
+
+    pub fn find(&self, id: &str) -> Option<CellIx> {
+        self.by_id.get(id).copied()
+    }
+
+    pub fn intern(&mut self, id: &DocId) -> CellIx {
+        if let Some(ix) = self.find(id) {
+            return ix;
+        }
+        let ix = self.free.pop().unwrap_or_else(|| {
+            self.cells.push(None);
+            CellIx(self.cells.len() as u32 - 1)
+        });
+        self.cells[ix.0 as usize] = Some(Cell::new(id.clone()));
+        self.by_id.insert(id.clone(), ix);
+        self.bytes += CELL_BYTES + id.len();
+        ix
+    }
+
+    /// The cell that a committed change to `id` must be written to, if any.
+    pub fn cell_for_change(&mut self, id: &DocId) -> Option<CellIx> {
+        let in_a_range = !self.range_loads.is_empty() || self.complete.contains(id);
+        if in_a_range { Some(self.intern(id)) } else { self.find(id) }
+    }
+
+    /// The node at a place that may since have been freed.
+    pub fn node(&mut self, ix: CellIx) -> Option<&mut Node> {
+        self.cells[ix.0 as usize].as_mut()?.node.as_deref_mut()
+    }
+
+    pub fn pin(&mut self, ix: CellIx) {
+        self[ix].pins += 1;
+    }
+
+    pub fn unpin(&mut self, ix: CellIx) {
+        self[ix].pins -= 1;
+    }
+
+    /// False if the reader had the edge already.
+    pub fn link(&mut self, edge: &Edge, reader: Reader) -> bool {
+        let is_new = match edge {
+            Edge::Cell(ix) => self[*ix].readers.insert(reader),
+            Edge::Range(range) => self.range_readers.insert(range, reader),
+        };
+        self.bytes += if is_new { EDGE_BYTES } else { 0 };
+        is_new
+    }
+
+    pub fn unlink(&mut self, edge: &Edge, reader: Reader) {
+        let existed = match edge {
+            Edge::Cell(ix) => self[*ix].readers.remove(&reader),
+            Edge::Range(range) => self.range_readers.remove(range, reader),
+        };
+        self.bytes -= if existed { EDGE_BYTES } else { 0 };
+    }
+
+    /// All who read the id, by itself or in a range.
+    pub fn readers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {
+        self.find(id).into_iter().flat_map(|ix| self[ix].readers()).chain(self.range_readers.of(id))
+    }
+
+    pub fn set_stored(&mut self, ix: CellIx, value: Value, version: Seq) {
+        self.edit(ix, |cell| (cell.stored, cell.version) = (Some(value), version));
+    }
+
+    pub fn set_pending(&mut self, ix: CellIx, value: Option<Value>) {
+        self.edit(ix, |cell| cell.pending = value);
+    }
+
+    /// Takes a loaded value, unless the feed has brought a newer one.
+    pub fn fill(&mut self, ix: CellIx, value: Value, version: Seq) {
+        if self[ix].stored.is_none() {
+            self.set_stored(ix, value, version);
+        }
+    }
+
+    /// What a run sees of a document, if that is known.
+    pub fn document(&mut self, ix: CellIx) -> Option<&Value> {
+        if self[ix].visible().is_none() && self.complete.contains(&self[ix].id) {
+            self.fill(ix, None, 0);
+        }
+        self[ix].visible()
+    }
+
+    pub fn begin_range_load(&mut self, seq: Seq) {
+        *self.range_loads.entry(seq).or_default() += 1;
+    }
+
+    pub fn end_range_load(&mut self, seq: Seq) {
+        let count = self.range_loads.get_mut(&seq).expect("it began at this seq");
+        *count -= 1;
+        if *count == 0 {
+            self.range_loads.remove(&seq);
+        }
+    }
+
+    pub fn fill_range(&mut self, range: &IdRange, reverse: bool, page: Page<(DocId, Seq, Json)>) {
+        let mut span = Span::of(range);
+        match page.items.last().filter(|_| page.more) {
+            Some((last, ..)) if reverse => span.from = last.as_str().into(),
+            Some((last, ..)) => span.to = just_above(last),
+            None => {}
+        }
+        for (id, version, value) in page.items {
+            let ix = self.intern(&id);
+            self.fill(ix, Some(Ok(value)), version);
+        }
+        self.complete.insert(span);
+    }
+
+    /// The part of `span`, from its start or its end, that can be listed without a load.
+    pub fn listable_part(&mut self, span: &Span, reverse: bool) -> Span {
+        self.listed.get_or_insert_with(|| {
+            let cells =
+                self.cells.iter().zip(0..).filter_map(|(cell, at)| Some((cell.as_ref()?, CellIx(at))));
+            cells.filter(|(cell, _)| cell.is_listed()).map(|(cell, ix)| (cell.id.clone(), ix)).collect()
+        });
+        self.complete.covered_part(span, reverse)
+    }
+
+    /// The documents in a span that [`Self::listable_part`] gave.
+    pub fn list<'a>(&'a self, span: &'a Span) -> impl DoubleEndedIterator<Item = CellIx> + 'a {
+        self.listed.iter().flat_map(|listed| listed.range::<str, _>(span.bounds())).map(|(_, ix)| *ix)
+    }
+
+    /// Moves the clock hand until `wanted` bytes are freed or `visits` run out, sparing the spans that
+    /// jobs are listing. True if the hand came to the end.
+    pub fn evict(&mut self, wanted: usize, visits: &mut usize, held: &SpanSet) -> bool {
+        let goal = self.bytes.saturating_sub(wanted);
+        while self.hand < self.cells.len() {
+            if *visits == 0 || self.bytes <= goal {
+                return false;
+            }
+            *visits -= 1;
+            self.hand += 1;
+            self.visit(CellIx(self.hand as u32 - 1), held);
+        }
+        self.hand = 0;
+        if self.complete.len() > SPANS_KEPT {
+            self.complete.keep_only(held);
+        }
+        true
+    }
+
+    fn visit(&mut self, ix: CellIx, held: &SpanSet) {
+        let oldest_range_load = self.range_loads.first_key_value().map_or(Seq::MAX, |(seq, _)| *seq);
+        let Some(cell) = &mut self.cells[ix.0 as usize] else { return };
+        let in_use = cell.pins > 0 || cell.pending.is_some() || cell.version > oldest_range_load;
+        if in_use || std::mem::take(&mut cell.recent) {
+            return;
+        }
+        if cell.is_listed() && self.complete.contains(&cell.id) {
+            if held.contains(&cell.id) {
+                return;
+            }
+            self.complete.remove_around(&cell.id, held);
+        }
+        self.edit(ix, |cell| cell.stored = None);
+        let cell = &self[ix];
+        if cell.readers.is_empty() && cell.node.is_none() && !cell.ledger.listed {
+            let id = cell.id.clone();
+            self.by_id.remove(&id);
+            self.bytes -= CELL_BYTES + id.len();
+            self.cells[ix.0 as usize] = None;
+            self.free.push(ix);
+        }
+    }
+
+    fn edit(&mut self, ix: CellIx, edit: impl FnOnce(&mut Cell)) {
+        let cell = self.cells[ix.0 as usize].as_mut().expect("a cell in use is not evicted");
+        let was_listed = cell.is_listed();
+        self.bytes -= cell.value_bytes();
+        edit(cell);
+        self.bytes += cell.value_bytes();
+        match &mut self.listed {
+            Some(listed) if was_listed && !cell.is_listed() => drop(listed.remove(&cell.id)),
+            Some(listed) if !was_listed && cell.is_listed() => drop(listed.insert(cell.id.clone(), ix)),
+            _ => {}
+        }
+    }
+}

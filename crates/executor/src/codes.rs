@@ -1,0 +1,50 @@
+//! Code by its hash, shared by the thread's spaces. A space asks only for hashes that its own
+//! programs name, so sharing shows it nothing of another.
+
+use std::sync::Arc;
+
+use tidewell_model::program::Code;
+use tidewell_model::{CodeHash, HashMap};
+
+use crate::size::Size;
+
+/// Two generations: what has not been used for a whole generation is dropped.
+pub struct Codes {
+    young: HashMap<CodeHash, Arc<Code>>,
+    old: HashMap<CodeHash, Arc<Code>>,
+    young_bytes: usize,
+    old_bytes: usize,
+    generation_bytes: usize,
+}
+
+impl Codes {
+    pub fn new(max_bytes: usize) -> Self {
+        let (young, old) = Default::default();
+        Self { young, old, young_bytes: 0, old_bytes: 0, generation_bytes: max_bytes / 2 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.young_bytes + self.old_bytes
+    }
+
+    pub fn get(&mut self, hash: &CodeHash) -> Option<Arc<Code>> {
+        if let Some(code) = self.young.get(hash) {
+            return Some(code.clone());
+        }
+        let code = self.old.remove(hash)?;
+        self.old_bytes -= code.size();
+        self.insert(code.clone());
+        Some(code)
+    }
+
+    pub fn insert(&mut self, code: Arc<Code>) {
+        if self.young_bytes >= self.generation_bytes {
+            self.old = std::mem::take(&mut self.young);
+            self.old_bytes = std::mem::take(&mut self.young_bytes);
+        }
+        self.young_bytes += code.size();
+        if let Some(replaced) = self.young.insert(code.hash, code) {
+            self.young_bytes -= replaced.size();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What the spaces of one thread share.
+
+use tidewell_model::caller::{Call, Caller};
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::{Message, Millis, Name, NodeId};
+
+use crate::codes::Codes;
+use crate::loader::Batch;
+use crate::stats::WaitMeter;
+use crate::{Config, Stats};
+
+/// One opening of one space. Never reused, so a late answer cannot reach a later lease.
+pub type SpaceId = u64;
+
+/// Why a space called the store.
+#[derive(Debug)]
+pub enum Purpose {
+    Load(Batch),
+    Wave { number: u64 },
+    Turn,
+    Release,
+    Deliver { target: Name },
+    Trim,
+}
+
+pub struct Context {
+    pub config: Config,
+    pub now: Millis,
+    pub caller: Caller<(SpaceId, Purpose)>,
+    pub codes: Codes,
+    pub stats: Stats,
+    pub waits: WaitMeter,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Self {
+        Self {
+            now: 0,
+            caller: Caller::new(config.boot, config.lane),
+            codes: Codes::new(config.memory_budget / 4),
+            stats: Stats::default(),
+            waits: WaitMeter::default(),
+            config,
+        }
+    }
+
+    pub fn call(&mut self, to: Name, request: Request, deadline: Millis, token: (SpaceId, Purpose)) {
+        self.caller.call(self.now, Call::Space(to, request), deadline, token);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.caller.outgoing.push((to, message));
+    }
+
+    pub fn reply(&mut self, to: NodeId, id: CallId, result: Result<Response, Refusal>) {
+        self.send(to, Message::Reply { id, result });
+    }
+
+    pub fn bytes_used(&self) -> usize {
+        self.stats.cache_bytes as usize + self.codes.bytes()
+    }
+
+    /// Whether eviction cannot keep up, so that spaces should finish work before they take on more.
+    /// A full cache alone is the normal state.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.bytes_used() > self.config.memory_budget + self.config.memory_budget / 4
+    }
+}
+
+/// The wait before the next try, after `failures` in a row.
+pub fn backoff(first: Millis, max: Millis, failures: u32) -> Millis {
+    max.min(first << failures.min(16))
+}

@@ -1,0 +1,61 @@
+//! The runner, and the paused runs of all the thread's spaces.
+//!
+//! Room for paused runs is short, so a blocked one may be dropped to let another start; its job finds
+//! out when it wants to resume, and starts again. The run that has done least goes first. A run that
+//! was only preempted is never dropped, since long runs could then keep each other from ever ending.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewell_model::run::Runner;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RunKey {
+    work_done: u64,
+    number: Reverse<u64>,
+}
+
+const PREEMPTED: u64 = u64::MAX;
+
+pub struct Engine<R: Runner> {
+    // Declared first, so that paused runs end before their runner does.
+    paused: BTreeMap<RunKey, R::Paused>,
+    pub runner: R,
+    next_number: u64,
+}
+
+impl<R: Runner> Engine<R> {
+    pub fn new(runner: R) -> Self {
+        Self { paused: BTreeMap::new(), runner, next_number: 0 }
+    }
+
+    pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> RunKey {
+        self.next_number += 1;
+        let key = RunKey { work_done, number: Reverse(self.next_number) };
+        self.paused.insert(key, run);
+        key
+    }
+
+    pub fn keep_preempted(&mut self, run: R::Paused) -> RunKey {
+        self.keep_blocked(run, PREEMPTED)
+    }
+
+    pub fn holds(&self, key: RunKey) -> bool {
+        self.paused.contains_key(&key)
+    }
+
+    pub fn take(&mut self, key: RunKey) -> Option<R::Paused> {
+        self.paused.remove(&key)
+    }
+
+    /// False if preempted runs take up all the room.
+    pub fn make_room(&mut self) -> bool {
+        while !self.runner.has_room() {
+            match self.paused.first_entry() {
+                Some(cheapest) if cheapest.key().work_done != PREEMPTED => drop(cheapest.remove()),
+                _ => return false,
+            }
+        }
+        true
+    }
+}

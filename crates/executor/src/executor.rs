@@ -1,0 +1,255 @@
+//! One thread's spaces: hands them their messages, timers and turns, and holds them to one budget.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewell_model::request::{Refusal, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::run::Runner;
+use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now};
+
+use crate::context::{Context, SpaceId};
+use crate::engine::Engine;
+use crate::space::{Ending, Levels, Query, Space};
+use crate::{Config, Stats};
+
+/// How many cells one round of eviction may look at.
+const EVICTION_VISITS: usize = 20_000;
+
+struct Slot {
+    space: Space,
+    /// Its part of the stats, as last counted.
+    levels: Levels,
+    timer: Option<Millis>,
+    in_line: bool,
+    to_flush: bool,
+}
+
+/// The spaces of one executor thread.
+pub struct Executor<R: Runner> {
+    cx: Context,
+    engine: Engine<R>,
+    ids: HashMap<Name, SpaceId>,
+    slots: BTreeMap<SpaceId, Box<Slot>>,
+    next_id: SpaceId,
+    /// Spaces that may have work, in the order of their turns.
+    line: VecDeque<SpaceId>,
+    to_flush: Vec<SpaceId>,
+    timers: BTreeSet<(Millis, SpaceId)>,
+    /// The space that eviction has got to.
+    hand: SpaceId,
+    /// Eviction freed too little, and rests until the next tick.
+    eviction_spent: bool,
+}
+
+impl<R: Runner> Executor<R> {
+    pub fn new(config: Config, runner: R) -> Self {
+        Self {
+            cx: Context::new(config),
+            engine: Engine::new(runner),
+            ids: HashMap::default(),
+            slots: BTreeMap::new(),
+            next_id: 0,
+            line: VecDeque::new(),
+            to_flush: Vec::new(),
+            timers: BTreeSet::new(),
+            hand: 0,
+            eviction_spent: false,
+        }
+    }
+
+    /// Takes a `Feed`, a `Reply`, a `Query` or an `Inspect`.
+    pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        self.cx.now = now.mono;
+        match message {
+            Message::Feed(feed) => {
+                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
+                if feed.nudge {
+                    self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
+                }
+                self.wake(id, |space, cx| space.on_feed(cx, feed));
+            }
+            Message::Query { id: call, space, holder, selection } => {
+                let Some(id) = self.leased(&space, holder.boot, holder.epoch) else {
+                    return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
+                };
+                let query = Query { asker: from, call, min_seq: holder.seq, selection };
+                self.wake(id, |space, cx| space.on_query(cx, query));
+            }
+            Message::Inspect { id: call, space } => {
+                let waits = self.ids.get(&space).map(|id| Response::Waits(self.slots[id].space.waits()));
+                self.cx.reply(from, call, waits.ok_or(Refusal::Elsewhere(None)));
+            }
+            Message::Reply { id, result } => {
+                self.cx.caller.on_reply(now.mono, id, result);
+                self.hand_out_answers();
+            }
+            _ => {}
+        }
+    }
+
+    pub fn learn(&mut self, route: &Route) {
+        self.cx.caller.learn(route);
+    }
+
+    pub fn on_unreachable(&mut self, now: Now, node: NodeId) {
+        self.cx.now = now.mono;
+        self.cx.caller.on_unreachable(now.mono, node);
+        self.hand_out_answers();
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        self.cx.now = now.mono;
+        self.cx.caller.tick(now.mono);
+        self.hand_out_answers();
+        let later = self.timers.split_off(&(now.mono + 1, 0));
+        for (_, id) in std::mem::replace(&mut self.timers, later) {
+            self.slots.get_mut(&id).expect("a closed space has no timer").timer = None;
+            self.wake(id, Space::on_timer);
+        }
+        if let Some(wait) = self.cx.waits.tick(now.mono) {
+            self.cx.stats.queue_wait = wait;
+        }
+        self.eviction_spent = false;
+    }
+
+    /// Does one bounded step for the space whose turn it is. False if there was nothing to do.
+    pub fn work(&mut self, now: Now) -> bool {
+        self.cx.now = now.mono;
+        let Some(id) = self.line.pop_front() else { return false };
+        if let Some(slot) = self.slots.get_mut(&id) {
+            slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
+            if slot.in_line {
+                self.line.push_back(id);
+            }
+            self.account(id);
+        }
+        true
+    }
+
+    /// Batches loads and deliveries, and gives the messages to send.
+    pub fn flush(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Message)> + '_ {
+        self.cx.now = now.mono;
+        self.evict();
+        for id in std::mem::take(&mut self.to_flush) {
+            let Some(slot) = self.slots.get_mut(&id) else { continue };
+            slot.space.flush(&mut self.cx);
+            self.account(id);
+            // What the caps held back goes when one of the space's own calls has been answered.
+            self.slots.entry(id).and_modify(|slot| slot.to_flush = false);
+        }
+        self.cx.caller.outgoing.drain(..)
+    }
+
+    /// Whether it holds no space and awaits nothing, so that it needs no ticks.
+    pub fn is_idle(&self) -> bool {
+        self.slots.is_empty() && self.cx.caller.in_flight() == 0
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats { spaces: self.slots.len() as u64, cache_bytes: self.cx.bytes_used() as u64, ..self.cx.stats }
+    }
+
+    /// The space that a message is for, opened if the epoch is new. `None` if the lease is not ours.
+    fn leased(&mut self, name: &Name, holder: BootId, epoch: Epoch) -> Option<SpaceId> {
+        if holder != self.cx.config.boot {
+            return None;
+        }
+        if let Some(&id) = self.ids.get(name) {
+            let held = self.slots[&id].space.epoch();
+            if epoch <= held {
+                return (epoch == held).then_some(id);
+            }
+            self.close(id);
+        }
+        Some(self.open(name.clone(), epoch, 0))
+    }
+
+    fn open(&mut self, name: Name, epoch: Epoch, min_seq: u64) -> SpaceId {
+        self.next_id += 1;
+        let id = self.next_id;
+        let space = Space::new(id, name.clone(), epoch, min_seq, self.cx.now);
+        let slot = Slot { space, levels: Levels::default(), timer: None, in_line: false, to_flush: false };
+        self.ids.insert(name, id);
+        self.slots.insert(id, Box::new(slot));
+        id
+    }
+
+    fn close(&mut self, id: SpaceId) {
+        let slot = self.slots.remove(&id).expect("only an open space is closed");
+        self.ids.remove(slot.space.name());
+        if let Some(at) = slot.timer {
+            self.timers.remove(&(at, id));
+        }
+        Levels::default().replace(slot.levels, &mut self.cx.stats);
+        for run in slot.space.close(&mut self.cx) {
+            self.engine.take(run);
+        }
+    }
+
+    fn hand_out_answers(&mut self) {
+        while let Some(((id, purpose), result)) = self.cx.caller.finished.pop() {
+            self.wake(id, |space, cx| space.on_answer(cx, purpose, result));
+        }
+    }
+
+    /// Tells a space something, and gives it a turn.
+    fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
+        let Some(slot) = self.slots.get_mut(&id) else { return };
+        tell(&mut slot.space, &mut self.cx);
+        if !std::mem::replace(&mut slot.in_line, true) {
+            self.line.push_back(id);
+        }
+        self.account(id);
+    }
+
+    /// Takes note of all that a space's last step changed.
+    fn account(&mut self, id: SpaceId) {
+        let slot = self.slots.get_mut(&id).expect("the space has just been used");
+        for run in slot.space.take_dropped_runs() {
+            self.engine.take(run);
+        }
+        let levels = slot.space.levels();
+        levels.replace(std::mem::replace(&mut slot.levels, levels), &mut self.cx.stats);
+        if slot.space.has_output() && !std::mem::replace(&mut slot.to_flush, true) {
+            self.to_flush.push(id);
+        }
+        let at = slot.space.next_timer(&self.cx);
+        if slot.timer.is_none_or(|set| at < set) {
+            if let Some(set) = slot.timer.replace(at) {
+                self.timers.remove(&(set, id));
+            }
+            self.timers.insert((at, id));
+        }
+        if let Some(ending) = slot.space.ending() {
+            let (name, epoch) = (slot.space.name().clone(), slot.space.epoch());
+            self.close(id);
+            if let Ending::Reopen { min_seq } = ending {
+                let id = self.open(name, epoch, min_seq);
+                self.account(id);
+            }
+        }
+    }
+
+    /// One clock hand goes round the cells of all spaces.
+    fn evict(&mut self) {
+        let mut visits = EVICTION_VISITS;
+        let mut spaces_left = 2 * self.slots.len();
+        while !self.eviction_spent {
+            let excess = self.cx.bytes_used().saturating_sub(self.cx.config.memory_budget);
+            if excess == 0 || self.slots.is_empty() {
+                return;
+            }
+            let Some((&id, slot)) = self.slots.range_mut(self.hand..).next() else {
+                self.hand = 0;
+                continue;
+            };
+            // Freeing a little more than needed keeps a full cache from being swept at every flush.
+            let wanted = excess + self.cx.config.memory_budget / 256;
+            let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
+            self.hand = id + u64::from(finished);
+            self.account(id);
+            spaces_left = spaces_left.saturating_sub(1);
+            self.eviction_spent = visits == 0 || spaces_left == 0;
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A space's loads, from the first wish to the answer: each asked once, the most pressing first.
+
+use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use tidewell_model::wave::IdRange;
+use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq};
+
+use crate::cache::{CellIx, JobId};
+use crate::context::backoff;
+
+const FIRST_RETRY: Millis = 10;
+const MAX_RETRY: Millis = 500;
+
+/// Something to load, and what for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Want {
+    Doc(CellIx),
+    Range {
+        range: Arc<IdRange>,
+        reverse: bool,
+        limit: u32,
+    },
+    Code(CodeHash),
+    Programs {
+        after: Option<Name>,
+    },
+    Graph {
+        after: Option<DocId>,
+    },
+    Changes {
+        after: Seq,
+    },
+    /// Pending events that the space has not heard of.
+    Backlog {
+        after: Seq,
+    },
+    /// A program's next events, of which the space kept only the seqs.
+    Events {
+        program: Name,
+        first: Seq,
+        limit: u32,
+    },
+    OutboxSpans {
+        after: Option<Name>,
+    },
+    OutboxRows {
+        target: Name,
+        after: u64,
+        limit: u32,
+    },
+    OutboxCount,
+}
+
+/// Older jobs go first, so that a few finish and let go of their documents before all have half.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The whole space waits for it, so no cap holds it back.
+    Space,
+    /// An event, a query or an outbox waits for it.
+    Blocking(JobId),
+    Background(JobId),
+}
+
+impl Priority {
+    pub const FIRST_BLOCKING: Self = Self::Blocking(JobId(0));
+    pub const LAST: Self = Self::Background(JobId(u64::MAX));
+}
+
+/// A job's claim on one wake-up. It lapses once the job has been woken by anything else.
+#[derive(Clone, Copy, Debug)]
+pub struct Waiter {
+    pub job: JobId,
+    pub ticket: u32,
+}
+
+/// The loads of one call.
+#[derive(Debug)]
+pub struct Batch {
+    pub wants: Vec<Want>,
+    /// The feed's seq when it was sent.
+    pub min_seq: Seq,
+    /// How many effects the space had committed by then.
+    pub effects_committed: u64,
+}
+
+struct Pending {
+    waiters: Vec<Waiter>,
+    priority: Priority,
+    queued: bool,
+    failures: u32,
+}
+
+#[derive(Default)]
+pub struct Loader {
+    pending: HashMap<Want, Pending>,
+    /// May hold a load twice, after a rise in its priority.
+    queue: BinaryHeap<Reverse<(Priority, u64, Want)>>,
+    /// By when they are due: those that the whole space waits for, and the rest.
+    retries: [BTreeMap<(Millis, u64), Want>; 2],
+    next_number: u64,
+    /// Sent, and not yet applied.
+    pub in_flight: usize,
+}
+
+impl Loader {
+    /// True if the load is new.
+    pub fn request(&mut self, want: Want, priority: Priority, waiter: Option<Waiter>) -> bool {
+        let (pending, is_new) = match self.pending.entry(want.clone()) {
+            Entry::Occupied(entry) => (entry.into_mut(), false),
+            Entry::Vacant(entry) => {
+                (entry.insert(Pending { waiters: Vec::new(), priority, queued: true, failures: 0 }), true)
+            }
+        };
+        pending.waiters.extend(waiter);
+        if is_new {
+            self.enqueue(want, priority);
+        } else {
+            self.promote(want, priority);
+        }
+        is_new
+    }
+
+    pub fn promote(&mut self, want: Want, priority: Priority) {
+        if let Some(pending) = self.pending.get_mut(&want).filter(|pending| priority < pending.priority) {
+            pending.priority = priority;
+            if pending.queued {
+                self.enqueue(want, priority);
+            }
+        }
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty() || self.next_retry_at().is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn is_pending(&self, want: &Want) -> bool {
+        self.pending.contains_key(want)
+    }
+
+    pub fn had_waiters(&self, want: &Want) -> bool {
+        self.pending.get(want).is_some_and(|pending| !pending.waiters.is_empty())
+    }
+
+    /// The next load to send. Without room, only one that the whole space waits for.
+    pub fn next(&mut self, has_room: bool) -> Option<Want> {
+        while self
+            .queue
+            .peek()
+            .is_some_and(|Reverse((priority, ..))| has_room || *priority == Priority::Space)
+        {
+            let Reverse((.., want)) = self.queue.pop()?;
+            if self.pending.get_mut(&want).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
+                return Some(want);
+            }
+        }
+        None
+    }
+
+    pub fn next_retry_at(&self) -> Option<Millis> {
+        self.retries.iter().filter_map(BTreeMap::first_key_value).map(|((at, _), _)| *at).min()
+    }
+
+    /// As [`Self::next`], of the loads whose wait after an outage is over.
+    pub fn next_retry(&mut self, now: Millis, has_room: bool) -> Option<Want> {
+        let queues = &mut self.retries[..1 + usize::from(has_room)];
+        let due = queues.iter_mut().filter_map(BTreeMap::first_entry).find(|entry| entry.key().0 <= now)?;
+        Some(due.remove())
+    }
+
+    /// Puts back a load that its batch's reply had no room for.
+    pub fn requeue(&mut self, want: Want) {
+        let pending = self.pending.get_mut(&want).expect("a load that was sent is pending");
+        pending.queued = true;
+        let priority = pending.priority;
+        self.enqueue(want, priority);
+    }
+
+    /// Tries again after an outage, for as long as it lasts.
+    pub fn retry(&mut self, want: Want, now: Millis) {
+        let pending = self.pending.get_mut(&want).expect("a load that was sent is pending");
+        let at = now + backoff(FIRST_RETRY, MAX_RETRY, pending.failures);
+        pending.failures += 1;
+        self.next_number += 1;
+        self.retries[usize::from(pending.priority != Priority::Space)].insert((at, self.next_number), want);
+    }
+
+    pub fn finish(&mut self, want: &Want) -> Vec<Waiter> {
+        self.pending.remove(want).expect("a load ends once").waiters
+    }
+
+    fn enqueue(&mut self, want: Want, priority: Priority) {
+        self.next_number += 1;
+        self.queue.push(Reverse((priority, self.next_number, want)));
+    }
+}

@@ -1,0 +1,243 @@
+//! Drains a space's committed outbox rows, each target with its own queue and backoff.
+//!
+//! Nothing here needs the lease or has to be right for effects to apply once: a target takes only the
+//! row after its mark, and answers with that mark. So the mark corrects whatever this end assumed, and
+//! a row is deleted only when a mark has passed it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewell_model::load::Page;
+use tidewell_model::outbox::{OutboxRow, OutboxSpan};
+use tidewell_model::{HashMap, Millis, Name, Seq};
+
+use crate::context::backoff;
+use crate::loader::Want;
+use crate::size::{MIB, Size};
+
+const TARGET_BYTES: usize = MIB;
+const SPACE_BYTES: usize = 8 * MIB;
+const ROWS_A_LOAD: u32 = 2048;
+const LOADS_AT_ONCE: usize = 8;
+const FIRST_RETRY: Millis = 20;
+const MAX_RETRY: Millis = 1_000;
+/// Trims are writes to the log, so they wait for company.
+const TRIM_DELAY: Millis = 500;
+const TRIM_ROWS: u64 = 10_000;
+const TRIM_TARGETS: usize = 10_000;
+
+/// The rows `delivered + 1 ..= last` are to go. It is always in line, loading, sending or backing off.
+#[derive(Default)]
+struct Target {
+    delivered: u64,
+    last: u64,
+    /// The first of those rows. The rest are in the store.
+    rows: VecDeque<OutboxRow>,
+    bytes: usize,
+    failures: u32,
+}
+
+impl Target {
+    fn append(&mut self, rows: Vec<OutboxRow>, room: usize) {
+        for row in rows {
+            self.last = self.last.max(row.number);
+            if row.number == self.delivered + self.rows.len() as u64 + 1 && self.bytes < room {
+                self.bytes += row.size();
+                self.rows.push_back(row);
+            }
+        }
+    }
+
+    fn move_to(&mut self, delivered: u64) {
+        if delivered < self.delivered {
+            self.drop_rows();
+        }
+        while let Some(row) = self.rows.pop_front_if(|row| row.number <= delivered) {
+            self.bytes -= row.size();
+        }
+        self.delivered = delivered;
+    }
+
+    fn drop_rows(&mut self) {
+        self.rows = VecDeque::new();
+        self.bytes = 0;
+    }
+}
+
+pub enum Errand {
+    Deliver(Name, Vec<OutboxRow>),
+    Load(Want),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    targets: HashMap<Name, Target>,
+    /// Targets to look at, and those of them that wait for room to load rows.
+    line: VecDeque<Name>,
+    to_load: VecDeque<Name>,
+    loading: usize,
+    retries: BTreeSet<(Millis, Name)>,
+    row_bytes: usize,
+    /// The feed may have skipped rows up to this seq.
+    gap_through: Seq,
+    marks: BTreeMap<Name, u64>,
+    rows_to_trim: u64,
+    trim_at: Option<Millis>,
+    trimming: bool,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.row_bytes + self.targets.len() * size_of::<(Name, Target)>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.targets.is_empty() && self.marks.is_empty() && !self.trimming
+    }
+
+    pub fn has_errands(&self) -> bool {
+        !self.line.is_empty() || !self.to_load.is_empty()
+    }
+
+    /// With their failures in a row.
+    pub fn backed_off(&self) -> impl Iterator<Item = (&Name, u32)> {
+        self.retries.iter().map(|(_, name)| (name, self.targets[name].failures))
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.retries.first().map(|(at, _)| *at).into_iter().chain(self.trim_at).min()
+    }
+
+    pub fn on_timer(&mut self, now: Millis) {
+        while self.retries.first().is_some_and(|(at, _)| *at <= now) {
+            self.line.extend(self.retries.pop_first().map(|(_, name)| name));
+        }
+    }
+
+    pub fn on_feed(&mut self, name: &Name, rows: Vec<OutboxRow>) {
+        let Some(first) = rows.first() else { return };
+        self.activate(name, first.number - 1);
+        let has_room = self.row_bytes < SPACE_BYTES;
+        self.edit(name, |target| {
+            target.append(rows, if has_room && target.failures == 0 { TARGET_BYTES } else { 0 });
+        });
+    }
+
+    pub fn on_gap(&mut self, through: Seq) -> Want {
+        self.gap_through = through;
+        Want::OutboxSpans { after: None }
+    }
+
+    /// Takes a page as it was at `seq`, and gives the next to load.
+    pub fn on_spans(&mut self, page: Page<OutboxSpan>, seq: Seq) -> Option<Want> {
+        for span in &page.items {
+            self.activate(&span.target, span.delivered);
+            self.edit(&span.target, |target| target.last = target.last.max(span.last));
+        }
+        if seq < self.gap_through {
+            return Some(Want::OutboxSpans { after: None });
+        }
+        let after = page.items.last().filter(|_| page.more)?.target.clone();
+        Some(Want::OutboxSpans { after: Some(after) })
+    }
+
+    /// `last_asked` is the last row that was known to exist when the load was made.
+    pub fn on_rows(&mut self, name: Name, rows: Vec<OutboxRow>, last_asked: u64) {
+        self.loading -= 1;
+        self.edit(&name, |target| {
+            // Rows that are gone were trimmed, and so delivered.
+            let trimmed = rows.first().map_or(last_asked, |row| row.number - 1);
+            target.move_to(target.delivered.max(trimmed));
+            target.append(rows, TARGET_BYTES);
+        });
+        self.line.push_back(name);
+    }
+
+    /// The rows cannot be loaded now. Other targets' loads must not wait for that.
+    pub fn on_rows_failed(&mut self, name: Name, now: Millis) {
+        self.loading -= 1;
+        self.back_off(name, now);
+    }
+
+    /// `mark` is `None` if the target did not answer. Gives the number of rows that it has passed.
+    pub fn on_delivered(&mut self, name: Name, mark: Option<u64>, now: Millis) -> u64 {
+        let before = self.targets[&name].delivered;
+        let mark = mark.unwrap_or(before);
+        self.edit(&name, |target| target.move_to(mark));
+        if mark <= before {
+            self.back_off(name, now);
+            return 0;
+        }
+        self.edit(&name, |target| target.failures = 0);
+        self.marks.insert(name.clone(), mark);
+        self.rows_to_trim += mark - before;
+        let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + TRIM_DELAY };
+        self.trim_at = Some(self.trim_at.map_or(at, |set| set.min(at)));
+        self.line.push_back(name);
+        mark - before
+    }
+
+    pub fn next_errand(&mut self) -> Option<Errand> {
+        while let Some(name) = self.line.pop_front() {
+            let target = &self.targets[&name];
+            if !target.rows.is_empty() {
+                let rows = target.rows.iter().cloned().collect();
+                return Some(Errand::Deliver(name, rows));
+            } else if target.delivered < target.last {
+                self.to_load.push_back(name);
+            } else {
+                self.targets.remove(&name);
+            }
+        }
+        if self.loading >= LOADS_AT_ONCE || self.row_bytes >= SPACE_BYTES {
+            return None;
+        }
+        let name = self.to_load.pop_front()?;
+        self.loading += 1;
+        let target = &self.targets[&name];
+        // One row is enough to find out whether a target is back.
+        let most = if target.failures > 0 { 1 } else { ROWS_A_LOAD };
+        let limit = target.last.saturating_sub(target.delivered).clamp(1, most.into()) as u32;
+        Some(Errand::Load(Want::OutboxRows { after: target.delivered, limit, target: name }))
+    }
+
+    /// The marks to trim to, if it is time.
+    pub fn start_trim(&mut self, now: Millis) -> Option<Vec<(Name, u64)>> {
+        if self.trimming || self.trim_at.is_none_or(|at| now < at) {
+            return None;
+        }
+        let marks = std::iter::from_fn(|| self.marks.pop_first()).take(TRIM_TARGETS).collect();
+        self.trim_at = self.trim_at.filter(|_| !self.marks.is_empty());
+        self.rows_to_trim = 0;
+        self.trimming = true;
+        Some(marks)
+    }
+
+    /// After a failure the store still has the rows, and a scan finds them again.
+    pub fn on_trimmed(&mut self, succeeded: bool) -> Option<Want> {
+        self.trimming = false;
+        (!succeeded).then_some(Want::OutboxSpans { after: None })
+    }
+
+    fn activate(&mut self, name: &Name, delivered: u64) {
+        self.targets.entry(name.clone()).or_insert_with(|| {
+            self.line.push_back(name.clone());
+            Target { delivered, last: delivered, ..Target::default() }
+        });
+    }
+
+    fn back_off(&mut self, name: Name, now: Millis) {
+        let failures = self.targets[&name].failures;
+        self.edit(&name, |target| {
+            target.failures += 1;
+            target.drop_rows();
+        });
+        self.retries.insert((now + backoff(FIRST_RETRY, MAX_RETRY, failures), name));
+    }
+
+    fn edit(&mut self, name: &Name, edit: impl FnOnce(&mut Target)) {
+        let target = self.targets.get_mut(name).expect("a target is kept while an errand is out");
+        self.row_bytes -= target.bytes;
+        edit(target);
+        self.row_bytes += target.bytes;
+    }
+}

@@ -1,0 +1,241 @@
+//! A space's pending events: one line for each program, served in turn.
+//!
+//! Every pending event is known by its seq, so a program with a long line hides no other's events.
+//! The events themselves are kept only up to a bound, and the rest are fetched when their turn nears.
+//! An event enters once: `known_through` only rises, and nothing at or below it is taken in.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewell_model::event::Event;
+use tidewell_model::load::Page;
+use tidewell_model::{HashMap, Millis, Name, Seq};
+
+use crate::cache::JobId;
+use crate::loader::Want;
+use crate::size::{MIB, Size};
+
+const LINE_BYTES: usize = MIB;
+const SPACE_BYTES: usize = 16 * MIB;
+const TAIL_BYTES: usize = 4 * MIB;
+/// How far ahead in a line one fetch reaches, and the most events that it asks for.
+const FETCH_AHEAD: usize = 256;
+const FETCH_LIMIT: u64 = 1024;
+
+struct Queued {
+    seq: Seq,
+    arrived: Millis,
+    event: Option<Arc<Event>>,
+}
+
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<Queued>,
+    bytes: usize,
+    /// The job of the event that has left the line and not yet finished.
+    job: Option<JobId>,
+    /// It is in `Queue::turns`.
+    listed: bool,
+    /// When it last waited for a load, which is not waiting for the thread.
+    parked_until: Millis,
+}
+
+/// The feed's events since `after`, kept while the backlog before them is being loaded.
+struct Tail {
+    after: Seq,
+    events: Vec<Event>,
+    bytes: usize,
+}
+
+impl Tail {
+    fn after(after: Seq) -> Self {
+        Self { after, events: Vec::new(), bytes: 0 }
+    }
+}
+
+pub enum Next {
+    /// The event, and how long it has been runnable.
+    Run(Arc<Event>, Millis),
+    Fetch(Want),
+}
+
+#[derive(Default)]
+pub struct Queue {
+    lines: HashMap<Name, Line>,
+    turns: VecDeque<Name>,
+    known_through: Seq,
+    tail: Option<Tail>,
+    event_bytes: usize,
+    queued: usize,
+    /// Lines that have a job.
+    pub busy: usize,
+}
+
+/// The time, and whether memory is too short to keep events that are not next in their line.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub now: Millis,
+    pub frugal: bool,
+}
+
+impl Queue {
+    pub fn bytes(&self) -> usize {
+        self.event_bytes + self.queued * size_of::<Queued>() + self.tail.as_ref().map_or(0, |tail| tail.bytes)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty() && self.tail.is_none()
+    }
+
+    pub fn has_turns(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    pub fn on_feed(&mut self, event: Event, arrival: Arrival) {
+        let Some(tail) = &mut self.tail else { return self.admit(event, arrival) };
+        tail.bytes += event.size();
+        if tail.bytes > TAIL_BYTES {
+            *tail = Tail::after(event.seq);
+        } else {
+            tail.events.push(event);
+        }
+    }
+
+    /// The feed goes on after `seq`, and has not shown all events up to there.
+    pub fn on_gap(&mut self, seq: Seq) -> Want {
+        self.tail = Some(Tail::after(seq));
+        Want::Backlog { after: self.known_through }
+    }
+
+    /// Takes a page of the backlog after `after`, as it was at `seq`. Gives the next to load.
+    pub fn on_backlog(&mut self, after: Seq, page: Page<Event>, seq: Seq, arrival: Arrival) -> Option<Want> {
+        let tail = self.tail.take()?;
+        if after <= self.known_through {
+            page.items.into_iter().for_each(|event| self.admit(event, arrival));
+            if !page.more {
+                self.known_through = self.known_through.max(seq);
+            }
+        }
+        if self.known_through < tail.after {
+            self.tail = Some(tail);
+            return Some(Want::Backlog { after: self.known_through });
+        }
+        tail.events.into_iter().for_each(|event| self.admit(event, arrival));
+        None
+    }
+
+    fn admit(&mut self, event: Event, arrival: Arrival) {
+        if event.seq <= self.known_through {
+            return;
+        }
+        self.known_through = event.seq;
+        self.queued += 1;
+        let line = self.lines.entry(event.program.clone()).or_default();
+        line.waiting.push_back(Queued { seq: event.seq, arrived: arrival.now, event: None });
+        let is_next = line.waiting.len() == 1 && line.job.is_none();
+        if is_next {
+            line.list(&event.program, &mut self.turns);
+        }
+        if self.event_bytes < SPACE_BYTES && (is_next || (!arrival.frugal && line.bytes < LINE_BYTES)) {
+            self.event_bytes += line.keep(line.waiting.len() - 1, event);
+        }
+    }
+
+    /// Takes the page that was fetched for a line's first event, and what else in it there is room for.
+    pub fn on_fetched(&mut self, program: &Name, first: Seq, events: Vec<Event>, arrival: Arrival) {
+        for event in events {
+            let Some(line) = self.lines.get_mut(&event.program) else { continue };
+            let Ok(at) = line.waiting.binary_search_by_key(&event.seq, |queued| queued.seq) else { continue };
+            let has_room = self.event_bytes < SPACE_BYTES && !arrival.frugal && line.bytes < LINE_BYTES;
+            if line.waiting[at].event.is_none() && (event.seq == first || has_room) {
+                if at == 0 {
+                    line.list(&event.program, &mut self.turns);
+                }
+                self.event_bytes += line.keep(at, event);
+            }
+        }
+        let Some(line) = self.lines.get_mut(program) else { return };
+        line.parked_until = arrival.now;
+        // If the store no longer has it pending, there is nothing to run.
+        if line.waiting.pop_front_if(|head| head.seq == first && head.event.is_none()).is_some() {
+            self.queued -= 1;
+        }
+        self.release(program);
+    }
+
+    /// What the program whose turn it is needs.
+    pub fn next(&mut self, now: Millis) -> Option<Next> {
+        let program = self.turns.pop_front()?;
+        self.lines.get_mut(&program)?.listed = false;
+        self.next_of(&program, now)
+    }
+
+    pub fn next_of(&mut self, program: &Name, now: Millis) -> Option<Next> {
+        let line = self.lines.get_mut(program).filter(|line| line.job.is_none())?;
+        let head = line.waiting.front_mut()?;
+        let Some(event) = head.event.take() else {
+            let first = head.seq;
+            let last = line.waiting[(line.waiting.len() - 1).min(FETCH_AHEAD)].seq;
+            let limit = (last - first + 1).min(FETCH_LIMIT) as u32;
+            return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));
+        };
+        let waited = now.saturating_sub(head.arrived.max(line.parked_until));
+        line.waiting.pop_front();
+        line.bytes -= event.size();
+        self.event_bytes -= event.size();
+        self.queued -= 1;
+        Some(Next::Run(event, waited))
+    }
+
+    pub fn job_of(&self, program: &Name) -> Option<JobId> {
+        self.lines.get(program)?.job
+    }
+
+    pub fn on_started(&mut self, program: &Name, job: JobId) {
+        self.lines.get_mut(program).expect("the event came from its line").job = Some(job);
+        self.busy += 1;
+    }
+
+    /// `parked_until` is now, if the job had to wait for a load.
+    pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>) {
+        let line = self.lines.get_mut(program).expect("a line outlives its job");
+        line.job = None;
+        line.parked_until = parked_until.unwrap_or(line.parked_until);
+        self.busy -= 1;
+        self.release(program);
+    }
+
+    /// Returns an event to the front of its line.
+    pub fn put_back(&mut self, event: Arc<Event>, now: Millis) {
+        let line = self.lines.entry(event.program.clone()).or_default();
+        line.bytes += event.size();
+        self.event_bytes += event.size();
+        self.queued += 1;
+        line.waiting.push_front(Queued { seq: event.seq, arrived: now, event: Some(event) });
+    }
+
+    /// Gives a line its next turn, or forgets it.
+    fn release(&mut self, program: &Name) {
+        let Some(line) = self.lines.get_mut(program) else { return };
+        if !line.waiting.is_empty() {
+            line.list(program, &mut self.turns);
+        } else if line.job.is_none() {
+            self.lines.remove(program);
+        }
+    }
+}
+
+impl Line {
+    fn list(&mut self, program: &Name, turns: &mut VecDeque<Name>) {
+        if self.job.is_none() && !std::mem::replace(&mut self.listed, true) {
+            turns.push_back(program.clone());
+        }
+    }
+
+    fn keep(&mut self, at: usize, event: Event) -> usize {
+        let size = event.size();
+        self.bytes += size;
+        self.waiting[at].event = Some(Arc::new(event));
+        size
+    }
+}

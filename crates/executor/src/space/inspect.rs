@@ -1,0 +1,48 @@
+//! What parked programs and backed-off targets wait for, in words for an operator.
+
+use tidewell_model::backlog::Waits;
+
+use super::Space;
+use super::job::{Job, Task, Wait};
+use crate::loader::Want;
+
+const ENTRIES: usize = 100;
+
+impl Space {
+    pub fn waits(&self) -> Waits {
+        let programs = self.jobs.values().filter_map(|job| match &job.task {
+            Task::Handle(event) => Some((event.program.clone(), self.describe_wait(job)?)),
+            _ => None,
+        });
+        let targets = self.outbox.backed_off().map(|(target, failures)| {
+            (target.clone(), format!("another try, after {failures} in which it took nothing"))
+        });
+        Waits { programs: programs.take(ENTRIES).collect(), targets: targets.take(ENTRIES).collect() }
+    }
+
+    fn describe_wait(&self, job: &Job) -> Option<String> {
+        match &job.wait {
+            Wait::Nothing | Wait::Wave => None,
+            Wait::Loads { wants, left } => {
+                let want = wants.iter().find(|want| self.loader.is_pending(want))?;
+                let more = if *left > 1 { format!(" and {} more", left - 1) } else { String::new() };
+                Some(format!("the load of {}{more}", self.describe_load(want)))
+            }
+            Wait::Job(other) => Some(match self.jobs.get(other)?.task {
+                Task::Derive(cell) | Task::Private { cell, .. } => {
+                    format!("the derived value {:?}", self.cache[cell].id)
+                }
+                Task::Handle(_) | Task::Answer(_) => "a run that its writes kept from finishing".to_owned(),
+            }),
+        }
+    }
+
+    pub(super) fn describe_load(&self, want: &Want) -> String {
+        match want {
+            Want::Doc(ix) => format!("the document {:?}", self.cache[*ix].id),
+            Want::Range { range, .. } => format!("the documents under {:?}", range.prefix),
+            Want::Code(_) => "the program's code".to_owned(),
+            _ => "the space's own records".to_owned(),
+        }
+    }
+}

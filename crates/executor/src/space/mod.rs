@@ -1,0 +1,271 @@
+//! One leased space: a single-threaded state machine over its cache.
+//!
+//! Runs see the *view*: the cache, under the writes of finished runs that have not committed. Whatever
+//! changes the view, be it a run, a client or a withdrawal, goes through `disturb`, which tells every
+//! derived value and every unfinished run that read the old value. So a run that finishes has read
+//! nothing but the present view, and the order of finishing is a serial order.
+//!
+//! In the order in which an event meets them:
+//! - `opening` and `feed` keep the cache at one seq, and bring events in;
+//! - `schedule` picks the next step; `job`, `run` and `wait` take a run through its pauses;
+//! - `view` answers its reads, and `loads` fetches what is missing;
+//! - `graph` and `deploy` keep derived values; `journal` holds finished runs until they commit;
+//! - `wave` and `ledger` commit them; `turn` keeps conflicts from starving anyone;
+//! - `drain` delivers effects, and `query` answers clients' reads of derived values.
+
+mod deploy;
+mod drain;
+mod feed;
+mod footprint;
+mod graph;
+mod inspect;
+mod job;
+mod journal;
+mod ledger;
+mod loads;
+mod opening;
+mod query;
+mod run;
+mod schedule;
+mod turn;
+mod view;
+mod wait;
+mod wave;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewell_model::caller::FOREVER;
+use tidewell_model::program::Program;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq};
+
+use crate::Stats;
+use crate::cache::span::SpanSet;
+use crate::cache::{Cache, JobId};
+use crate::context::{Context, Purpose, SpaceId};
+use crate::engine::RunKey;
+use crate::loader::Loader;
+use crate::outbox::Outbox;
+use crate::queue::{Arrival, Queue};
+use job::Job;
+pub use query::Query;
+
+/// How long a space must have been idle to be given back early, when eviction has emptied its cache.
+const IDLE_UNDER_PRESSURE: Millis = 1_000;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Ending {
+    LeaseOver,
+    /// Its state cannot be trusted. No wave is in flight, so the same epoch may start afresh.
+    Reopen {
+        min_seq: Seq,
+    },
+}
+
+/// A space's part of its executor's stats.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Levels {
+    bytes: usize,
+    loads: usize,
+    parked: usize,
+}
+
+impl Levels {
+    pub fn replace(self, old: Levels, stats: &mut Stats) {
+        stats.cache_bytes = stats.cache_bytes + self.bytes as u64 - old.bytes as u64;
+        stats.loads_in_flight = stats.loads_in_flight + self.loads as u64 - old.loads as u64;
+        stats.parked_events = stats.parked_events + self.parked as u64 - old.parked as u64;
+    }
+}
+
+pub struct Space {
+    id: SpaceId,
+    name: Name,
+    epoch: Epoch,
+    /// The feed's position: the cache is the store's state at this seq.
+    seq: Seq,
+    opening: Option<Box<opening::Opening>>,
+    lag: feed::Lag,
+    ending: Option<Ending>,
+    last_active: Millis,
+    releasing: bool,
+
+    cache: Cache,
+    programs: HashMap<Name, Arc<Program>>,
+    program_bytes: usize,
+    graph: graph::Graph,
+    queue: Queue,
+    loader: Loader,
+
+    jobs: BTreeMap<JobId, Box<Job>>,
+    last_job: JobId,
+    /// Ready jobs that may write, and those that only read, which go first.
+    ready_writers: VecDeque<JobId>,
+    ready_readers: VecDeque<JobId>,
+    dropped_runs: Vec<RunKey>,
+    withdrawn_runs: u64,
+
+    journal: journal::Journal,
+    waves: wave::Waves,
+    pace: schedule::Pace,
+    contention: turn::Contention,
+    queries: query::Queries,
+    outbox: Outbox,
+    quota: drain::Quota,
+}
+
+impl Space {
+    pub fn new(id: SpaceId, name: Name, epoch: Epoch, min_seq: Seq, now: Millis) -> Self {
+        let mut space = Self {
+            id,
+            name,
+            epoch,
+            seq: min_seq,
+            opening: None,
+            lag: Default::default(),
+            ending: None,
+            last_active: now,
+            releasing: false,
+            cache: Default::default(),
+            programs: Default::default(),
+            program_bytes: 0,
+            graph: Default::default(),
+            queue: Default::default(),
+            loader: Default::default(),
+            jobs: Default::default(),
+            last_job: JobId(0),
+            ready_writers: Default::default(),
+            ready_readers: Default::default(),
+            dropped_runs: Default::default(),
+            withdrawn_runs: 0,
+            journal: Default::default(),
+            waves: Default::default(),
+            pace: Default::default(),
+            contention: Default::default(),
+            queries: Default::default(),
+            outbox: Default::default(),
+            quota: Default::default(),
+        };
+        space.start_opening();
+        space
+    }
+
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        self.ending
+    }
+
+    pub fn levels(&self) -> Levels {
+        let cached = self.cache.bytes() + self.program_bytes + self.queue.bytes() + self.outbox.bytes();
+        Levels {
+            bytes: size_of::<Self>() + cached + self.journal.bytes() + self.jobs.len() * size_of::<Job>(),
+            loads: self.loader.in_flight,
+            parked: self.queue.busy.saturating_sub(self.ready_writers.len()),
+        }
+    }
+
+    /// The paused runs that no job will resume.
+    pub fn take_dropped_runs(&mut self) -> impl Iterator<Item = RunKey> + '_ {
+        self.dropped_runs.drain(..)
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.loader.has_queued() || self.outbox.has_errands()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.drain_outbox(cx);
+        self.send_loads(cx);
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, purpose: Purpose, answer: Result<Response, ApiError>) {
+        match (purpose, answer) {
+            (_, Ok(Response::Superseded | Response::Released)) => self.ending = Some(Ending::LeaseOver),
+            (Purpose::Load(batch), answer) => self.on_loaded(cx, batch, answer.ok()),
+            (Purpose::Wave { number }, answer) => self.on_wave_answer(cx, number, answer.is_ok()),
+            (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
+            (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
+            (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),
+            (Purpose::Release, _) => {
+                (self.releasing, self.last_active) = (false, cx.now);
+                // The store sees work, so the feed that told of it may have been lost.
+                self.repair();
+            }
+        }
+    }
+
+    pub fn next_timer(&self, cx: &Context) -> Millis {
+        let timers = [
+            self.lag.repair_at,
+            self.loader.next_retry_at(),
+            self.outbox.next_timer(),
+            self.waves.next_timer(),
+            self.contention.next_timer(),
+            self.graph.retry_at,
+        ];
+        timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
+    }
+
+    pub fn on_timer(&mut self, cx: &mut Context) {
+        self.repair_if_due(cx.now);
+        self.outbox.on_timer(cx.now);
+        self.trim_if_due(cx);
+        self.resend_wave_if_due(cx);
+        self.lift_shields(cx.now);
+        if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
+            self.retry_stuck_nodes();
+        }
+        if cx.now - self.last_active >= cx.config.idle_after {
+            self.last_active = cx.now;
+            self.release_if_idle(cx);
+        }
+    }
+
+    /// Frees cached values, and is true once it has come to the end of them.
+    pub fn evict(&mut self, cx: &mut Context, wanted: usize, visits: &mut usize) -> bool {
+        let mut held = SpanSet::default();
+        self.jobs.values().flat_map(|job| &job.held_spans).for_each(|span| held.insert(span.clone()));
+        *visits = visits.saturating_sub(1);
+        let before = self.cache.bytes();
+        let finished = self.cache.evict(wanted, visits, &held);
+        let nothing_to_free = finished && self.cache.bytes() == before;
+        if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
+            self.release_if_idle(cx);
+        }
+        finished
+    }
+
+    /// Ends the space, and gives its paused runs.
+    pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
+        self.refuse_queries(cx);
+        self.dropped_runs.extend(self.jobs.values().filter_map(|job| job.paused));
+        self.dropped_runs
+    }
+
+    /// The store refuses if anything has happened since `seen`, so an event that arrives meanwhile
+    /// either keeps this lease or causes the next.
+    fn release_if_idle(&mut self, cx: &mut Context) {
+        let no_work = self.jobs.is_empty() && self.queue.is_empty() && self.outbox.is_empty();
+        let no_calls = self.loader.is_empty() && self.waves.is_quiet() && !self.releasing;
+        if no_work && no_calls && !self.has_wave_work(cx) {
+            self.releasing = true;
+            self.call(cx, Request::Release { epoch: self.epoch, seen: self.seq }, Purpose::Release);
+        }
+    }
+
+    fn call(&self, cx: &mut Context, request: Request, purpose: Purpose) {
+        cx.call(self.name.clone(), request, FOREVER, (self.id, purpose));
+    }
+}
+
+fn arrival(cx: &Context) -> Arrival {
+    Arrival { now: cx.now, frugal: cx.is_short_of_memory() }
+}

@@ -1,0 +1,187 @@
+//! Keeps work that loses again and again from starving.
+//!
+//! A job that has lost a few times gets a shield: a handler whose writes would spoil it is put off until
+//! it has finished. If it lost to clients, the space also takes its turn, during which the store holds
+//! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
+//! while its job runs, but only so long while it waits, and twice as long after each further loss. So a
+//! slow load holds others up for a bounded time, and the job still gets through in the end.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{Millis, Seq};
+
+use super::Space;
+use super::graph::{Cause, downstream};
+use super::job::{Task, Wait};
+use crate::cache::JobId;
+use crate::context::{Context, Purpose, backoff};
+
+const LOSSES_ALLOWED: u32 = 3;
+const FIRST_SHIELD: Millis = 50;
+const MAX_SHIELD: Millis = 10_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Turn {
+    #[default]
+    Unwanted,
+    Wanted,
+    Asked,
+    /// No direct write comes after this seq.
+    Held(Seq),
+}
+
+#[derive(Default)]
+pub struct Contention {
+    turn: Turn,
+    refusals: u32,
+    shields: BTreeSet<(Millis, JobId)>,
+}
+
+impl Contention {
+    pub fn holds_turn(&self) -> bool {
+        matches!(self.turn, Turn::Held(_))
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.shields.first().map(|(at, _)| *at)
+    }
+
+    pub fn on_committed(&mut self) {
+        self.refusals = 0;
+    }
+
+    pub fn on_refused(&mut self) {
+        self.refusals += 1;
+        if self.refusals >= LOSSES_ALLOWED {
+            self.want_turn();
+        }
+    }
+
+    fn want_turn(&mut self) {
+        if self.turn == Turn::Unwanted {
+            self.turn = Turn::Wanted;
+        }
+    }
+}
+
+impl Space {
+    /// Something that a job read has changed.
+    pub(super) fn lose(&mut self, id: JobId, cause: Cause) {
+        let job = self.job(id);
+        if job.spoiled {
+            return;
+        }
+        // A query that only waits for a wave is evaluated again before each, whatever handlers do.
+        if cause == Cause::Client || job.wait != Wait::Wave {
+            job.losses.count += 1;
+            job.losses.to_clients |= cause == Cause::Client;
+        }
+        self.withdrawn_runs += 1;
+        self.spoil(id);
+    }
+
+    pub(super) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
+        let losses = self.job(id).losses;
+        let Some(beyond) = losses.count.checked_sub(LOSSES_ALLOWED) else { return };
+        self.shield(id, now + backoff(FIRST_SHIELD, MAX_SHIELD, beyond));
+        if losses.to_clients {
+            self.contention.want_turn();
+        }
+    }
+
+    fn shield(&mut self, id: JobId, until: Millis) {
+        self.unshield(id);
+        self.job(id).shield = Some(until);
+        self.contention.shields.insert((until, id));
+    }
+
+    pub(super) fn unshield(&mut self, id: JobId) {
+        if let Some(until) = self.job(id).shield.take() {
+            self.contention.shields.remove(&(until, id));
+        }
+    }
+
+    pub(super) fn lift_shields(&mut self, now: Millis) {
+        while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
+            if self.job(id).wait == Wait::Nothing || !self.ready_readers.is_empty() {
+                self.shield(id, now + FIRST_SHIELD);
+            } else {
+                self.lift_shield(id);
+            }
+        }
+    }
+
+    /// Also lets the handlers go on that were put off for the job.
+    pub(super) fn lift_shield(&mut self, id: JobId) {
+        self.unshield(id);
+        let waiters = self.job(id).waiters.clone();
+        let was_put_off = |job: JobId| self.jobs.get(&job).is_some_and(|job| job.spoiled && job.is_writer());
+        let put_off = waiters.into_iter().filter(|waiter| was_put_off(waiter.job)).collect();
+        self.wake_all(put_off);
+    }
+
+    /// Puts a finished handler off if its writes would spoil a shielded job. Of two shielded handlers,
+    /// the earlier event wins. A job that is put off has read nothing, so none can wait for it in turn.
+    pub(super) fn yields_to_starved(&mut self, id: JobId) -> bool {
+        if self.contention.shields.is_empty() {
+            return false;
+        }
+        let rank = |id: JobId| {
+            let job = &self.jobs[&id];
+            let seq = if let Task::Handle(event) = &job.task { event.seq } else { 0 };
+            (job.shield.is_none(), seq, id)
+        };
+        let mut first = id;
+        downstream(&self.cache, self.jobs[&id].attempt.writes.keys(), |reader| {
+            if self.jobs[&reader].shield.is_some() && rank(reader) < rank(first) {
+                first = reader;
+            }
+        });
+        if first != id {
+            self.spoil(id);
+            self.wait_for_job(id, first);
+        }
+        first != id
+    }
+
+    /// Not while a wave is in flight, which might end the turn as it begins.
+    pub(super) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
+        if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
+            self.contention.turn = Turn::Asked;
+            cx.stats.turns_taken += 1;
+            self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
+        }
+    }
+
+    pub(super) fn on_turn(&mut self, cx: &mut Context, answer: Option<Response>) {
+        self.contention.turn = Turn::Unwanted;
+        if let Some(Response::Turn(seq)) = answer {
+            self.contention.turn = Turn::Held(seq);
+            self.expect(seq, cx.now);
+        }
+    }
+
+    /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.
+    pub(super) fn notice_lapsed_turn(&mut self, change: Seq) {
+        if matches!(self.contention.turn, Turn::Held(seq) if seq < change) {
+            self.contention.turn = Turn::Unwanted;
+        }
+    }
+
+    pub(super) fn turn_allows_wave(&self) -> bool {
+        match self.contention.turn {
+            Turn::Unwanted => true,
+            Turn::Wanted | Turn::Asked => false,
+            Turn::Held(seq) => {
+                let all_in = self.ready_writers.is_empty() && self.contention.shields.is_empty();
+                seq <= self.seq && (all_in || self.journal.is_full())
+            }
+        }
+    }
+
+    /// True if there was one.
+    pub(super) fn end_turn(&mut self) -> bool {
+        std::mem::take(&mut self.contention.turn) != Turn::Unwanted
+    }
+}
