@@ -64,6 +64,11 @@ impl Peer {
         self.state.lock().address = Some(address.to_owned());
     }
 
+    /// Makes a task that still dials fail, drop the queue and end.
+    pub fn forget_address(&self) {
+        self.state.lock().address = None;
+    }
+
     pub fn send(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) {
         let counters = &shared.counters;
         let mut state = self.state.lock();

@@ -69,7 +69,8 @@ impl Transport {
 
     /// Frees what is kept about a peer that has left the cluster.
     pub fn forget(&self, peer: PeerId) {
-        self.0.peers.write().remove(&peer);
+        let forgotten = self.0.peers.write().remove(&peer);
+        forgotten.inspect(|peer| peer.forget_address());
     }
 
     /// Finds out which node listens at `address`. It can be sent to afterwards.
