@@ -77,18 +77,22 @@ impl Scope<'_> {
 pub async fn answer(gateway: &Gateway, request: hyper::Request<Incoming>) -> hyper::Response<Full<Bytes>> {
     let started = Instant::now();
     let (head, body) = request.into_parts();
-    let mut body = Upload::new(&gateway.memory, body);
     let route = Route::find(&head.method, head.uri.path());
+    // Decoded, so that a space has one account however its name is spelled.
+    let space = route.and_then(Route::space).and_then(|space| decode(space).ok()).unwrap_or_default();
+    let account = gateway.memory.account(&space);
+    let mut body = Upload::new(account, body);
     let reply = match route {
         Some(route) => follow(gateway, route, &head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
         None => refuse_path(head.uri.path()),
     };
+    let left_unread = body.finish();
     let (reply_head, content) = reply.into_parts();
-    let mut reply = match gateway.memory.hold(content) {
+    let mut reply = match account.hold(content) {
         Ok(content) => hyper::Response::from_parts(reply_head, Full::new(content)),
         Err(error) => error_reply(&error).map(Full::from),
     };
-    if body.has_unread_bytes() {
+    if left_unread {
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());

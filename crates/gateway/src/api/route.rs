@@ -58,6 +58,10 @@ impl<'a> Route<'a> {
         })
     }
 
+    pub fn space(self) -> Option<&'a str> {
+        if let Self::Space(space, _) = self { Some(space) } else { None }
+    }
+
     /// Its label in the metrics.
     pub fn label(self) -> &'static str {
         match self {

@@ -2,7 +2,9 @@
 //!
 //! A body is charged as its bytes arrive, so that announcing a large one reserves nothing. Small
 //! bodies are free: the bound on connections covers them, and they go on when large ones are refused.
+//! A space gets only a share of the whole, so its slow clients cannot shut out other spaces'.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,33 +17,62 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::bad_request;
 
 const MEMORY_BYTES: usize = 128 << 20;
+const SHARE_BYTES: usize = 32 << 20;
+const SHARES: usize = 1024;
 const FREE_BYTES: usize = 8 * 1024;
 /// Limits count compact JSON. White space and `\u` escapes may make a body this many times larger.
 const SLACK: usize = 3;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-pub struct BodyMemory(Arc<Semaphore>);
+pub struct BodyMemory {
+    whole: Arc<Semaphore>,
+    /// Spaces are spread over these by a hash that clients cannot predict.
+    shares: Vec<Arc<Semaphore>>,
+    hasher: RandomState,
+}
 
 impl Default for BodyMemory {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MEMORY_BYTES)))
+        let shares = (0..SHARES).map(|_| Arc::new(Semaphore::new(SHARE_BYTES))).collect();
+        Self { whole: Arc::new(Semaphore::new(MEMORY_BYTES)), shares, hasher: RandomState::new() }
     }
 }
 
 impl BodyMemory {
-    fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        self.0.clone().try_acquire_many_owned(bytes).map_err(|_| {
-            ApiError::new(ErrorCode::Overloaded, "the node is carrying too many large requests and replies")
-        })
+    pub fn account<'a>(&'a self, space: &'a str) -> Account<'a> {
+        Account { memory: self, space }
+    }
+}
+
+/// What one space's bodies are charged to.
+#[derive(Clone, Copy)]
+pub struct Account<'a> {
+    memory: &'a BodyMemory,
+    space: &'a str,
+}
+
+type Charge = [OwnedSemaphorePermit; 2];
+
+impl Account<'_> {
+    fn charge(self, bytes: usize) -> Result<Charge, ApiError> {
+        let take = |from: &Arc<Semaphore>| {
+            from.clone().try_acquire_many_owned(bytes.min(SHARE_BYTES) as u32).map_err(|_| {
+                ApiError::new(
+                    ErrorCode::Overloaded,
+                    "the node is carrying too many large requests and replies",
+                )
+            })
+        };
+        let BodyMemory { whole, shares, hasher } = self.memory;
+        Ok([take(&shares[hasher.hash_one(self.space) as usize % SHARES])?, take(whole)?])
     }
 
     /// Charges for a reply's body until the client has taken it.
-    pub fn hold(&self, body: Vec<u8>) -> Result<Bytes, ApiError> {
+    pub fn hold(self, body: Vec<u8>) -> Result<Bytes, ApiError> {
         struct Held {
             body: Vec<u8>,
-            _charge: OwnedSemaphorePermit,
+            _charge: Charge,
         }
         impl AsRef<[u8]> for Held {
             fn as_ref(&self) -> &[u8] {
@@ -55,20 +86,21 @@ impl BodyMemory {
     }
 }
 
-/// A request's body. What was read stays charged until this is dropped.
+/// A request's body.
 pub struct Upload<'a> {
-    memory: &'a BodyMemory,
+    account: Account<'a>,
     incoming: Incoming,
     ended: bool,
-    charge: Option<OwnedSemaphorePermit>,
+    charge: Option<Charge>,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(memory: &'a BodyMemory, incoming: Incoming) -> Self {
-        Self { memory, ended: incoming.is_end_stream(), incoming, charge: None }
+    pub fn new(account: Account<'a>, incoming: Incoming) -> Self {
+        Self { account, ended: incoming.is_end_stream(), incoming, charge: None }
     }
 
-    pub fn has_unread_bytes(&self) -> bool {
+    /// Ends the charge, and tells whether bytes were left unread.
+    pub fn finish(self) -> bool {
         !self.ended
     }
 
@@ -110,9 +142,9 @@ impl<'a> Upload<'a> {
     }
 
     fn charge(&mut self, bytes: usize) -> Result<(), ApiError> {
-        let charge = self.memory.charge(bytes)?;
+        let charge = self.account.charge(bytes)?;
         match &mut self.charge {
-            Some(earlier) => earlier.merge(charge),
+            Some(earlier) => earlier.iter_mut().zip(charge).for_each(|(sum, more)| sum.merge(more)),
             None => self.charge = Some(charge),
         }
         Ok(())
@@ -124,12 +156,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn large_replies_wait_for_memory_and_small_ones_do_not() {
+    fn untaken_replies_hold_up_only_their_own_spaces_large_ones() {
         let memory = BodyMemory::default();
-        let untaken = memory.hold(vec![0; MEMORY_BYTES]).unwrap();
-        assert_eq!(memory.hold(vec![0; FREE_BYTES + 1]).unwrap_err().code, ErrorCode::Overloaded);
-        assert!(memory.hold(vec![0; FREE_BYTES]).is_ok());
+        let hold = |space: &str, bytes| memory.account(space).hold(vec![0; bytes]);
+        let untaken = hold("slow", SHARE_BYTES).unwrap();
+        assert_eq!(hold("slow", FREE_BYTES + 1).unwrap_err().code, ErrorCode::Overloaded);
+        assert!(hold("slow", FREE_BYTES).is_ok());
+        assert!(["a", "b", "c"].iter().any(|other| hold(other, SHARE_BYTES).is_ok()));
         drop(untaken);
-        assert!(memory.hold(vec![0; FREE_BYTES + 1]).is_ok());
+        assert!(hold("slow", FREE_BYTES + 1).is_ok());
+    }
+
+    #[test]
+    fn all_spaces_together_stay_within_the_whole() {
+        let memory = BodyMemory::default();
+        let held =
+            (0..20).filter_map(|space| memory.account(&space.to_string()).hold(vec![0; SHARE_BYTES]).ok());
+        assert_eq!(held.collect::<Vec<_>>().len(), MEMORY_BYTES / SHARE_BYTES);
     }
 }
