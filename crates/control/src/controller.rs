@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::cluster::{CONTROL_GROUP, ClusterStatus, NodeInfo, NodeStatus, Role};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterMap, ClusterStatus, NodeInfo, NodeStatus, Role};
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{Message, Millis, NodeId, ShardId};
 
@@ -40,7 +40,7 @@ pub struct Controller {
 
 impl Controller {
     /// Reads the map. The first leader of a cluster stores `genesis`, its own copy of the first map.
-    pub fn open(txn: &mut dyn Txn, genesis: &Atlas) -> Result<Self, ReadError> {
+    pub fn open(txn: &mut dyn Txn, genesis: &ClusterMap) -> Result<Self, ReadError> {
         let mut rows = Vec::new();
         txn.scan(Scan { table: Table::Control, start: &[], end: None, reverse: false }, &mut |_, row| {
             rows.push(atlas::decode::<(u64, Entry)>(row));
@@ -49,7 +49,9 @@ impl Controller {
         let mut controller =
             Self { atlas: Atlas::default(), nodes: BTreeMap::new(), shards: BTreeMap::new() };
         if rows.is_empty() {
-            for (_, entry) in genesis.since(0).entries {
+            let nodes = genesis.nodes.values().cloned().map(Entry::Node);
+            let shards = genesis.shards.values().cloned().map(Entry::Shard);
+            for entry in nodes.chain(shards).chain([Entry::Control(genesis.control.clone())]) {
                 controller.store(txn, GENESIS_VERSION + 1, entry);
             }
         }
@@ -148,7 +150,8 @@ impl Controller {
             })
             .collect();
         nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
-        let under_replicated = map.shards.keys().filter(|shard| !is_whole(shard)).count() as u64;
+        let under_replicated =
+            map.shards.keys().chain(&[CONTROL_GROUP]).filter(|shard| !is_whole(shard)).count() as u64;
         ClusterStatus { nodes, shards: map.shards.len() as u64, under_replicated }
     }
 }

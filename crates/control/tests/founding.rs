@@ -1,7 +1,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_control::{Activity, Atlas, Controller, Member, MemberAction, ShardReport, is_genesis};
-use tidewell_model::cluster::{ClusterMessage, ClusterStatus, NodeInfo, Role};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, ClusterStatus, NodeInfo, Role};
+use tidewell_model::routing::Route;
 use tidewell_model::storage::MemoryTables;
 use tidewell_model::{Message, Millis, NodeId};
 
@@ -35,7 +36,7 @@ impl Cluster {
     }
 
     fn elect(&mut self, node: &NodeInfo) {
-        self.controller = Some(Controller::open(&mut self.tables, self.members[&node.id()].atlas()).unwrap());
+        self.controller = Some(Controller::open(&mut self.tables, self.members[&node.id()].map()).unwrap());
     }
 
     fn run(&mut self, length: Millis) {
@@ -44,7 +45,13 @@ impl Cluster {
             let running: Vec<_> = self.members.keys().copied().collect();
             for &node in &running {
                 let member = self.members.get_mut(&node).unwrap();
-                let led = (member.map().shards.values())
+                let map = member.map();
+                let control = map.shards.values().take(1).map(|route| Route {
+                    shard: CONTROL_GROUP,
+                    replicas: map.control.clone(),
+                    ..route.clone()
+                });
+                let led = (map.shards.values().cloned().chain(control))
                     .filter(|route| route.leader == Some(node))
                     .map(|route| ShardReport { route: route.clone(), caught_up: route.replicas.clone() })
                     .collect();
@@ -142,7 +149,7 @@ fn a_node_joins_through_one_seed_and_a_new_controller_still_knows_it() {
     let down: Vec<_> =
         status.nodes.iter().filter(|node| !node.up).map(|node| node.info.name.as_str()).collect();
     assert_eq!(down, ["executor-1", "store-0"]);
-    assert_eq!(status.under_replicated, status.shards);
+    assert_eq!(status.under_replicated, status.shards + 1);
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub struct ClusterMap {
 pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub shards: u64,
-    /// Shards without three caught-up copies.
+    /// Groups without three caught-up copies: shards, and the control group.
     pub under_replicated: u64,
 }
 
