@@ -7,10 +7,12 @@ mod local;
 mod output;
 mod records;
 
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
 
 use crate::commands::{deploy, docs, failures, logs, post, status, token, transfer};
 
@@ -51,6 +53,8 @@ enum Command {
     /// Run a cluster on this machine
     #[command(subcommand)]
     Cluster(Cluster),
+    /// Run one node of a real cluster
+    Node(tidewell_node::Options),
 }
 
 #[derive(Subcommand)]
@@ -85,5 +89,14 @@ fn run(command: Command) -> Result<()> {
         Command::Status(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Cluster(Cluster::Up(command)) => command.run(),
+        Command::Node(options) => run_node(options),
     }
+}
+
+fn run_node(options: tidewell_node::Options) -> Result<()> {
+    let filter =
+        EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,tidewell=info"));
+    let colour = io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour).init();
+    tidewell_node::run(options)
 }

@@ -1,1 +1,21 @@
 //! Threads, sockets and timers that drive the cores.
+//!
+//! [`cores`] joins the cores of one process, still without I/O. Around it, `store` and `executor` hold
+//! each role's threads, `membership` keeps the node in its cluster, and `switchboard` carries messages
+//! between all of them, the gateway and the transport.
+
+mod backend;
+mod clock;
+pub mod cores;
+mod executor;
+mod mailbox;
+mod membership;
+mod metrics;
+mod options;
+mod run;
+mod stop;
+mod store;
+mod switchboard;
+
+pub use options::Options;
+pub use run::{read_secret, run};

@@ -1,0 +1,58 @@
+//! The node as its gateway sees it.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use tidewell_gateway::{Backend, CompileError};
+use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::program::Code;
+use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Now};
+use tidewell_sandbox::Sandbox;
+
+use crate::clock::Clock;
+use crate::switchboard::{Duty, Switchboard};
+
+pub(crate) struct NodeBackend {
+    pub me: NodeId,
+    pub clock: Clock,
+    pub switchboard: Arc<Switchboard>,
+    pub sandbox: Sandbox,
+}
+
+impl Backend for NodeBackend {
+    fn send(&self, to: NodeId, message: Message) {
+        self.switchboard.send(to, message);
+    }
+
+    fn now(&self) -> Now {
+        self.clock.now()
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.switchboard.parts().membership.map()
+    }
+
+    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>> {
+        Box::pin(self.switchboard.parts().membership.status())
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        if !self.map().nodes.contains_key(&self.me) {
+            return Err("this node has not joined a cluster yet".into());
+        }
+        match &self.switchboard.parts().duty {
+            Duty::Store(inbox) => inbox.readiness(self.clock.now().mono),
+            Duty::Executor(threads) => threads.readiness(),
+        }
+    }
+
+    fn compile(&self, source: &str) -> Result<Code, CompileError> {
+        self.sandbox.compile(source).map_err(|error| {
+            let (code, position) = match error.retryable {
+                true => (ErrorCode::Unavailable, None),
+                false => (ErrorCode::CompileError, Some((error.line, error.column))),
+            };
+            CompileError { error: ApiError::new(code, error.message), position }
+        })
+    }
+}

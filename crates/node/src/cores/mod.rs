@@ -1,0 +1,8 @@
+//! How the cores fit together within one process. Like them it does no I/O, so the simulator runs
+//! exactly this.
+
+pub mod lanes;
+mod led_shard;
+pub mod store_host;
+pub mod store_work;
+pub mod vitals;

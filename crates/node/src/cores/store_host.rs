@@ -1,0 +1,314 @@
+//! Everything that one store process decides: its Raft groups, the rules of the shards that it leads,
+//! and the controller if it leads the control group.
+//!
+//! A driver sets the time, feeds in a batch of inputs, and takes the [`Work`] that follows. What the
+//! rules hold is passed to the Raft group, and leaves only when the group releases it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewell_control::{Activity, Controller, ShardReport, is_genesis};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterMap, ClusterMessage};
+use tidewell_model::message::{CallId, ReadJob};
+use tidewell_model::request::Refusal;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, ReadError};
+use tidewell_model::time::TICK;
+use tidewell_model::{Message, Millis, NodeId, Now, ShardId, SpaceHash, Text};
+use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
+use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard};
+
+use super::led_shard::{LedShard, Surroundings};
+use super::store_work::{StoreReadings, Work};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub machine: Text,
+    pub replica: tidewell_replica::Config,
+    pub shard: tidewell_store::Config,
+}
+
+pub struct StoreHost<E: Engine> {
+    shard_config: tidewell_store::Config,
+    around: Surroundings<E>,
+    led: BTreeMap<ShardId, LedShard>,
+    controller: Option<Controller>,
+    map: Arc<ClusterMap>,
+    shards_by_first_hash: BTreeMap<SpaceHash, ShardId>,
+    tick_at: Millis,
+    past_counters: Counters,
+    reads: Vec<ReadJob>,
+    work: Work<E::Snapshot>,
+}
+
+impl<E: Engine> StoreHost<E> {
+    pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Now) -> Result<Self, ReadError> {
+        let executors = Executors::new(config.replica.node, config.machine);
+        let replicas = Replicas::open(config.replica, log, engine, now.mono)?;
+        Ok(Self {
+            shard_config: config.shard,
+            around: Surroundings { replicas, executors, now },
+            led: BTreeMap::new(),
+            controller: None,
+            map: Arc::default(),
+            shards_by_first_hash: BTreeMap::new(),
+            tick_at: 0,
+            past_counters: Counters::default(),
+            reads: Vec::new(),
+            work: Work::default(),
+        })
+    }
+
+    /// The Raft groups, for reporting finished disk work and for an operator's commands.
+    pub fn replicas(&mut self) -> &mut Replicas<E, Action> {
+        &mut self.around.replicas
+    }
+
+    /// Starts a batch.
+    pub fn set_time(&mut self, now: Now) {
+        self.around.now = now;
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        let (me, replicas) = (self.shard_config.node, &mut self.around.replicas);
+        if is_genesis(&map) {
+            let shards = map.shards.values().map(|route| (route.shard, route.range, &route.replicas));
+            for (group, range, members) in shards.chain([(CONTROL_GROUP, HashRange::ALL, &map.control)]) {
+                if members.contains(&me) {
+                    replicas.found(group, range, members);
+                }
+            }
+        }
+        map.shards.values().for_each(|route| replicas.note_route(route));
+        self.shards_by_first_hash =
+            map.shards.values().map(|route| (route.range.first, route.shard)).collect();
+        self.around.executors.set_map(&map);
+        self.map = map;
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Replica(bytes) => self.around.replicas.receive(from, bytes),
+            Message::Call { id, ref space, .. } => {
+                self.pass_to_shard(space.space_hash(), Some(id), from, message)
+            }
+            Message::ClearFaults { id, hash } => self.pass_to_shard(hash, Some(id), from, message),
+            Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), None, from, message),
+            Message::Reread(job) => self.reads.push(*job),
+            Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
+            Message::Cluster(ClusterMessage::ToController(bytes)) => self.pass_to_controller(from, &bytes),
+            _ => {}
+        }
+    }
+
+    /// A reader could not read this copy of a space.
+    pub fn on_read_error(&mut self, hash: SpaceHash, error: &ReadError) {
+        if let Some(group) = self.around.replicas.group_of(hash) {
+            self.report_corrupt(group, error);
+        }
+    }
+
+    /// If the shard has another leader by now, that one makes the request again.
+    pub fn on_http(&mut self, ticket: HttpTicket, result: HttpResult) {
+        if let Some(led) = self.serving(ticket.space.space_hash()).and_then(|group| self.led.get_mut(&group))
+        {
+            led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
+        }
+    }
+
+    /// Ends a batch. After an error the process must stop.
+    pub fn flush(&mut self) -> Result<Work<E::Snapshot>, WriteError> {
+        // Timeouts are judged after the inputs, which may hold what they were waiting for.
+        if self.around.now.mono >= self.tick_at {
+            self.tick();
+        }
+        loop {
+            self.hand_over_outputs();
+            let output = self.around.replicas.flush()?;
+            let messages = output.messages.into_iter().map(|(to, bytes)| (to, Message::Replica(bytes)));
+            self.work.messages.extend(messages);
+            self.work.log.extend(output.log);
+            self.work.flush_engine |= output.flush_engine;
+            let had_events = !output.events.is_empty();
+            output.events.into_iter().for_each(|event| self.on_event(event));
+            if !had_events && !self.around.replicas.needs_flush() {
+                break;
+            }
+        }
+        self.start_reads();
+        Ok(std::mem::take(&mut self.work))
+    }
+
+    pub fn readings(&self) -> StoreReadings {
+        let groups = self.around.replicas.status();
+        let count = |test: fn(&GroupStatus) -> bool| groups.iter().filter(|group| test(group)).count() as u64;
+        let shards: Vec<_> = self.led.values().map(|led| led.rules.stats()).collect();
+        let report = |group: &GroupStatus| {
+            let caught_up =
+                group.copies.iter().filter(|copy| copy.voter && copy.caught_up).map(|copy| copy.node);
+            Some(ShardReport { route: group.route.clone()?, caught_up: caught_up.collect() })
+        };
+        StoreReadings {
+            activity: Activity {
+                copies: count(|group| group.group != CONTROL_GROUP),
+                spaces: shards.iter().map(|stats| stats.spaces).sum(),
+                led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
+            },
+            counters: shards.iter().fold(self.past_counters, |sum, stats| sum + stats.counters),
+            shards,
+            recovering: count(|group| group.role == Role::Recovering),
+            leaderless: count(|group| {
+                group.group != CONTROL_GROUP
+                    && group.route.as_ref().is_none_or(|route| route.leader.is_none())
+            }),
+            damaged: count(|group| group.damaged),
+            stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = self.around.now.mono;
+        self.tick_at = now + TICK.as_millis() as Millis;
+        self.around.replicas.tick(now);
+        self.work.messages.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        for (&group, led) in &mut self.led {
+            if let Some(route) = self.around.replicas.route(group) {
+                // The range follows the leader's own, which shrinks as soon as a split is proposed.
+                led.route = Route { range: led.route.range, ..route };
+            }
+            led.run(&mut self.around, Shard::tick);
+        }
+    }
+
+    fn serving(&mut self, hash: SpaceHash) -> Option<ShardId> {
+        let group = self.around.replicas.leader_of(hash)?.group();
+        self.led.contains_key(&group).then_some(group)
+    }
+
+    fn pass_to_shard(&mut self, hash: SpaceHash, call: Option<CallId>, from: NodeId, message: Message) {
+        if let Some(led) = self.serving(hash).and_then(|group| self.led.get_mut(&group)) {
+            led.handle(&mut self.around, from, message);
+        } else if let Some(id) = call {
+            self.redirect(from, id, hash);
+        }
+    }
+
+    fn redirect(&mut self, asker: NodeId, id: CallId, hash: SpaceHash) {
+        let replicas = &self.around.replicas;
+        let route = replicas.group_of(hash).and_then(|group| replicas.route(group)).or_else(|| {
+            let (_, shard) = self.shards_by_first_hash.range(..=hash).next_back()?;
+            self.map.shards.get(shard).cloned()
+        });
+        self.work.messages.push((asker, Message::Reply { id, result: Err(Refusal::Elsewhere(route)) }));
+    }
+
+    fn pass_to_controller(&mut self, from: NodeId, bytes: &[u8]) {
+        let Some(mut leader) = self.around.replicas.leader(CONTROL_GROUP).filter(|_| self.map.version > 0)
+        else {
+            let leader = self.around.replicas.route(CONTROL_GROUP).and_then(|route| route.leader);
+            return self.work.messages.push((from, tidewell_control::redirect(leader)));
+        };
+        let controller = match &mut self.controller {
+            Some(controller) => controller,
+            None => match Controller::open(&mut leader, &self.map) {
+                Ok(controller) => self.controller.insert(controller),
+                Err(error) => return self.report_corrupt(CONTROL_GROUP, &error),
+            },
+        };
+        if let Some(answer) = controller.receive(self.around.now.mono, &mut leader, bytes) {
+            leader.hold(Action::Send(from, answer));
+        }
+    }
+
+    /// Passes what the shards' rules have put out to their groups and to the driver.
+    fn hand_over_outputs(&mut self) {
+        let mut read_errors = Vec::new();
+        let mut strays = Vec::new();
+        for (&group, led) in &mut self.led {
+            while let Some((from, message)) = led.next_deferred(&mut self.around) {
+                match &message {
+                    Message::Call { space, .. }
+                        if self
+                            .around
+                            .replicas
+                            .leader(group)
+                            .is_some_and(|leader| leader.range().contains(space.space_hash())) =>
+                    {
+                        led.run(&mut self.around, |rules, context| rules.handle(context, from, message));
+                    }
+                    _ => strays.push((from, message)),
+                }
+            }
+            if !led.out.held.is_empty() {
+                match self.around.replicas.leader(group) {
+                    Some(mut leader) => led.out.held.drain(..).for_each(|action| leader.hold(action)),
+                    None => self.work.messages.extend(led.out.held.drain(..).filter_map(Action::abandon)),
+                }
+            }
+            led.out.immediate.drain(..).for_each(|action| carry_out(action, &mut self.work, &mut self.reads));
+            read_errors.extend(led.out.read_errors.drain(..).map(|error| (group, error)));
+        }
+        read_errors.into_iter().for_each(|(group, error)| self.report_corrupt(group, &error));
+        strays.into_iter().for_each(|(from, message)| self.receive(from, message));
+    }
+
+    fn on_event(&mut self, event: Event<Action>) {
+        match event {
+            Event::Released { item, .. } => carry_out(item, &mut self.work, &mut self.reads),
+            Event::Dropped { item, .. } => self.work.messages.extend(item.abandon()),
+            Event::Leading { group: CONTROL_GROUP, .. } | Event::SteppedDown { group: CONTROL_GROUP } => {
+                self.controller = None;
+            }
+            Event::Leading { group, term, .. } => self.start_leading(group, term),
+            Event::SteppedDown { group } => self.stop_leading(group),
+            Event::RangeChanged { group, .. } => {
+                self.led.get_mut(&group).into_iter().for_each(|led| led.run(&mut self.around, |_, _| {}));
+            }
+        }
+    }
+
+    fn start_leading(&mut self, group: ShardId, term: u64) {
+        let Some(route) = self.around.replicas.route(group) else { return };
+        let Some(leader) = self.around.replicas.leader(group) else { return };
+        let range = leader.range();
+        match Shard::open(self.shard_config, range, &leader, self.around.now) {
+            Ok(rules) => {
+                tracing::info!(shard = group, term, "leading");
+                self.led.insert(group, LedShard::new(rules, Route { range, ..route }));
+            }
+            Err(error) => self.report_corrupt(group, &error),
+        }
+    }
+
+    fn stop_leading(&mut self, group: ShardId) {
+        let Some(mut led) = self.led.remove(&group) else { return };
+        tracing::info!(shard = group, "no longer leading");
+        self.past_counters = self.past_counters + led.rules.stats().counters;
+        led.take_deferred().for_each(|(from, message)| self.receive(from, message));
+        self.work.messages.extend(led.out.held.into_iter().filter_map(Action::abandon));
+        self.work.messages.extend(led.rules.close());
+    }
+
+    /// A snapshot may answer only for ranges that this node holds at the moment it is taken.
+    fn start_reads(&mut self) {
+        let (held, others): (Vec<_>, Vec<_>) =
+            self.reads.drain(..).partition(|job| self.around.replicas.holds(job.space.space_hash()));
+        others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.space.space_hash()));
+        if !held.is_empty() {
+            self.work.reads.push((self.around.replicas.snapshot(), held));
+        }
+    }
+
+    fn report_corrupt(&mut self, group: ShardId, error: &ReadError) {
+        tracing::error!(shard = group, "{error}");
+        self.around.replicas.report_corrupt(group);
+    }
+}
+
+fn carry_out<Snapshot>(action: Action, work: &mut Work<Snapshot>, reads: &mut Vec<ReadJob>) {
+    match action {
+        Action::Send(to, message) => work.messages.push((to, message)),
+        Action::Read(job) => reads.push(job),
+        Action::Http(job) => work.requests.push(*job),
+    }
+}

@@ -1,0 +1,59 @@
+//! What a store process's core asks of its driver, and tells about itself.
+
+use tidewell_control::Activity;
+use tidewell_model::message::ReadJob;
+use tidewell_model::{Message, NodeId};
+use tidewell_replica::LogBatch;
+use tidewell_store::{Counters, HttpJob, Stats};
+
+#[derive(Debug)]
+pub struct Work<Snapshot> {
+    pub messages: Vec<(NodeId, Message)>,
+    /// To be written in order and synced, then reported.
+    pub log: Vec<LogBatch>,
+    /// The engine is to be flushed, and that reported.
+    pub flush_engine: bool,
+    /// To be answered by [`tidewell_store::serve`], each from the snapshot beside it.
+    pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
+    /// Programs' HTTP requests. Each must be answered.
+    pub requests: Vec<HttpJob>,
+}
+
+impl<Snapshot> Default for Work<Snapshot> {
+    fn default() -> Self {
+        Self {
+            messages: Vec::new(),
+            log: Vec::new(),
+            flush_engine: false,
+            reads: Vec::new(),
+            requests: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct StoreReadings {
+    pub activity: Activity,
+    /// Of the shards that this node leads now.
+    pub shards: Vec<Stats>,
+    /// Of all that it has led since it started.
+    pub counters: Counters,
+    pub recovering: u64,
+    pub leaderless: u64,
+    pub damaged: u64,
+    pub stored_bytes: u64,
+}
+
+impl StoreReadings {
+    pub fn readiness(&self) -> Result<(), String> {
+        let troubles = [
+            (self.damaged, "cannot be read"),
+            (self.recovering, "are recovering"),
+            (self.leaderless, "know no leader"),
+        ];
+        match troubles.into_iter().find(|(count, _)| *count > 0) {
+            Some((count, trouble)) => Err(format!("{count} of this node's copies {trouble}")),
+            None => Ok(()),
+        }
+    }
+}

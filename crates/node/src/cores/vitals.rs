@@ -1,0 +1,80 @@
+//! What an executor tells the stores about itself.
+//!
+//! Beats are answered off the handler threads, so long runs cannot cost a lease. Each thread leaves
+//! its vitals several times a second, so a dead loop cannot keep one either.
+
+use tidewell_model::feed::Beat;
+use tidewell_model::{BootId, Millis};
+
+const STUCK_AFTER: Millis = 3_000;
+/// Probes come several times a second, so a longer gap means that the whole process stood still.
+const PAUSE: Millis = 1_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// When the thread last came round.
+    pub at: Millis,
+    pub busy_permille: u16,
+    pub queue_wait: Millis,
+}
+
+impl Vitals {
+    /// The next reading. `busy` is the share of the time since the last that the thread worked.
+    pub fn next(self, at: Millis, busy: f32, queue_wait: Millis) -> Self {
+        let smoothed = 0.8 * f32::from(self.busy_permille) + 200.0 * busy.min(1.0);
+        Self { at, busy_permille: smoothed as u16, queue_wait }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Watchdog {
+    looked_at: Millis,
+    awake_since: Millis,
+}
+
+impl Watchdog {
+    /// Whether one of the threads has stopped while the rest of the process goes on.
+    pub fn is_stuck(&mut self, now: Millis, threads: &[Vitals]) -> bool {
+        if now > self.looked_at + PAUSE {
+            self.awake_since = now;
+        }
+        self.looked_at = now;
+        threads.iter().any(|thread| now > thread.at.max(self.awake_since) + STUCK_AFTER)
+    }
+
+    pub fn beat(&mut self, now: Millis, boot: BootId, threads: &[Vitals], stopping: bool) -> Beat {
+        let busy: usize = threads.iter().map(|thread| usize::from(thread.busy_permille)).sum();
+        Beat {
+            boot,
+            busy_permille: (busy / threads.len().max(1)) as u16,
+            queue_wait: threads.iter().map(|thread| thread.queue_wait).max().unwrap_or(0),
+            draining: self.is_stuck(now, threads) || stopping,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn busy_at(at: Millis) -> Vitals {
+        Vitals { at, busy_permille: 1_000, queue_wait: 0 }
+    }
+
+    /// Long runs must not cost every lease at once, and a dead loop must not go on renewing them.
+    #[test]
+    fn a_busy_thread_keeps_its_leases_and_a_dead_one_gives_them_up() {
+        let mut watchdog = Watchdog::default();
+        for now in (0..60_000).step_by(250) {
+            let threads = [busy_at(now), busy_at(now.min(50_000))];
+            assert_eq!(watchdog.beat(now, 1, &threads, false).draining, now > 53_000, "at {now}");
+        }
+    }
+
+    #[test]
+    fn a_pause_of_the_whole_process_is_no_stuck_thread() {
+        let mut watchdog = Watchdog::default();
+        assert!(!watchdog.is_stuck(500, &[busy_at(450)]));
+        assert!(!watchdog.is_stuck(60_000, &[busy_at(450)]));
+    }
+}

@@ -1,0 +1,108 @@
+//! The node's own metrics, read from what its threads last published whenever they are scraped.
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use tidewell_net::Counters;
+
+use crate::cores::store_work::StoreReadings;
+use crate::switchboard::{Duty, Switchboard};
+
+pub(crate) struct NodeMetrics(pub Arc<Switchboard>);
+
+impl fmt::Debug for NodeMetrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("NodeMetrics")
+    }
+}
+
+/// A name, its help and its value.
+type Row = (&'static str, &'static str, u64);
+
+impl Collector for NodeMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (parts, out) = (self.0.parts(), &mut encoder);
+        network(out, parts.transport.counters())?;
+        match &parts.duty {
+            Duty::Store(inbox) => store(out, &inbox.readings()),
+            Duty::Executor(threads) => executor(out, &threads.stats()),
+        }
+    }
+}
+
+fn network(out: &mut DescriptorEncoder, net: &Counters) -> fmt::Result {
+    let counters = [
+        ("messages_sent", "Messages sent to other nodes", net.messages_sent.get()),
+        ("messages_dropped", "Messages dropped at a full queue or a broken link", net.messages_dropped.get()),
+        ("writes", "Writes to other nodes' sockets", net.writes.get()),
+        ("sent_bytes", "Bytes sent to other nodes", net.bytes_sent.get()),
+        ("received_bytes", "Bytes received from other nodes", net.bytes_received.get()),
+        ("link_failures", "Connections that broke or could not be made", net.link_failures.get()),
+        ("connections_refused", "Incoming connections turned away", net.connections_refused.get()),
+    ];
+    let gauges = [
+        ("connections", "Open connections to other nodes", net.open_connections.get()),
+        ("queued_bytes", "Bytes waiting to be sent", net.queued_bytes.get()),
+    ];
+    write_rows(out, "net", &counters, &gauges)
+}
+
+fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
+    let sum = |of: fn(&tidewell_store::Stats) -> u64| readings.shards.iter().map(of).sum();
+    let gauges = [
+        ("copies", "Copies of shards on this node", readings.activity.copies),
+        ("recovering_copies", "Copies that have yet to catch up after a start", readings.recovering),
+        ("leaderless_copies", "Copies that know no leader", readings.leaderless),
+        ("damaged_copies", "Copies in which a read has failed", readings.damaged),
+        ("stored_bytes", "Estimated size of this node's copies", readings.stored_bytes),
+        ("led_shards", "Shards that this node leads", readings.shards.len() as u64),
+        ("spaces", "Spaces in the led shards", sum(|shard| shard.spaces)),
+        ("leases", "Spaces in the led shards that have an executor", sum(|shard| shard.leases)),
+        ("pending_events", "Accepted events without an outcome", sum(|shard| shard.pending_events)),
+        ("pending_effects", "Outbox rows not yet known as delivered", sum(|shard| shard.pending_effects)),
+        ("stuck_spaces", "Spaces whose work is not moving", sum(|shard| shard.stuck_spaces)),
+        ("cache_bytes", "Rows that leaders keep in memory", sum(|shard| shard.cache_bytes)),
+    ];
+    write_rows(out, "store", &readings.counters.named(), &gauges)
+}
+
+fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -> fmt::Result {
+    let sum = |of: fn(&tidewell_executor::Stats) -> u64| threads.iter().map(of).sum();
+    let counters = [
+        ("runs", "Handlers run to their end", sum(|it| it.runs)),
+        ("recomputes", "Derived values evaluated", sum(|it| it.recomputes)),
+        ("withdrawn_runs", "Runs undone, to be run again", sum(|it| it.withdrawn_runs)),
+        ("events_committed", "Events whose outcome has committed", sum(|it| it.events_committed)),
+        ("waves_committed", "Waves committed", sum(|it| it.waves_committed)),
+        ("conflicts", "Waves that the store refused", sum(|it| it.conflicts)),
+        ("turns_taken", "Times that direct writers were made to wait", sum(|it| it.turns_taken)),
+        ("loads", "Documents, ranges and pages loaded", sum(|it| it.loads)),
+        ("effects_delivered", "Outbox rows that their target acknowledged", sum(|it| it.effects_delivered)),
+    ];
+    let longest_wait = threads.iter().map(|it| it.queue_wait).max().unwrap_or(0);
+    let gauges = [
+        ("spaces", "Leases held", sum(|it| it.spaces)),
+        ("loads_in_flight", "Loads on their way from the store", sum(|it| it.loads_in_flight)),
+        ("parked_events", "Programs whose next event waits for a load", sum(|it| it.parked_events)),
+        ("cache_bytes", "Size of the cache", sum(|it| it.cache_bytes)),
+        ("queue_wait_milliseconds", "How long runnable events wait for the busiest thread", longest_wait),
+    ];
+    write_rows(out, "executor", &counters, &gauges)
+}
+
+fn write_rows(out: &mut DescriptorEncoder, part: &str, counters: &[Row], gauges: &[Row]) -> fmt::Result {
+    let mut write = |(name, help, _): &Row, metric: &dyn EncodeMetric| {
+        metric.encode(out.encode_descriptor(
+            &format!("tidewell_{part}_{name}"),
+            help,
+            None,
+            metric.metric_type(),
+        )?)
+    };
+    counters.iter().try_for_each(|row| write(row, &ConstCounter::new(row.2)))?;
+    gauges.iter().try_for_each(|row| write(row, &ConstGauge::new(row.2 as i64)))
+}

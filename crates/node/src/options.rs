@@ -1,0 +1,96 @@
+//! The command line of one node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tidewell_model::Name;
+use tidewell_model::cluster::{NodeInfo, Role};
+
+use crate::store::AllowedHost;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// A store keeps data; an executor runs programs
+    #[arg(long, value_parser = PossibleValuesParser::new(["store", "executor"])
+        .map(|role| if role == "store" { Role::Store } else { Role::Executor }))]
+    pub role: Role,
+    /// This node's name, unique in the cluster and the same at every start
+    #[arg(long)]
+    pub name: Name,
+    /// A store's data folder. Executors keep nothing on disk
+    #[arg(long, required_if_eq("role", "store"))]
+    pub data: Option<PathBuf>,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
+    pub listen: SocketAddr,
+    /// Where to listen for clients
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    pub http: SocketAddr,
+    /// Where other nodes reach this one [default: the --listen address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// A node to join through; repeat it. Stores that are given the same list, themselves included,
+    /// found a new cluster if none of them knows one
+    #[arg(long = "seed", value_name = "HOST:PORT", required = true, value_delimiter = ',')]
+    pub seeds: Vec<String>,
+    /// A file with the cluster's secret, the same on every node
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: PathBuf,
+    /// Copies of a shard never share a machine [default: the host name]
+    #[arg(long)]
+    pub machine: Option<String>,
+    /// Copies of a shard are spread over zones
+    #[arg(long)]
+    pub zone: Option<String>,
+    /// How many cores to plan threads for [default: those the process may use, at most 8]
+    #[arg(long)]
+    pub threads: Option<NonZeroU16>,
+    /// The budget for caches and buffers
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub memory: ByteSize,
+    /// How long idempotency keys and outcomes are kept
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
+    pub retention: Duration,
+    /// A host that programs may send HTTP requests to, on any port unless one is given; repeat it.
+    /// Stores make the requests
+    #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
+    pub allowed_hosts: Vec<AllowedHost>,
+    /// Lets the admin token inject faults through /v1/faults
+    #[arg(long)]
+    pub allow_faults: bool,
+}
+
+impl Options {
+    pub(crate) fn info(&self) -> anyhow::Result<NodeInfo> {
+        anyhow::ensure!(
+            self.advertise.is_some() || !self.listen.ip().is_unspecified(),
+            "other nodes cannot connect to {}: give --advertise HOST:PORT",
+            self.listen
+        );
+        let address = self.advertise.clone().unwrap_or_else(|| self.listen.to_string());
+        let url = match address.rsplit_once(':') {
+            Some((host, _)) if self.http.ip().is_unspecified() => {
+                format!("http://{host}:{}", self.http.port())
+            }
+            _ => format!("http://{}", self.http),
+        };
+        let host_name = || gethostname::gethostname().to_string_lossy().into_owned();
+        Ok(NodeInfo {
+            name: self.name.clone(),
+            role: self.role,
+            machine: self.machine.clone().unwrap_or_else(host_name).into(),
+            zone: self.zone.as_deref().map(Into::into),
+            address: address.into(),
+            url: url.into(),
+        })
+    }
+
+    pub(crate) fn cores(&self) -> usize {
+        let available = || std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+        self.threads.map_or_else(available, |threads| threads.get().into())
+    }
+}

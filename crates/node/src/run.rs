@@ -1,0 +1,210 @@
+//! Starting a node's parts, and stopping them.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use prometheus_client::registry::Registry;
+use tidewell_gateway::{Gateway, TokenKey};
+use tidewell_model::cluster::{NodeInfo, Role};
+use tidewell_model::{BootId, limits, wire};
+use tidewell_net::{MIN_SECRET_BYTES, Transport};
+use tidewell_replica::disk::{DataFolder, Disk};
+use tidewell_sandbox::Sandbox;
+use tokio::net::TcpSocket;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::backend::NodeBackend;
+use crate::clock::Clock;
+use crate::cores::store_host;
+use crate::executor::ExecutorThreads;
+use crate::membership::Membership;
+use crate::metrics::NodeMetrics;
+use crate::stop::{Stop, abort_on_panic};
+use crate::switchboard::{Duty, Parts, Switchboard};
+use crate::{Options, store};
+
+/// How long a node that was told to stop waits for its leaderships and leases to move.
+const HANDOVER: Duration = Duration::from_millis(1_500);
+const HTTP_BACKLOG: u32 = 8_192;
+const MAP_FILE: &str = "map";
+
+/// The secret is the file's text without the white space around it, so an editor cannot change it.
+pub fn read_secret(file: &Path) -> anyhow::Result<Vec<u8>> {
+    let bytes =
+        std::fs::read(file).with_context(|| format!("cannot read the secret in {}", file.display()))?;
+    let secret = bytes.trim_ascii();
+    anyhow::ensure!(
+        secret.len() >= MIN_SECRET_BYTES,
+        "the secret in {} must be at least {MIN_SECRET_BYTES} bytes long; `openssl rand -hex 32` makes one",
+        file.display()
+    );
+    Ok(secret.to_vec())
+}
+
+/// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
+pub fn run(options: Options) -> anyhow::Result<()> {
+    abort_on_panic();
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(options.cores().div_ceil(3))
+        .thread_name("sockets")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(Node::new(options)?.serve());
+    runtime.shutdown_background();
+    result
+}
+
+struct Node {
+    options: Options,
+    info: NodeInfo,
+    secret: Vec<u8>,
+    boot: BootId,
+    clock: Clock,
+    switchboard: Arc<Switchboard>,
+}
+
+impl Node {
+    fn new(options: Options) -> anyhow::Result<Self> {
+        let (info, secret) = (options.info()?, read_secret(&options.secret_file)?);
+        let switchboard = Switchboard::new(info.id());
+        Ok(Self { options, info, secret, boot: rand::random(), clock: Clock::start(), switchboard })
+    }
+
+    async fn serve(self) -> anyhow::Result<()> {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (options, switchboard) = (&self.options, &self.switchboard);
+        let (stop, mut failures) = Stop::new();
+        let sandbox = self.start_sandbox()?;
+        let duty = match options.role {
+            Role::Store => Duty::Store(self.start_store(&stop)?),
+            Role::Executor => Duty::Executor(self.start_executor(&stop, &sandbox)?),
+        };
+        let listener =
+            self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
+        let map_file =
+            options.data.as_ref().filter(|_| options.role == Role::Store).map(|data| data.join(MAP_FILE));
+        let (membership, membership_task) = Membership::new(self.info.clone(), options.seeds.len(), map_file);
+        let gateway = self.new_gateway(sandbox);
+        let transport = self.start_transport()?;
+        switchboard.plug_in(Parts {
+            transport,
+            gateway: gateway.clone(),
+            membership: membership.clone(),
+            duty,
+        });
+
+        for (index, address) in options.seeds.iter().enumerate() {
+            if *address == self.info.address {
+                membership.seed_found(index, self.info.id()).await;
+            } else {
+                tokio::spawn(membership.clone().find_seed(switchboard.clone(), index, address.clone()));
+            }
+        }
+        let serving = tokio::spawn(gateway.serve(listener));
+        let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
+        tracing::info!(name = %self.info.name, url = %self.info.url, "started");
+        tokio::select! {
+            Some(failure) = failures.recv() => return Err(failure),
+            ended = membership_task => return ended?,
+            ended = serving => return Ok(ended?),
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        // Nothing needs saving: stopping is as safe as a crash, and handing over only spares clients a wait.
+        let _ = tokio::time::timeout(HANDOVER, hand_over(&switchboard.parts().duty)).await;
+        Ok(())
+    }
+
+    fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
+        let secret = blake3::derive_key("tidewell 2027-01 seeds of programs' random numbers", &self.secret);
+        let threads = if self.options.role == Role::Executor { self.handler_threads() } else { 0 };
+        let quarter = self.options.memory.as_u64() as usize / 4;
+        let code_cache_bytes = if threads == 0 { 0 } else { quarter };
+        Sandbox::new(tidewell_sandbox::Config { secret, threads, code_cache_bytes, paused_bytes: quarter })
+    }
+
+    fn start_store(&self, stop: &Stop) -> anyhow::Result<Arc<store::StoreInbox>> {
+        let data = self.options.data.as_deref().context("a store needs --data")?;
+        let memory = self.options.memory.as_u64() as usize;
+        let open =
+            || Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), memory / 4 * 3);
+        let disk = open().with_context(|| data.display().to_string())?;
+        let node = self.info.id();
+        let config = store_host::Config {
+            machine: self.info.machine.clone(),
+            replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
+            shard: tidewell_store::Config {
+                node,
+                retention: self.options.retention.as_millis() as u64,
+                cache_bytes: memory / 16,
+            },
+        };
+        store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)
+    }
+
+    fn start_executor(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Arc<ExecutorThreads>> {
+        let threads = ExecutorThreads::new(self.boot, self.clock, self.handler_threads());
+        threads.start(&self.switchboard, stop, sandbox, self.options.memory.as_u64() as usize / 2)?;
+        Ok(threads)
+    }
+
+    fn handler_threads(&self) -> usize {
+        self.options.cores().div_ceil(2)
+    }
+
+    fn listen_for_clients(&self) -> std::io::Result<tokio::net::TcpListener> {
+        let socket = if self.options.http.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(self.options.http)?;
+        socket.listen(HTTP_BACKLOG)
+    }
+
+    fn new_gateway(&self, sandbox: Sandbox) -> Arc<Gateway> {
+        let config = tidewell_gateway::Config {
+            boot: self.boot,
+            token_key: TokenKey::from_cluster_secret(&self.secret),
+            allow_faults: self.options.allow_faults,
+        };
+        let switchboard = self.switchboard.clone();
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(NodeMetrics(switchboard.clone())));
+        let backend = NodeBackend { me: self.info.id(), clock: self.clock, switchboard, sandbox };
+        Gateway::new(config, Arc::new(backend), registry)
+    }
+
+    fn start_transport(&self) -> Result<Transport, tidewell_net::Error> {
+        let config = tidewell_net::Config {
+            id: self.info.id().0,
+            boot: self.boot,
+            listen: self.options.listen,
+            advertise: Some(self.info.address.to_string()),
+            secret: self.secret.clone(),
+            wire_version: wire::VERSION,
+            max_message_bytes: limits::MESSAGE_BYTES,
+        };
+        Transport::start(config, self.switchboard.clone())
+    }
+}
+
+async fn hand_over(duty: &Duty) {
+    loop {
+        let left = match duty {
+            Duty::Store(inbox) => {
+                inbox.begin_stopping();
+                inbox.activity().led.len() as u64
+            }
+            Duty::Executor(threads) => {
+                threads.begin_stopping();
+                threads.activity().spaces
+            }
+        };
+        if left == 0 {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,183 @@
+//! The threads of a store: one drives the core, one writes the log, and a few answer reads.
+
+mod readers;
+mod requests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_control::Activity;
+use tidewell_model::cluster::ClusterMap;
+use tidewell_model::storage::ReadError;
+use tidewell_model::time::TICK;
+use tidewell_model::{Message, Millis, NodeId, SpaceHash};
+use tidewell_replica::disk::{Disk, DiskEngine, DiskLog};
+use tidewell_replica::{LogBatch, WriteError};
+use tidewell_store::{HttpResult, HttpTicket};
+
+use self::readers::Readers;
+pub use self::requests::AllowedHost;
+use self::requests::Requester;
+use crate::Options;
+use crate::clock::Clock;
+use crate::cores::store_host::{Config, StoreHost};
+use crate::cores::store_work::StoreReadings;
+use crate::mailbox::Mailbox;
+use crate::stop::Stop;
+use crate::switchboard::Switchboard;
+
+const READINGS_INTERVAL: Millis = 200;
+/// The core publishes readings several times a second, unless it is stuck.
+const STUCK_AFTER: Millis = 5_000;
+
+enum Input {
+    Message(NodeId, Message),
+    Map(Arc<ClusterMap>),
+    LogSynced(u64),
+    EngineFlushed,
+    WriteFailed(WriteError),
+    ReadError(SpaceHash, ReadError),
+    HttpDone(HttpTicket, HttpResult),
+    HandOver,
+}
+
+#[derive(Default)]
+pub(crate) struct StoreInbox {
+    mailbox: Mailbox<Input>,
+    /// With the time at which they were taken; `None` until the core has had a map.
+    readings: Mutex<Option<(Millis, StoreReadings)>>,
+}
+
+impl StoreInbox {
+    pub fn deliver(&self, from: NodeId, messages: Vec<Message>, bytes: usize) {
+        self.mailbox.offer(messages.into_iter().map(|message| Input::Message(from, message)), bytes);
+    }
+
+    pub fn on_map(&self, map: &Arc<ClusterMap>) {
+        self.mailbox.put(Input::Map(map.clone()));
+    }
+
+    /// Passes the leadership of every group to another copy.
+    pub fn begin_stopping(&self) {
+        self.mailbox.put(Input::HandOver);
+    }
+
+    pub fn readings(&self) -> StoreReadings {
+        self.readings.lock().as_ref().map(|(_, readings)| readings.clone()).unwrap_or_default()
+    }
+
+    pub fn activity(&self) -> Activity {
+        self.readings().activity
+    }
+
+    pub fn readiness(&self, now: Millis) -> Result<(), String> {
+        match &*self.readings.lock() {
+            None => Err("the store is starting".into()),
+            Some((at, _)) if now > at + STUCK_AFTER => Err("the store's thread is stuck".into()),
+            Some((_, readings)) => readings.readiness(),
+        }
+    }
+}
+
+pub(crate) fn start(
+    switchboard: &Arc<Switchboard>,
+    stop: &Stop,
+    clock: Clock,
+    config: Config,
+    disk: Disk,
+    options: &Options,
+) -> anyhow::Result<Arc<StoreInbox>> {
+    let inbox = Arc::new(StoreInbox::default());
+    let log_queue = Arc::new(Mailbox::default());
+    let driver = Driver {
+        host: StoreHost::open(config, disk.log.clone(), disk.engine, clock.now())?,
+        clock,
+        inbox: inbox.clone(),
+        switchboard: switchboard.clone(),
+        log_queue: log_queue.clone(),
+        // Readers mostly wait for the disk.
+        readers: Readers::start(2 * options.cores() + 2, switchboard, &inbox, clock)?,
+        requester: Requester::new(options.allowed_hosts.clone()),
+        has_map: false,
+    };
+    let log_inbox = inbox.clone();
+    stop.spawn("log", move || write_log(&disk.log, &log_queue, &log_inbox))?;
+    stop.spawn("store", move || driver.run())?;
+    Ok(inbox)
+}
+
+/// Everything that gathers during one fsync shares the next.
+fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Result<(), WriteError> {
+    let mut batches = Vec::new();
+    loop {
+        queue.take(&mut batches, Duration::from_secs(3_600));
+        if let Some(last) = batches.last() {
+            log.write(&batches)?;
+            inbox.mailbox.put(Input::LogSynced(last.token));
+            batches.clear();
+        }
+    }
+}
+
+struct Driver {
+    host: StoreHost<DiskEngine>,
+    clock: Clock,
+    inbox: Arc<StoreInbox>,
+    switchboard: Arc<Switchboard>,
+    log_queue: Arc<Mailbox<LogBatch>>,
+    readers: Readers,
+    requester: Arc<Requester>,
+    has_map: bool,
+}
+
+impl Driver {
+    fn run(mut self) -> Result<(), WriteError> {
+        let mut batch = Vec::new();
+        let mut readings_at = 0;
+        loop {
+            self.inbox.mailbox.take(&mut batch, TICK);
+            let now = self.clock.now();
+            self.host.set_time(now);
+            batch.drain(..).try_for_each(|input| self.take_in(input))?;
+            self.carry_out_work()?;
+            if self.has_map && now.mono >= readings_at {
+                readings_at = now.mono + READINGS_INTERVAL;
+                let readings = self.host.readings();
+                *self.inbox.readings.lock() = Some((now.mono, readings));
+            }
+        }
+    }
+
+    fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
+        match input {
+            Input::Message(from, message) => self.host.receive(from, message),
+            Input::Map(map) => {
+                self.has_map = true;
+                self.host.set_map(map);
+            }
+            Input::LogSynced(token) => self.host.replicas().log_synced(token),
+            Input::EngineFlushed => self.host.replicas().engine_flushed(),
+            Input::WriteFailed(error) => return Err(error),
+            Input::ReadError(hash, error) => self.host.on_read_error(hash, &error),
+            Input::HttpDone(ticket, result) => self.host.on_http(ticket, result),
+            Input::HandOver => self.host.replicas().hand_over_all(),
+        }
+        Ok(())
+    }
+
+    fn carry_out_work(&mut self) -> Result<(), WriteError> {
+        let work = self.host.flush()?;
+        work.log.into_iter().for_each(|batch| self.log_queue.put(batch));
+        work.messages.into_iter().for_each(|(to, message)| self.switchboard.send(to, message));
+        work.reads.into_iter().for_each(|(snapshot, jobs)| self.readers.read(Arc::new(snapshot), jobs));
+        work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));
+        if work.flush_engine {
+            let inbox = self.inbox.clone();
+            self.host.replicas().engine_mut().flush(move |result| {
+                inbox.mailbox.put(result.map_or_else(Input::WriteFailed, |()| Input::EngineFlushed));
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! Takes each message to the thread or node that it is for.
+
+use std::sync::{Arc, OnceLock};
+
+use tidewell_gateway::{FIRST_LANE, Gateway};
+use tidewell_model::cluster::{ClusterMap, ClusterMessage};
+use tidewell_model::{Message, NodeId, wire};
+use tidewell_net::{Handler, PeerId, Transport};
+
+use crate::executor::ExecutorThreads;
+use crate::membership::Membership;
+use crate::store::StoreInbox;
+
+/// The threads that do this node's own job.
+pub(crate) enum Duty {
+    Store(Arc<StoreInbox>),
+    Executor(Arc<ExecutorThreads>),
+}
+
+/// The parts of a node send through the switchboard, so they are plugged in after it exists.
+pub(crate) struct Parts {
+    pub transport: Transport,
+    pub gateway: Arc<Gateway>,
+    pub membership: Arc<Membership>,
+    pub duty: Duty,
+}
+
+pub(crate) struct Switchboard {
+    me: NodeId,
+    parts: OnceLock<Parts>,
+}
+
+impl Switchboard {
+    pub fn new(me: NodeId) -> Arc<Self> {
+        Arc::new(Self { me, parts: OnceLock::new() })
+    }
+
+    pub fn plug_in(&self, parts: Parts) {
+        self.parts.get_or_init(|| parts);
+    }
+
+    pub fn parts(&self) -> &Parts {
+        self.parts.wait()
+    }
+
+    pub fn send(&self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.deliver(to, [message], 0);
+        } else {
+            self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
+        }
+    }
+
+    pub fn publish(&self, map: &Arc<ClusterMap>) {
+        let parts = self.parts();
+        map.nodes.iter().for_each(|(node, info)| parts.transport.set_address(node.0, &info.address));
+        map.shards.values().for_each(|route| parts.gateway.learn(route));
+        match &parts.duty {
+            Duty::Store(inbox) => inbox.on_map(map),
+            Duty::Executor(threads) => threads.on_map(map),
+        }
+    }
+
+    fn deliver(&self, from: NodeId, messages: impl IntoIterator<Item = Message>, bytes: usize) {
+        let Some(parts) = self.parts.get() else { return };
+        let mut for_duty = Vec::new();
+        for message in messages {
+            match message {
+                Message::Reply { id, result } if id.lane >= FIRST_LANE => parts.gateway.on_reply(id, result),
+                Message::Cluster(ClusterMessage::ToMember(bytes)) => parts.membership.receive(from, bytes),
+                other => for_duty.push(other),
+            }
+        }
+        match &parts.duty {
+            _ if for_duty.is_empty() => {}
+            Duty::Store(inbox) => inbox.deliver(from, for_duty, bytes),
+            Duty::Executor(threads) => threads.deliver(self, from, for_duty, bytes),
+        }
+    }
+}
+
+impl Handler for Switchboard {
+    fn on_frame(&self, from: PeerId, frame: &[u8]) {
+        let from = NodeId(from);
+        let messages = wire::decode(frame).map_while(|decoded| {
+            decoded.inspect_err(|error| tracing::warn!(?from, %error, "dropped the rest of a frame")).ok()
+        });
+        self.deliver(from, messages, frame.len());
+    }
+
+    fn on_link_down(&self, peer: PeerId) {
+        let Some(parts) = self.parts.get() else { return };
+        parts.gateway.on_unreachable(NodeId(peer));
+        if let Duty::Executor(threads) = &parts.duty {
+            threads.on_unreachable(NodeId(peer));
+        }
+    }
+}
