@@ -5,3 +5,4 @@ pub mod chaos;
 pub mod check;
 pub mod client;
 pub mod local;
+pub mod sim;

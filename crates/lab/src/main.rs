@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewell_lab::{bench, chaos, check};
+use tidewell_lab::{bench, chaos, check, sim};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +18,8 @@ enum Command {
     Chaos(chaos::Args),
     /// Tests a record that `chaos` wrote against the promises
     Check(check::Args),
+    /// Simulates whole clusters under faults, one for each seed, and checks every promise
+    Sim(sim::Args),
 }
 
 fn main() -> ExitCode {
@@ -25,6 +27,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(&args),
         Command::Chaos(args) => chaos::run(&args),
         Command::Check(args) => check::run(&args),
+        Command::Sim(args) => sim::run(&args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,128 @@
+//! A simulated node from the outside: it can be started, killed and paused, and its disk and clock
+//! outlive its process.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::task::Poll;
+
+use anyhow::Context;
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use tidewell_model::NodeId;
+use tidewell_model::cluster::{NodeInfo, Role};
+use tidewell_node::cores::store_work::StoreReadings;
+use tokio::io::DuplexStream;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
+
+use super::process::Process;
+use super::store::Disk;
+use super::world::World;
+use crate::client::Connector;
+
+const STREAM_BUFFER: usize = 1 << 16;
+
+/// What the process, its clients and the fault injector all reach.
+#[derive(Default)]
+pub struct Hardware {
+    pub clock_error_ms: AtomicI64,
+    pub readings: Mutex<Option<StoreReadings>>,
+    listener: Mutex<Option<UnboundedSender<DuplexStream>>>,
+    paused: AtomicBool,
+    resumed: AtomicWaker,
+}
+
+pub struct Machine {
+    pub info: NodeInfo,
+    pub hardware: Arc<Hardware>,
+    pub disk: Disk,
+    world: Arc<World>,
+    seeds: Vec<NodeId>,
+    process: Option<JoinHandle<()>>,
+}
+
+impl Machine {
+    /// The world's stores, all of them seeds, and then its executors.
+    pub fn all(world: &Arc<World>) -> Vec<Self> {
+        let info = |role, label: &str, number: usize| NodeInfo {
+            name: format!("{label}-{number}").parse().expect("it is a valid name"),
+            role,
+            machine: format!("machine-{number}").into(),
+            zone: None,
+            address: "".into(),
+            url: "".into(),
+        };
+        let stores = (1..=world.knobs.stores).map(|number| info(Role::Store, "store", number));
+        let executors = (1..=world.knobs.executors).map(|number| info(Role::Executor, "executor", number));
+        let seeds: Vec<_> = stores.clone().map(|store| store.id()).collect();
+        let machine = |info| Self {
+            info,
+            hardware: Arc::default(),
+            disk: Disk::default(),
+            world: world.clone(),
+            seeds: seeds.clone(),
+            process: None,
+        };
+        stores.chain(executors).map(machine).collect()
+    }
+
+    pub fn connector(&self) -> Connector {
+        let hardware = self.hardware.clone();
+        Arc::new(move || {
+            let (near, far) = tokio::io::duplex(STREAM_BUFFER);
+            hardware
+                .listener
+                .lock()
+                .as_ref()
+                .and_then(|listener| listener.send(far).ok())
+                .context("refused")?;
+            Ok(near)
+        })
+    }
+
+    pub fn start(&mut self) {
+        if self.process.is_some() {
+            return;
+        }
+        let ((inbox, inputs), (listener, streams)) = (unbounded_channel(), unbounded_channel());
+        self.world.network().inboxes.insert(self.info.id(), inbox);
+        *self.hardware.listener.lock() = Some(listener);
+        let process = Process::new(&self.world, &self.info, &self.hardware, &self.disk, &self.seeds);
+        let hardware = self.hardware.clone();
+        self.process = Some(tokio::task::spawn_local(async move {
+            let mut running = pin!(process.run(inputs, streams));
+            poll_fn(|context| {
+                hardware.resumed.register(context.waker());
+                if hardware.paused.load(Ordering::Relaxed) {
+                    Poll::Pending
+                } else {
+                    running.as_mut().poll(context)
+                }
+            })
+            .await;
+        }));
+    }
+
+    /// Like a loss of power: what was not synced may be gone. A panic of the process surfaces here.
+    pub async fn kill(&mut self) {
+        let Some(process) = self.process.take() else { return };
+        self.world.network().inboxes.remove(&self.info.id());
+        process.abort();
+        if let Err(ended) = process.await
+            && ended.is_panic()
+        {
+            std::panic::resume_unwind(ended.into_panic());
+        }
+        *self.hardware.listener.lock() = None;
+        *self.hardware.readings.lock() = None;
+        self.set_paused(false);
+        self.disk.crash(&mut *self.world.rng());
+    }
+
+    pub fn set_paused(&self, paused: bool) {
+        self.hardware.paused.store(paused, Ordering::Relaxed);
+        self.hardware.resumed.wake();
+    }
+}

@@ -1,0 +1,170 @@
+//! What all simulated processes share: the seed's randomness, the time and the network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::{Message, Millis, NodeId, wire};
+use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::knobs::Knobs;
+
+pub enum Input {
+    Message(NodeId, Message),
+    LinkDown(NodeId),
+}
+
+/// How badly the network behaves, in thousandths of the messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: u32,
+    pub doubled: u32,
+    /// Held back for up to `max_lateness`, while later ones pass.
+    pub late: u32,
+    pub max_lateness: Millis,
+}
+
+struct Packet {
+    from: NodeId,
+    to: NodeId,
+    bytes: Vec<u8>,
+}
+
+pub struct Network {
+    /// Of the processes that run.
+    pub inboxes: BTreeMap<NodeId, UnboundedSender<Input>>,
+    /// Each from one node to another.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    pub weather: Weather,
+    /// By time of arrival, then in the order sent.
+    under_way: BTreeMap<(Millis, u64), Packet>,
+    last_arrival: BTreeMap<(NodeId, NodeId), Millis>,
+    sent: u64,
+    /// A hash of all that was sent, and when. Equal seeds must give equal ones.
+    pub fingerprint: u64,
+}
+
+pub struct World {
+    pub knobs: Knobs,
+    started: Instant,
+    state: Mutex<(ChaCha8Rng, Network)>,
+    packet_sent: Notify,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Arc<Self> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let network = Network {
+            inboxes: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            weather: Weather::default(),
+            under_way: BTreeMap::new(),
+            last_arrival: BTreeMap::new(),
+            sent: 0,
+            fingerprint: 0,
+        };
+        let knobs = Knobs::draw(&mut rng);
+        Arc::new(Self {
+            knobs,
+            started: Instant::now(),
+            state: Mutex::new((rng, network)),
+            packet_sent: Notify::new(),
+        })
+    }
+
+    pub fn rng(&self) -> MappedMutexGuard<'_, ChaCha8Rng> {
+        MutexGuard::map(self.state.lock(), |(rng, _)| rng)
+    }
+
+    pub fn network(&self) -> MappedMutexGuard<'_, Network> {
+        MutexGuard::map(self.state.lock(), |(_, network)| network)
+    }
+
+    pub fn elapsed(&self) -> Millis {
+        self.started.elapsed().as_millis() as Millis
+    }
+
+    pub fn instant(&self, elapsed: Millis) -> Instant {
+        self.started + Duration::from_millis(elapsed)
+    }
+
+    /// A time between now and `max` later.
+    pub fn within(&self, max: Millis) -> Millis {
+        self.elapsed() + self.rng().random_range(0..=max)
+    }
+
+    pub fn send(&self, from: NodeId, to: NodeId, message: Message) {
+        let now = self.elapsed();
+        tracing::trace!(now, ?from, ?to, ?message);
+        let (rng, network) = &mut *self.state.lock();
+        if from == to {
+            return network.deliver(to, Input::Message(from, message));
+        }
+        let mut bytes = Vec::new();
+        wire::encode(&message, &mut bytes);
+        network.fingerprint = xxh3_64_with_seed(&bytes, network.fingerprint ^ now);
+        let weather = network.weather;
+        // The real transport doubles nothing, and a request without a key relies on that.
+        let may_double = !matches!(&message, Message::Call { request, .. } if !request.is_repeatable());
+        let copies = if rng.random_ratio(weather.lost, 1_000) {
+            0
+        } else {
+            1 + usize::from(may_double && rng.random_ratio(weather.doubled, 1_000))
+        };
+        for bytes in std::iter::repeat_n(bytes, copies) {
+            let last = network.last_arrival.entry((from, to)).or_default();
+            *last = (*last).max(now + rng.random_range(1..=self.knobs.max_link_delay));
+            let is_late = rng.random_ratio(weather.late, 1_000);
+            let arrival = *last + if is_late { rng.random_range(0..=weather.max_lateness) } else { 0 };
+            network.sent += 1;
+            network.under_way.insert((arrival, network.sent), Packet { from, to, bytes });
+        }
+        self.packet_sent.notify_one();
+    }
+
+    /// Delivers packets as they fall due. Never ends.
+    pub async fn carry_packets(self: Arc<Self>) {
+        loop {
+            let next = self.network().deliver_due(self.elapsed());
+            let _ = timeout_at(
+                self.instant(next.unwrap_or(self.elapsed() + 60_000)),
+                self.packet_sent.notified(),
+            )
+            .await;
+        }
+    }
+}
+
+impl Network {
+    /// Returns when the next packet is due.
+    fn deliver_due(&mut self, now: Millis) -> Option<Millis> {
+        loop {
+            let first = self.under_way.first_entry()?;
+            if first.key().0 > now {
+                return Some(first.key().0);
+            }
+            let Packet { from, to, bytes } = first.remove();
+            if self.cuts.contains(&(from, to)) {
+                continue;
+            }
+            if !self.inboxes.contains_key(&to) {
+                self.deliver(from, Input::LinkDown(to));
+            }
+            for message in wire::decode(&bytes) {
+                self.deliver(to, Input::Message(from, message.expect("what was encoded decodes")));
+            }
+        }
+    }
+
+    fn deliver(&self, to: NodeId, input: Input) {
+        if let Some(inbox) = self.inboxes.get(&to) {
+            let _ = inbox.send(input);
+        }
+    }
+}
