@@ -1,0 +1,120 @@
+//! Measures what the shard's rules cost for one event, without an engine, a log or a network:
+//! a keyed post of 100 bytes, then a wave that rewrites a document of 500 bytes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::feed::Beat;
+use tidewell_model::message::CallId;
+use tidewell_model::program::{Code, Manifest};
+use tidewell_model::request::{CodeRef, Request};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+use tidewell_model::wave::{Handled, ReadSet, Wave, Write};
+use tidewell_model::{CodeHash, DocId, Json, Message, Name, NodeId, Now};
+use tidewell_store::{Config, Context, Executors, Output, Shard};
+
+const SPACES: u64 = 9_000;
+const ROUNDS: u64 = 200;
+
+/// Keeps nothing, which does no harm while the leader's cache holds all that it needs.
+#[derive(Default)]
+struct Sink {
+    rows: usize,
+    bytes: usize,
+}
+
+impl View for Sink {
+    fn get(&self, _: Table, _: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        Ok(None)
+    }
+
+    fn scan(&self, _: Scan<'_>, _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        Ok(())
+    }
+}
+
+impl Txn for Sink {
+    fn put(&mut self, _: Table, key: Bytes, value: Bytes) {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + key.len() + value.len());
+    }
+
+    fn delete(&mut self, table: Table, key: Bytes) {
+        self.put(table, key, Bytes::new());
+    }
+}
+
+fn name(text: &str) -> Name {
+    Name::new(text).expect("a valid name")
+}
+
+fn one_executor(store: NodeId) -> Executors {
+    let (machine, address, url) = Default::default();
+    let info = NodeInfo { name: name("executor"), role: Role::Executor, machine, zone: None, address, url };
+    let (node, mut executors) = (info.id(), Executors::new(store, "".into()));
+    executors.set_map(&ClusterMap { nodes: [(node, info)].into(), ..ClusterMap::default() });
+    executors.tick(0);
+    executors.on_beat(0, node, Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false });
+    executors
+}
+
+fn deploy() -> Request {
+    let manifest = Manifest { streams: vec![name("add")], ..Manifest::default() };
+    let (source, javascript, source_map) = Default::default();
+    let code = Arc::new(Code { hash: CodeHash::of(""), source, javascript, source_map, manifest });
+    Request::Deploy {
+        program: name("counter"),
+        code: Some(CodeRef::New(code)),
+        config: None,
+        accept_from: None,
+    }
+}
+
+/// A space's post and wave of this round.
+fn event(round: u64) -> [Request; 2] {
+    let (program, stream, payload) = (name("counter"), name("add"), Json::from_compact("1".repeat(100)));
+    let key = Some(format!("00000000-0000-4000-8000-{round:012}").into());
+    let (seq, id) = (2 * round, DocId::new("counters/1").expect("a valid id"));
+    let wave = Wave {
+        epoch: 1,
+        number: round,
+        seen: seq,
+        reads: ReadSet { docs: vec![id.clone()], programs: vec![program.clone()], ..ReadSet::default() },
+        writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: 0 }],
+        derived: Vec::new(),
+        stale_count: 0,
+        handled: vec![Handled { seq, outcome: Ok(Json::NULL), effects: Vec::new(), logs: Vec::new() }],
+        derived_logs: Vec::new(),
+    };
+    [
+        Request::Post { program, stream, payload, user: "user-1".into(), key, wait: 1_000 },
+        Request::Wave(wave.into()),
+    ]
+}
+
+fn main() -> Result<(), ReadError> {
+    let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
+    let mut shard = Shard::open(Config { node, retention: 1, cache_bytes: 256 << 20 }, range, &sink, now)?;
+    let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
+    let (executors, mut out) = (one_executor(node), Output::default());
+    let spaces: Vec<Name> = (0..SPACES).map(|number| name(&format!("space-{number}"))).collect();
+    let mut send_to_all = |sink: &mut Sink, request: Request| {
+        for space in &spaces {
+            let id = CallId { boot: 1, lane: 0, number: 0 };
+            let context =
+                &mut Context { now, txn: sink, executors: &executors, route: &route, out: &mut out };
+            shard.handle(context, node, Message::Call { id, space: space.clone(), request: request.clone() });
+            out.held.clear();
+        }
+    };
+    send_to_all(&mut Sink::default(), deploy());
+    let start = Instant::now();
+    (1..=ROUNDS).flat_map(event).for_each(|request| send_to_all(&mut sink, request));
+    let (micros, events) = (start.elapsed().as_secs_f64() * 1e6, SPACES * ROUNDS);
+    assert_eq!(shard.stats().counters.events_done, events);
+    let [micros, rows, bytes] = [micros, sink.rows as f64, sink.bytes as f64].map(|sum| sum / events as f64);
+    println!("for each event: {micros:.2} µs, {rows:.1} rows, {bytes:.0} bytes");
+    Ok(())
+}

@@ -1,0 +1,195 @@
+use tidewell_model::event::{EventId, Source};
+use tidewell_model::outbox::{Effect, Letter};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::Table;
+use tidewell_model::{EventErrorCode, limits};
+
+use crate::expect;
+use crate::shorthand::*;
+use crate::world::*;
+
+fn with_two_spaces(scenario: impl Fn(&mut World)) {
+    in_every_mode(|world| {
+        world.install("a");
+        world.install("b");
+        scenario(world);
+    });
+}
+
+fn payloads(world: &mut World, space: &str) -> Vec<String> {
+    world.pending(space).iter().map(|event| event.payload.to_string()).collect()
+}
+
+fn asking(program: &str) -> Letter {
+    Letter { reply_to: reply_to(), ..letter(program, "1") }
+}
+
+#[test]
+fn two_drainers_deliver_each_effect_once_and_in_order() {
+    with_two_spaces(|world| {
+        world.emit("a", ["1", "2"].map(|payload| send("b", letter("p", payload))).into());
+        world.emit("a", ["3", "4"].map(|payload| send("b", letter("p", payload))).into());
+        let rows = world.outbox("a", "b");
+        let marks = [&rows[2..], &rows[..2], &rows[..1], &rows[1..], &rows[..]]
+            .map(|part| world.deliver("a", "b", part));
+        assert_eq!(marks, [0, 2, 2, 4, 4]);
+        assert_eq!(payloads(world, "b"), ["1", "2", "3", "4"]);
+        let third = EventId::Effect { source: name("a"), target: name("b"), number: 3 };
+        assert_eq!((&world.pending("b")[2].id, world.outcome("b", &third)), (&third, None));
+    });
+}
+
+#[test]
+fn a_stuck_target_does_not_hold_up_the_others() {
+    with_two_spaces(|world| {
+        world.emit("a", ["stuck", "b", "stuck"].map(|target| send(target, letter("p", "1"))).into());
+        world.drain("a", "b");
+        for mark in [0, 99] {
+            world.ok("a", Request::Trim { marks: vec![(name("b"), mark), (name("unknown"), mark)] });
+        }
+        world.emit("a", vec![send("b", letter("p", "2"))]);
+        world.drain("a", "b");
+        assert_eq!((payloads(world, "b").len(), world.status("a").pending_effects), (2, 2));
+        assert_eq!(world.release("a"), Response::Done);
+    });
+}
+
+#[test]
+fn a_sender_gets_one_reply_even_if_the_failure_is_retried() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", asking("p")), send("b", asking("p"))]);
+        world.drain("a", "b");
+        world.handle_next("b", Ok(json("42")), vec![]);
+        let failure = world.handle_next("b", failed(EventErrorCode::HandlerThrew), vec![]);
+        world.ok("b", Request::RetryFailure(failure.id));
+        world.handle_next("b", Ok(json("43")), vec![]);
+        world.drain("b", "a");
+        let error = r#"{"context":7,"error":{"code":"handler_threw","message":"no","retryable":false}}"#;
+        assert_eq!(payloads(world, "a"), [r#"{"context":7,"result":42}"#, error]);
+        assert!(
+            world.pending("a").iter().all(|event| event.source == Source::Reply && event.stream == "_reply")
+        );
+    });
+}
+
+#[test]
+fn a_refused_effect_comes_back_as_a_failure_that_can_be_sent_afresh() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", asking("q")), send("b", letter("p", "2"))]);
+        world.drain("a", "b");
+        world.drain("b", "a");
+        let failure = world.failures("a").remove(0);
+        assert_eq!(
+            (failure.id.to_string().as_str(), failure.error.code),
+            ("a~b~1", EventErrorCode::Undeliverable)
+        );
+        assert!(payloads(world, "a")[0].starts_with(r#"{"context":7,"error":{"code":"undeliverable""#));
+
+        world.ok("b", deploy("q", code("q", &[], &[])));
+        let retried = expect!(Response::Event, world.ok("a", Request::RetryFailure(failure.id)));
+        world.drain("a", "b");
+        let arrived = world.pending("b").remove(1);
+        assert_eq!((arrived.id, arrived.attempt, arrived.reply_to), (retried.id, 2, None));
+    });
+}
+
+#[test]
+fn a_program_takes_effects_only_from_its_own_space_and_those_it_names() {
+    with_two_spaces(|world| {
+        world.install("c");
+        world.emit("c", vec![send("a", letter("p", "1")), send("c", letter("p", "2"))]);
+        world.drain("c", "a");
+        world.drain("c", "c");
+        world.drain("a", "c");
+        assert_eq!(
+            (payloads(world, "a").len(), payloads(world, "c"), world.failures("c").len()),
+            (0, vec!["2".into()], 1)
+        );
+    });
+}
+
+#[test]
+fn an_endless_exchange_of_letters_and_replies_ends_visibly() {
+    with_two_spaces(|world| {
+        world.post("a");
+        let mut runs = 0;
+        while let Some(event) = world.pending("a").first().cloned() {
+            let effects =
+                if event.stream == "_reply" || runs == 0 { vec![send("a", asking("p"))] } else { vec![] };
+            world.handle_next("a", Ok(json("1")), effects);
+            world.drain("a", "a");
+            world.drain("a", "a");
+            runs += 1;
+            assert!(runs <= limits::HOPS + 3);
+        }
+        assert!(runs > limits::HOPS);
+        assert_eq!(world.failures("a")[0].error.code, EventErrorCode::LimitExceeded);
+    });
+}
+
+#[test]
+fn delayed_sends_fire_when_due_and_are_replaced_or_cancelled_by_key() {
+    with_two_spaces(|world| {
+        let cancel = |key: &str| Effect::Cancel { key: key.into() };
+        world.emit(
+            "a",
+            vec![
+                send_later("1", 100, Some("x")),
+                send_later("2", 300, None),
+                send_later("3", 100, Some("y")),
+            ],
+        );
+        world.emit(
+            "a",
+            vec![send_later("4", 50, Some("x")), send_later("5", 200, Some("x")), cancel("y"), cancel("z")],
+        );
+        assert_eq!(world.release("a"), Response::Released);
+        world.pass(190);
+        assert_eq!(world.status("a").executor, None);
+        world.pass(200);
+        world.drain("a", "b");
+        assert_eq!(payloads(world, "b"), ["5", "2"]);
+        assert_eq!(
+            (world.keys(Table::Queues, "a", 't'), world.keys(Table::Data, "a", 'k')),
+            (vec![], vec![])
+        );
+    });
+}
+
+#[test]
+fn timers_that_fell_due_during_an_outage_each_fire_once() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit(
+        "a",
+        (0..30_000).map(|number| send_later(&number.to_string(), 5_000 + number / 30, None)).collect(),
+    );
+    world.release("a");
+    world.jump(3_600_000);
+    for _ in 0..4 {
+        world.reopen();
+        world.pass(100);
+    }
+    let rows = world.outbox("a", "b");
+    assert_eq!((rows.len(), world.status("a").pending_effects), (30_000, 30_000));
+    let is_in_place = |row: &tidewell_model::outbox::OutboxRow| {
+        matches!(&row.parcel, tidewell_model::outbox::Parcel::Letter { letter, .. }
+            if letter.payload == json(&(row.number - 1).to_string()))
+    };
+    assert!(rows.iter().all(is_in_place));
+}
+
+#[test]
+fn delayed_sends_end_with_their_program_however_many_there_are() {
+    for count in [3, 60_000] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        world.emit("a", vec![send_later("1", 100, None); count]);
+        world.ok("a", Request::RemoveProgram(name("p")));
+        world.install("a");
+        world.emit("a", vec![send_later("2", 100, None)]);
+        world.pass(500);
+        assert_eq!(world.load("a", vec![]).outbox_rows, 1);
+        assert_eq!(world.keys(Table::Data, "a", 'k'), []);
+    }
+}

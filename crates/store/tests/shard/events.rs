@@ -1,0 +1,249 @@
+use tidewell_model::event::{EventId, LogLevel, LogLine};
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::storage::Table;
+use tidewell_model::wave::Handled;
+use tidewell_model::{ErrorCode, EventErrorCode, Message, limits};
+
+use crate::expect;
+use crate::shorthand::*;
+use crate::world::*;
+
+fn uuid_v7(made_at: u64) -> String {
+    format!("{:08x}-{:04x}-7000-8000-000000000000", made_at >> 16, made_at & 0xffff)
+}
+
+fn seq_of(world: &mut World, key: &str) -> u64 {
+    expect!(Response::Event, world.ok("a", post("1", Some(key), 0))).seq
+}
+
+#[test]
+fn a_repeated_post_gets_the_first_answer_and_another_request_a_conflict() {
+    in_every_mode(|world| {
+        world.install("a");
+        let first = world.ok("a", post("1", Some("k"), 0));
+        assert_eq!(world.ok("a", post("1", Some("k"), 0)), first);
+        assert_eq!(code_of(world.call("a", post("2", Some("k"), 0))), ErrorCode::KeyReused);
+        world.handle_next("a", Ok(json("42")), vec![]);
+        let repeat = expect!(Response::Event, world.ok("a", post("1", Some("k"), 0)));
+        assert_eq!(repeat.finished, Some((Ok(json("42")), world.status("a").seq)));
+        assert_eq!(world.pending("a"), []);
+
+        let mut of_another_user = post("1", Some("k"), 0);
+        if let Request::Post { user, .. } = &mut of_another_user {
+            *user = "bob".into();
+        }
+        assert_ne!(expect!(Response::Event, world.ok("a", of_another_user)).id, repeat.id);
+    });
+}
+
+#[test]
+fn a_post_to_nowhere_changes_nothing() {
+    in_every_mode(|world| {
+        world.install("a");
+        let before = world.disk.tables.clone();
+        assert_eq!(code_of(world.call("b", post("1", Some("k"), 0))), ErrorCode::NotFound);
+        for (to, code) in [("other", ErrorCode::NotFound), ("_reply", ErrorCode::Forbidden)] {
+            let mut request = post("1", Some("k"), 0);
+            if let Request::Post { stream, .. } = &mut request {
+                *stream = name(to);
+            }
+            assert_eq!(code_of(world.call("a", request)), code);
+        }
+        assert_eq!(world.disk.tables, before);
+    });
+}
+
+#[test]
+fn an_event_is_found_only_in_its_space_and_for_its_poster() {
+    in_every_mode(|world| {
+        world.install("a");
+        let event = world.post("a");
+        let ask = |user: &str| Request::Event { id: event.id.clone(), only_for: Some(user.into()), wait: 0 };
+        for is_finished in [false, true] {
+            assert_eq!(expect!(Response::Event, world.ok("a", ask("ann"))).finished.is_some(), is_finished);
+            assert_eq!(code_of(world.call("a", ask("bob"))), ErrorCode::NotFound);
+            let foreign = EventId::Local { space: name("b"), seq: event.seq };
+            assert_eq!(code_of(world.event("a", &foreign)), ErrorCode::NotFound);
+            if !is_finished {
+                world.handle_next("a", Ok(json("1")), vec![]);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_waiter_hears_of_the_outcome_the_deadline_or_the_end_of_leadership() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let [done, late, orphan] = [5_000, 100, 5_000].map(|wait| world.send("a", post("1", None, wait)));
+    assert!(world.replies.is_empty());
+    world.handle_next("a", Ok(json("42")), vec![]);
+    let finished = |answer: &Answer| expect!(Response::Event, answer.clone().unwrap()).finished;
+    assert_eq!(finished(&world.replies[&done]).unwrap().0, Ok(json("42")));
+    world.pass(100);
+    assert_eq!(finished(&world.replies[&late]), None);
+    world.reopen();
+    assert_eq!(world.replies[&orphan], Err(Refusal::Unsure));
+}
+
+#[test]
+fn a_failure_is_retried_once_at_the_back_of_the_queue_or_dismissed() {
+    in_every_mode(|world| {
+        world.install("a");
+        let [thrown, rejected, dismissed, waiting] = [(); 4].map(|()| world.post("a").id);
+        for code in [EventErrorCode::HandlerThrew, EventErrorCode::Rejected, EventErrorCode::LoadFailed] {
+            world.handle_next("a", failed(code), vec![send("b", letter("p", "1"))]);
+        }
+        assert_eq!(world.status("a").pending_effects, 0);
+        let listed: Vec<_> = world.failures("a").into_iter().map(|failure| failure.id).collect();
+        assert_eq!(listed, [thrown.clone(), dismissed.clone()]);
+        assert_eq!(code_of(world.call("a", Request::RetryFailure(rejected))), ErrorCode::NotFound);
+
+        world.ok("a", Request::DismissFailure(dismissed));
+        world.ok("a", Request::RetryFailure(thrown.clone()));
+        assert_eq!(code_of(world.call("a", Request::RetryFailure(thrown.clone()))), ErrorCode::NotFound);
+        assert_eq!((world.failures("a"), world.outcome("a", &thrown)), (vec![], None));
+        assert_eq!(world.handle_next("a", Ok(json("1")), vec![]).id, waiting);
+        assert_eq!(world.handle_next("a", Ok(json("2")), vec![]).attempt, 2);
+        assert_eq!(world.outcome("a", &thrown), Some(Ok(json("2"))));
+    });
+}
+
+#[test]
+fn keys_and_outcomes_expire_after_the_retention_and_failures_stay() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let seqs: Vec<_> = (0..3_000).map(|number| seq_of(world, &number.to_string())).collect();
+    world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![]);
+    world.commit_wave("a", |wave| wave.handled.extend(seqs[1..].iter().map(|&seq| handled(seq, vec![]))));
+    world.pass(RETENTION - 10);
+    assert_eq!(seq_of(world, "7"), seqs[7]);
+    let young = seq_of(world, "young");
+    world.pass(RETENTION / 2);
+    assert_eq!(
+        (world.keys(Table::History, "a", 'k').len(), world.keys(Table::History, "a", 'r').len()),
+        (1, 0)
+    );
+    assert_eq!(seq_of(world, "young"), young);
+    assert_eq!(world.failures("a").len(), 1);
+    world.pass(2 * RETENTION);
+    let writes = world.disk.writes;
+    world.pass(2 * RETENTION);
+    assert_eq!((world.keys(Table::History, "a", 'k'), world.disk.writes), (vec![], writes));
+}
+
+#[test]
+fn a_wall_clock_that_jumps_forward_expires_no_key() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let key = uuid_v7(world.now.wall);
+    let seq = seq_of(world, &key);
+    world.now.wall += 1_000 * RETENTION;
+    world.pass(1_000);
+    world.now.mono += 1_000 * RETENTION; // The next leader's clock has another origin.
+    world.reopen();
+    world.pass(1_000);
+    assert_eq!(seq_of(world, &key), seq);
+}
+
+#[test]
+fn keys_expire_although_the_leader_keeps_changing() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    seq_of(world, "k");
+    for _ in 0..10 {
+        world.pass(RETENTION / 4);
+        world.reopen();
+    }
+    assert_eq!(world.keys(Table::History, "a", 'k'), []);
+}
+
+#[test]
+fn a_forgotten_uuid_key_is_refused_even_if_its_clock_was_ahead() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let key = uuid_v7(world.now.wall + RETENTION / 2);
+    let seq = seq_of(world, &key);
+    world.pass(RETENTION * 14 / 10);
+    assert_eq!(seq_of(world, &key), seq);
+    world.pass(RETENTION);
+    assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+}
+
+#[test]
+fn a_full_queue_refuses_new_posts_but_answers_repeats() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let first = seq_of(world, "k");
+    for _ in 1..limits::PENDING_EVENTS_FOR_POSTS {
+        world.post("a");
+    }
+    assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::Overloaded);
+    assert_eq!(seq_of(world, "k"), first);
+    world.handle_next("a", Ok(json("1")), vec![]);
+    world.post("a");
+}
+
+#[test]
+fn an_overloaded_holder_gets_no_more_posts_until_it_recovers() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    world.install("a");
+    world.post("a");
+    for (queue_wait, is_accepted) in [(3_000, false), (50, true)] {
+        world.beats.get_mut(&executor(0)).unwrap().queue_wait = queue_wait;
+        world.pass(250);
+        assert_eq!(world.call("a", post("1", None, 0)).is_ok(), is_accepted);
+    }
+    assert_eq!(world.shard.stats().counters.overload_refusals, 1);
+}
+
+#[test]
+fn a_batch_of_posts_makes_one_feed_unless_it_is_large() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    for (payload, feeds) in [("1".to_owned(), 1), ("1".repeat(200_000), 2)] {
+        let ids = [(); 10].map(|()| world.call_id());
+        let calls = ids.map(|id| Message::Call { id, space: name("a"), request: post(&payload, None, 0) });
+        world.drive(|shard, context| calls.into_iter().for_each(|call| shard.handle(context, CLIENT, call)));
+        assert_eq!((world.feeds.len(), world.take_items().len()), (feeds, 10));
+    }
+}
+
+#[test]
+fn logs_are_a_ring_of_the_last_lines() {
+    in_every_mode(|world| {
+        world.install("a");
+        for lines in [1..=1_500, 1_501..=1_600] {
+            let logs =
+                lines.map(|number| LogLine { level: LogLevel::Info, text: number.to_string() }).collect();
+            let seq = world.post("a").seq;
+            world.commit_wave("a", |wave| wave.handled.push(Handled { logs, ..handled(seq, vec![]) }));
+        }
+        assert_eq!(world.keys(Table::History, "a", 'l').len(), 1_000);
+        for (after, texts, more) in
+            [(0, vec!["601", "602"], true), (1_599, vec!["1600"], false), (u64::MAX, vec![], false)]
+        {
+            let page = expect!(Response::Logs, world.ok("a", Request::Logs { after, limit: 2 }));
+            assert_eq!(
+                (page.items.iter().map(|entry| entry.line.text.as_str()).collect(), page.more),
+                (texts, more)
+            );
+        }
+    });
+}
+
+#[test]
+fn the_backlog_shows_the_oldest_work() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send("b", letter("p", "1")), send_later("1", 9_000, None)]);
+        let oldest = world.post("a").id;
+        world.pass(50);
+        world.post("a");
+        assert_eq!(world.status("a").oldest_pending_ms, 50);
+        let backlog = expect!(Response::Backlog, world.ok("a", Request::Backlog));
+        let program = &backlog.programs[0];
+        assert_eq!((program.pending, &program.oldest, program.waited_ms), (2, &oldest, 50));
+        assert_eq!((&backlog.targets[0].target, backlog.delayed_sends), (&name("b"), 1));
+    });
+}

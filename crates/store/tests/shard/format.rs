@@ -1,0 +1,87 @@
+//! Pins the stored bytes. Rows embed the model's types, so a change there changes the format.
+
+use std::collections::BTreeSet;
+use std::fmt::Write as _;
+
+use tidewell_model::EventErrorCode::{self, *};
+use tidewell_model::event::{LogLevel, LogLine};
+use tidewell_model::outbox::Letter;
+use tidewell_model::request::{Commit, Expect, InjectedFault, LoadFault, Request};
+use tidewell_model::wave::{DerivedUpdate, GraphNode, IdRange, Input};
+
+use crate::http;
+use crate::shorthand::*;
+use crate::world::*;
+
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-1.txt");
+const ERROR_CODES: [EventErrorCode; 7] =
+    [HandlerThrew, Rejected, LoadFailed, LimitExceeded, InvalidValue, NoHandler, Undeliverable];
+
+fn write_outcomes_and_effects(world: &mut World) {
+    let asking = |program| Letter { reply_to: reply_to(), ..letter(program, "1") };
+    for code in ERROR_CODES {
+        world.post("a");
+        world.handle_next("a", failed(code), vec![]);
+    }
+    world.emit("a", vec![http::request(), send("a", asking("p")), send("a", asking("gone"))]);
+    world.pass(10);
+    world.drain("a", "a");
+    world.drain("a", "a");
+    http::set_secret(world);
+    let later = [send_later("1", 9_000, Some("key")), send_later("2", 9_000, None)];
+    let effects = [send("a", asking("gone")), send("a", asking("p")), http::request()];
+    world.emit("a", effects.into_iter().chain(later).collect());
+    let rows = world.outbox("a", "a");
+    world.deliver("a", "a", &rows);
+    let seq = world.pending("a").pop().unwrap().seq;
+    world.commit_wave("a", |wave| wave.handled.push(handled(seq, vec![])));
+}
+
+fn write_values_and_logs(world: &mut World) {
+    let inputs = vec![Input::Doc(id("x")), Input::Range(Box::new(IdRange::under("t/")))];
+    let levels = [LogLevel::Debug, LogLevel::Info, LogLevel::Warn, LogLevel::Error];
+    world.commit_wave("a", |wave| {
+        let node = Some(GraphNode { inputs, stale: true });
+        wave.derived.push(DerivedUpdate::Set {
+            id: id("@p/d"),
+            value: Some(failed(HandlerThrew)),
+            node,
+            hops: 0,
+        });
+        wave.derived_logs.push((id("@p/d"), levels.map(|level| LogLine { level, text: "hi".into() }).into()));
+        wave.stale_count = 1;
+    });
+    let keyed = |key: &str| {
+        let expect = vec![(id("x"), Expect::Version(0))];
+        Request::Commit(Commit { expect, key: Some(key.into()), ..commit(&[("x", Some("1")), ("y", None)]) })
+    };
+    world.ok("a", keyed("won"));
+    world.call("a", keyed("lost")).unwrap_err();
+    world.ok("a", post("1", Some("posted"), 0));
+    world.ok("a", deploy("q", code("source", &["d"], &["x"])));
+    for (prefix, mode) in [("1", LoadFault::Delay(1)), ("2", LoadFault::Flaky(2)), ("3", LoadFault::Fail)] {
+        world.ok("a", Request::InjectFault(InjectedFault::Load { prefix: prefix.into(), mode }));
+    }
+}
+
+#[test]
+fn the_stored_format_has_not_changed() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["x"])));
+    write_outcomes_and_effects(world);
+    write_values_and_logs(world);
+
+    let rows = &world.disk.tables.0;
+    let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
+    assert_eq!(families.len(), 22, "the header and every family of rows");
+    let mut dump = String::new();
+    for ((table, key), row) in rows {
+        writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();
+    }
+    if std::env::var_os("TIDEWELL_RECORD_FORMAT").is_some() {
+        std::fs::write(GOLDEN, &dump).unwrap();
+    }
+    let golden = std::fs::read_to_string(GOLDEN).unwrap();
+    let first_difference = dump.lines().zip(golden.lines()).find(|(now, then)| now != then);
+    assert!(dump == golden, "see docs/storage-format.md before changing the format: {first_difference:#?}");
+}

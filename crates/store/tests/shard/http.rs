@@ -1,0 +1,108 @@
+use tidewell_model::EventErrorCode;
+use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
+use tidewell_model::request::{Request, Response, Secret};
+use tidewell_store::{HttpJob, HttpResult};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+pub fn request() -> Effect {
+    Effect::Request(Box::new(HttpRequest {
+        url: MaybeSecret::Plain("http://hooks.test/".into()),
+        method: "POST".into(),
+        headers: vec![("authorization".into(), MaybeSecret::Secret(name("token")))],
+        body: Some("hello".into()),
+        reply_to: reply_to(),
+    }))
+}
+
+pub fn set_secret(world: &mut World) {
+    world.ok("a", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
+}
+
+fn requesting(count: usize) -> World {
+    let mut world = World::new(Mode::Warm);
+    world.install("a");
+    set_secret(&mut world);
+    world.emit("a", vec![request(); count]);
+    world.pass(10);
+    world
+}
+
+fn answer(world: &mut World, job: HttpJob, status: u16) {
+    let headers = vec![("Echo".into(), "hunter2".into()), ("echo".into(), "2".into())];
+    let result = HttpResult::Response { status, headers, body: "got hunter2".into() };
+    world.drive(|shard, context| shard.on_http(context, job.ticket, result));
+}
+
+#[test]
+fn a_request_is_resent_by_a_new_leader_under_one_key_and_answered_once() {
+    let world = &mut requesting(1);
+    assert_eq!(world.release("a"), Response::Released);
+    world.pass(1_000);
+    world.reopen();
+    world.pass(10);
+    let [first, second] = std::mem::take(&mut world.http).try_into().unwrap();
+    assert_eq!(first, second);
+    assert_eq!((first.headers[0].0.as_str(), first.headers[1].1.0.as_str()), ("idempotency-key", "hunter2"));
+    assert!(!format!("{first:?}").contains("hunter2"));
+    answer(world, first, 404);
+    answer(world, second, 200);
+    let replies: Vec<_> = world.pending("a").iter().map(|event| event.payload.to_string()).collect();
+    assert_eq!(
+        replies,
+        [r#"{"context":7,"status":404,"headers":{"echo":"[secret], 2"},"body":"got [secret]"}"#]
+    );
+    assert_eq!(world.status("a").pending_effects, 0);
+}
+
+#[test]
+fn a_failing_server_is_retried_with_backoff_for_an_hour() {
+    let world = &mut requesting(1);
+    let (start, mut tries) = (world.now.wall, 0);
+    while world.status("a").pending_effects > 0 {
+        if let Some(job) = world.http.pop() {
+            tries += 1;
+            answer(world, job, if tries % 2 == 0 { 429 } else { 503 });
+        }
+        world.pass(1_000);
+    }
+    assert!((3_500_000..3_610_000).contains(&(world.now.wall - start)) && tries < 100);
+    assert!(
+        world.pending("a")[0]
+            .payload
+            .to_string()
+            .starts_with(r#"{"context":7,"error":{"code":"undeliverable""#)
+    );
+}
+
+#[test]
+fn a_request_without_its_secret_fails_visibly_and_can_be_retried() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![request()]);
+        world.pass(10);
+        let failure = world.failures("a").remove(0);
+        assert_eq!((failure.error.code, world.http.len()), (EventErrorCode::Undeliverable, 0));
+        set_secret(world);
+        world.ok("a", Request::RetryFailure(failure.id.clone()));
+        world.pass(10);
+        let job = world.http.remove(0);
+        assert_eq!(job.headers[0].1.0, failure.id.to_string());
+        answer(world, job, 200);
+        assert_eq!((world.pending("a").len(), world.failures("a").len()), (1, 0));
+    });
+}
+
+#[test]
+fn a_space_has_few_requests_in_flight_and_all_are_sent_in_the_end() {
+    let world = &mut requesting(100);
+    let mut rounds = Vec::new();
+    while !world.http.is_empty() {
+        world.pass(100);
+        rounds.push(world.http.len());
+        std::mem::take(&mut world.http).into_iter().for_each(|job| answer(world, job, 200));
+        world.pass(10);
+    }
+    assert_eq!((rounds, world.pending("a").len()), (vec![16, 16, 16, 16, 16, 16, 4], 100));
+}

@@ -1,0 +1,227 @@
+use std::collections::BTreeSet;
+
+use tidewell_model::feed::Beat;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::{Epoch, NodeId};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+/// A world in which executor 0 holds the space `a`, which has one pending event.
+fn working() -> World {
+    let mut world = World::new(Mode::Warm);
+    world.install("a");
+    world.post("a");
+    assert_eq!(lease(&mut world), (Some(executor(0)), 1));
+    world
+}
+
+fn lease(world: &mut World) -> (Option<NodeId>, Epoch) {
+    let status = world.status("a");
+    (status.executor, status.epoch)
+}
+
+fn beat(world: &mut World, index: usize) -> &mut Beat {
+    world.beats.get_mut(&executor(index)).unwrap()
+}
+
+fn fill(world: &mut World, count: usize) -> Vec<String> {
+    let spaces: Vec<_> = (0..count).map(|number| format!("s{number}")).collect();
+    for space in &spaces {
+        world.install(space);
+        world.post(space);
+    }
+    spaces
+}
+
+fn held_by(world: &mut World, spaces: &[String], index: usize) -> usize {
+    spaces.iter().filter(|space| world.status(space).executor == Some(executor(index))).count()
+}
+
+#[test]
+fn an_event_that_arrives_as_the_space_goes_idle_keeps_or_gets_a_holder() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![]);
+        let release = Request::Release { epoch: 1, seen: world.status("a").seq };
+        world.post("a");
+        assert_eq!(world.ok("a", release.clone()), Response::Done);
+        world.handle_next("a", Ok(json("1")), vec![]);
+        world.put("a", "x", "1");
+        assert_eq!(world.release("a"), Response::Released);
+        assert_eq!(world.keys(Table::Queues, "a", 'c'), []);
+
+        world.feeds.clear();
+        world.post("a");
+        assert_eq!((world.feeds[0].1.epoch, world.feeds[0].1.items.len()), (2, 1));
+        assert_eq!(world.ok("a", release), Response::Superseded);
+    });
+}
+
+#[test]
+fn a_silent_holder_loses_its_leases_after_about_a_second() {
+    let world = &mut working();
+    world.install("idle");
+    world.emit("idle", vec![]);
+    world.beats.remove(&executor(0));
+    world.pass(900);
+    assert_eq!(lease(world), (Some(executor(0)), 1));
+    world.pass(200);
+    assert_eq!((lease(world), world.status("idle").executor), ((Some(executor(1)), 2), None));
+    assert_eq!(world.feeds.last().map(|(to, feed)| (*to, feed.epoch)), Some((executor(1), 2)));
+}
+
+#[test]
+fn a_restarted_holder_loses_its_lease_at_once_and_a_late_beat_does_not_undo_that() {
+    let world = &mut working();
+    let old = *beat(world, 0);
+    beat(world, 0).boot += 1;
+    beat(world, 1).draining = true;
+    world.pass(250);
+    assert_eq!((lease(world), world.feeds.last().unwrap().1.holder), ((Some(executor(0)), 2), old.boot + 1));
+    for _ in 0..100 {
+        world.executors.on_beat(world.now.mono, executor(0), old);
+        world.pass(20);
+    }
+    assert_eq!(lease(world).1, 2);
+}
+
+/// Long runs hold up a space's waves but not its answers; a dead loop holds up both, but not the beats.
+#[test]
+fn a_slow_space_keeps_its_lease_and_a_dead_one_loses_it_although_its_process_beats() {
+    let world = &mut working();
+    world.pass(40_000);
+    assert_eq!((lease(world).1, world.shard.stats().stuck_spaces), (1, 1));
+    world.answers_nudges = false;
+    world.pass(2_500);
+    assert_eq!(lease(world), (Some(executor(1)), 2));
+    world.pass(60_000);
+    assert_eq!(lease(world).1, 5, "it moves again after about 4, 8 and 16 seconds");
+    world.handle_next("a", Ok(json("1")), vec![]);
+    assert_eq!(world.shard.stats().stuck_spaces, 0);
+}
+
+#[test]
+fn a_draining_executor_never_takes_work_back() {
+    let world = &mut working();
+    let before_draining = *beat(world, 0);
+    beat(world, 0).draining = true;
+    world.pass(250);
+    assert_eq!(lease(world), (Some(executor(1)), 2));
+    world.executors.on_beat(world.now.mono, executor(0), before_draining);
+    let spaces = fill(world, 100);
+    world.beats.remove(&executor(1));
+    world.pass(5_000);
+    assert_eq!((lease(world).0, held_by(world, &spaces, 0)), (Some(executor(1)), 0));
+}
+
+#[test]
+fn a_paused_store_or_a_new_leader_allows_a_full_timeout() {
+    for interrupt in [|world: &mut World| world.jump(5_000), World::reopen] {
+        let world = &mut working();
+        world.beats.remove(&executor(0));
+        world.pass(800);
+        interrupt(world);
+        world.pass(900);
+        assert_eq!(lease(world).1, 1);
+        world.pass(200);
+        assert_eq!(lease(world).1, 2);
+    }
+}
+
+#[test]
+fn a_new_leader_keeps_the_lease_and_repeats_the_feed() {
+    let world = &mut working();
+    world.feeds.clear();
+    world.reopen();
+    world.pass(10);
+    let (to, feed) = world.feeds.remove(0);
+    assert_eq!((to, feed.epoch, feed.through), (executor(0), 1, world.status("a").seq));
+}
+
+#[test]
+fn work_that_found_no_executor_gets_the_first_that_answers() {
+    in_every_mode(|world| {
+        let beats = std::mem::take(&mut world.beats);
+        world.pass(2_000);
+        world.install("a");
+        world.post("a");
+        assert_eq!((lease(world).0, world.shard.stats().stuck_spaces), (None, 1));
+        world.beats = beats;
+        world.pass(250);
+        assert_eq!((lease(world).1, world.shard.stats().stuck_spaces), (1, 0));
+    });
+}
+
+#[test]
+fn a_burst_of_grants_is_spread_and_a_busy_neighbour_is_passed_over() {
+    let world = &mut World::with_executors(Mode::Warm, 4);
+    let spaces = fill(world, 2_000);
+    assert!((0..4).all(|index| (480..=520).contains(&held_by(world, &spaces, index))));
+
+    let world = &mut World::new(Mode::Warm);
+    beat(world, 0).busy_permille = 600;
+    world.pass(250);
+    let spaces = fill(world, 10);
+    assert_eq!(held_by(world, &spaces, 1), 10);
+}
+
+#[test]
+fn a_crowded_holder_sheds_leases_slowly() {
+    let world = &mut World::new(Mode::Warm);
+    let spaces = fill(world, 10);
+    beat(world, 0).busy_permille = 950;
+    world.pass(29_000);
+    assert_eq!(held_by(world, &spaces, 1), 0);
+    world.pass(4_000);
+    assert_eq!(held_by(world, &spaces, 1), 3);
+}
+
+#[test]
+fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
+    let world = &mut World::with_executors(Mode::Warm, 2_000);
+    world.pass(2_000);
+    let probed: BTreeSet<NodeId> = world.probed.drain(..).collect();
+    assert!(probed.len() == 5 && probed.contains(&executor(0)));
+    world.install("a");
+    world.post("a");
+    world.beats.retain(|node, _| !probed.contains(node));
+    world.pass(1_500);
+    let holder = lease(world).0.unwrap();
+    assert!(world.beats.contains_key(&holder));
+}
+
+#[test]
+fn an_idle_shard_touches_no_row_and_sends_nothing() {
+    let world = &mut working();
+    world.handle_next("a", Ok(json("1")), vec![]);
+    world.feeds.clear();
+    let touched = (world.disk.reads.get(), world.disk.writes);
+    world.pass(3_000);
+    assert_eq!(((world.disk.reads.get(), world.disk.writes), world.feeds.len()), (touched, 0));
+}
+
+#[test]
+fn a_split_halves_the_load_and_the_shard_lets_go_of_the_upper_part() {
+    let world = &mut World::new(Mode::Warm);
+    let spaces = fill(world, 1_000);
+    let at = world.shard.stats().split_at.unwrap();
+    let (lower, upper): (Vec<_>, Vec<_>) = spaces.iter().partition(|space| name(space).space_hash() < at);
+    assert!((400..600).contains(&lower.len()));
+    let waiter = world.send(upper[0], post("1", None, 9_000));
+
+    let range = HashRange { first: 0, last: at - 1 };
+    world.drive(|shard, context| shard.shrink(context, range).unwrap());
+    let stats = world.shard.stats();
+    assert_eq!([stats.spaces, stats.leases, stats.pending_events], [lower.len() as u64; 3]);
+    assert_eq!(world.replies[&waiter], Err(Refusal::Unsure));
+    assert!(matches!(world.call(upper[0], Request::Status), Err(Refusal::Elsewhere(Some(_)))));
+    world.feeds.clear();
+    world.beats.remove(&executor(0));
+    world.pass(2_000);
+    assert!(
+        !world.feeds.is_empty()
+            && world.feeds.iter().all(|(_, feed)| range.contains(feed.space.space_hash()))
+    );
+}

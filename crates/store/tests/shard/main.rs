@@ -1,0 +1,16 @@
+//! The shard, driven through its public interface as a node would drive it.
+
+mod damage;
+mod documents;
+mod effects;
+mod events;
+mod format;
+mod http;
+mod leases;
+mod loads;
+mod programs;
+mod random;
+mod shorthand;
+mod triggers;
+mod waves;
+mod world;

@@ -1,0 +1,76 @@
+use tidewell_model::load::{Load, Loaded};
+use tidewell_model::request::{CodeRef, Request, Response};
+use tidewell_model::storage::Table;
+use tidewell_model::wave::Verdict;
+use tidewell_model::{CodeHash, ErrorCode, EventErrorCode};
+
+use crate::expect;
+use crate::shorthand::*;
+use crate::world::*;
+
+fn change(program: &str, source: Option<&str>, config: Option<&str>) -> Request {
+    let code = source.map(|source| CodeRef::Stored(CodeHash::of(source)));
+    Request::Deploy { program: name(program), code, config: config.map(json), accept_from: None }
+}
+
+#[test]
+fn a_deploy_keeps_the_fields_that_it_leaves_out() {
+    in_every_mode(|world| {
+        assert_eq!(code_of(world.call("a", change("p", None, Some("1")))), ErrorCode::BadRequest);
+        assert_eq!(code_of(world.call("a", change("p", Some("plain"), None))), ErrorCode::NotFound);
+        world.install("a");
+        let changed = world.ok("a", change("p", None, Some("1")));
+        assert_eq!(world.ok("a", change("p", Some("plain"), None)), changed);
+        let Response::Program { program, source } = world.ok("a", Request::Program(name("p"))) else {
+            panic!()
+        };
+        assert_eq!((source.as_str(), program.config, program.accept_from.len()), ("plain", json("1"), 2));
+    });
+}
+
+#[test]
+fn code_is_stored_once_and_only_while_it_is_used() {
+    in_every_mode(|world| {
+        let sources = |world: &World| world.keys(Table::Data, "a", 'c').len();
+        world.install("a");
+        world.ok("a", change("q", Some("plain"), None));
+        world.ok("a", deploy("r", code("other", &[], &[])));
+        let to = code("new", &[], &[]);
+        world.ok("a", Request::Upgrade { from: CodeHash::of("plain"), to: to.clone() });
+        let page = expect!(
+            Response::Programs,
+            world.ok("a", Request::Programs { after: Some(name("p")), limit: 1 })
+        );
+        assert_eq!((&page.items[0].0, page.items[0].1.code, page.more), (&name("q"), to.hash, true));
+        assert_eq!(
+            code_of(world.call("a", Request::Upgrade { from: CodeHash::of("plain"), to })),
+            ErrorCode::NotFound
+        );
+        for (program, left) in [("p", 2), ("q", 1), ("r", 0)] {
+            world.ok("a", Request::RemoveProgram(name(program)));
+            assert_eq!(sources(world), left);
+        }
+        assert_eq!(code_of(world.call("a", Request::RemoveProgram(name("p")))), ErrorCode::NotFound);
+        assert_eq!(world.keys(Table::Data, "a", 'u'), []);
+    });
+}
+
+/// An event that was queued for code which is gone must not block its stream for ever.
+#[test]
+fn an_event_queued_before_an_upgrade_still_gets_an_outcome() {
+    in_every_mode(|world| {
+        world.install("a");
+        let [first, second] = [(); 2].map(|()| world.post("a"));
+        let mut on_old_code = world.wave("a");
+        on_old_code.reads.programs.push(name("p"));
+        on_old_code.handled.push(handled(first.seq, vec![]));
+        world.ok("a", Request::Upgrade { from: CodeHash::of("plain"), to: code("new", &[], &[]) });
+        assert_eq!(world.judge("a", on_old_code), Verdict::Conflict);
+        assert_eq!(world.load_one("a", Load::Code(CodeHash::of("plain"))), Loaded::Code(None));
+        assert_eq!(world.handle_next("a", Ok(json("1")), vec![]).id, first.id);
+
+        world.ok("a", Request::RemoveProgram(name("p")));
+        world.handle_next("a", failed(EventErrorCode::NoHandler), vec![]);
+        assert_eq!((world.failures("a").remove(0).id, world.pending("a")), (second.id, vec![]));
+    });
+}

@@ -1,0 +1,265 @@
+//! A store node with one shard, whose writes commit at once, and executors that only answer probes.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::feed::{Beat, Feed, FeedItem};
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
+use tidewell_model::{Epoch, Message, Millis, Name, NodeId, Now, Seq};
+use tidewell_store::{Action, Config, Context, Executors, HttpJob, Output, Shard, serve};
+
+use crate::shorthand::name;
+
+pub const RETENTION: Millis = 60_000;
+pub const STORE: NodeId = NodeId(1);
+pub const CLIENT: NodeId = NodeId(9);
+
+pub type Answer = Result<Response, Refusal>;
+
+/// Tables that count what is done to them, and cannot read the keys that hold `unreadable`.
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub tables: MemoryTables,
+    pub unreadable: Option<&'static str>,
+    pub reads: Cell<usize>,
+    pub writes: usize,
+}
+
+pub fn holds(key: &[u8], part: &[u8]) -> bool {
+    key.windows(part.len()).any(|window| window == part)
+}
+
+impl Disk {
+    fn check(&self, key: &[u8]) -> Result<(), ReadError> {
+        let is_bad = self.unreadable.is_some_and(|part| holds(key, part.as_bytes()));
+        if is_bad { Err(ReadError("bad block".into())) } else { Ok(()) }
+    }
+}
+
+impl View for Disk {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.reads.set(self.reads.get() + 1);
+        self.check(key)?;
+        self.tables.get(table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        self.reads.set(self.reads.get() + 1);
+        let mut checked = Ok(());
+        self.tables.scan(scan, &mut |key, row| {
+            checked = self.check(key);
+            checked.is_ok() && visit(key, row)
+        })?;
+        checked
+    }
+}
+
+impl Txn for Disk {
+    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
+        self.writes += 1;
+        self.tables.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: Bytes) {
+        self.writes += 1;
+        self.tables.delete(table, key);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Warm,
+    /// The leader may keep nothing in its cache.
+    Uncached,
+    /// A new leader takes over before each request.
+    Reopened,
+}
+
+/// Runs a scenario in each mode: none may change an answer.
+pub fn in_every_mode(scenario: impl Fn(&mut World)) {
+    for mode in [Mode::Warm, Mode::Uncached, Mode::Reopened] {
+        println!("{mode:?}");
+        scenario(&mut World::new(mode));
+    }
+}
+
+pub struct World {
+    pub mode: Mode,
+    pub now: Now,
+    pub disk: Disk,
+    /// Followers that differ from the leader's disk.
+    pub followers: BTreeMap<NodeId, Disk>,
+    pub shard: Shard,
+    pub executors: Executors,
+    /// What each executor answers to a probe. One that is missing is silent.
+    pub beats: BTreeMap<NodeId, Beat>,
+    pub answers_nudges: bool,
+    pub probed: Vec<NodeId>,
+    pub route: Route,
+    pub feeds: Vec<(NodeId, Feed)>,
+    pub replies: BTreeMap<u64, Answer>,
+    pub http: Vec<HttpJob>,
+    pub last_delay: Millis,
+    pub read_errors: usize,
+    fed_through: BTreeMap<(Name, Epoch), Seq>,
+    calls: u64,
+}
+
+/// Executor 0 is on the store's machine.
+pub fn executor(index: usize) -> NodeId {
+    NodeId::of(&name(&format!("executor-{index}")))
+}
+
+fn config(mode: Mode) -> Config {
+    Config {
+        node: STORE,
+        retention: RETENTION,
+        cache_bytes: if mode == Mode::Uncached { 0 } else { 64 << 20 },
+    }
+}
+
+impl World {
+    pub fn new(mode: Mode) -> Self {
+        Self::with_executors(mode, 2)
+    }
+
+    pub fn with_executors(mode: Mode, count: usize) -> Self {
+        let (now, disk) = (Now { mono: 5_000, wall: 1_800_000_000_000 }, Disk::default());
+        let (range, replicas) = (HashRange::ALL, vec![STORE, NodeId(2), NodeId(3)]);
+        let mut world = Self {
+            mode,
+            now,
+            shard: Shard::open(config(mode), range, &disk, now).unwrap(),
+            disk,
+            followers: BTreeMap::new(),
+            executors: Executors::new(STORE, "machine-0".into()),
+            beats: BTreeMap::new(),
+            answers_nudges: true,
+            probed: Vec::new(),
+            route: Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(STORE) },
+            feeds: Vec::new(),
+            replies: BTreeMap::new(),
+            http: Vec::new(),
+            last_delay: 0,
+            read_errors: 0,
+            fed_through: BTreeMap::new(),
+            calls: 0,
+        };
+        let mut map = ClusterMap::default();
+        for index in 0..count {
+            let (name, machine) = (name(&format!("executor-{index}")), format!("machine-{index}").into());
+            let (address, url) = Default::default();
+            map.nodes.insert(
+                executor(index),
+                NodeInfo { name, role: Role::Executor, machine, zone: None, address, url },
+            );
+            world.beats.insert(
+                executor(index),
+                Beat { boot: 100, busy_permille: 0, queue_wait: 0, draining: false },
+            );
+        }
+        world.executors.set_map(&map);
+        world.pass(10);
+        world
+    }
+
+    pub fn reopen(&mut self) {
+        let shard = Shard::open(config(self.mode), self.route.range, &self.disk, self.now).unwrap();
+        for (to, message) in std::mem::replace(&mut self.shard, shard).close() {
+            self.route_message(to, message);
+        }
+    }
+
+    /// Runs one batch on the shard, and carries out all that it asks for.
+    pub fn drive(&mut self, batch: impl FnOnce(&mut Shard, &mut Context<'_>)) {
+        let mut out = Output::default();
+        let (now, executors, route) = (self.now, &self.executors, &self.route);
+        batch(&mut self.shard, &mut Context { now, txn: &mut self.disk, executors, route, out: &mut out });
+        self.read_errors += out.read_errors.len();
+        for action in out.immediate.into_iter().chain(out.held) {
+            match action {
+                Action::Send(to, message) => self.route_message(to, message),
+                Action::Read(job) => self.route_message(STORE, Message::Reread(Box::new(job))),
+                Action::Http(job) => self.http.push(*job),
+            }
+        }
+    }
+
+    fn route_message(&mut self, to: NodeId, message: Message) {
+        match message {
+            Message::Reply { id, result } => assert!(self.replies.insert(id.number, result).is_none()),
+            Message::Reread(job) => {
+                let served = serve(*job, self.followers.get(&to).unwrap_or(&self.disk), self.now);
+                self.read_errors += usize::from(served.read_error.is_some());
+                self.last_delay = served.delay;
+                self.route_message(served.to, served.message);
+            }
+            Message::Feed(feed) => {
+                let through = self.fed_through.insert((feed.space.clone(), feed.epoch), feed.through);
+                assert_eq!(through.unwrap_or(feed.after), feed.after, "the feed has a gap");
+                if feed.nudge && self.answers_nudges && self.beats.contains_key(&to) {
+                    let alive = Message::Alive { space: feed.space.clone(), epoch: feed.epoch };
+                    self.drive(|shard, context| shard.handle(context, to, alive));
+                }
+                self.feeds.push((to, feed));
+            }
+            other => panic!("a shard does not send {other:?}"),
+        }
+    }
+
+    pub fn pass(&mut self, length: Millis) {
+        for _ in 0..length / 10 {
+            self.jump(10);
+            for node in self.executors.tick(self.now.mono) {
+                self.probed.push(node);
+                if let Some(&beat) = self.beats.get(&node) {
+                    self.executors.on_beat(self.now.mono, node, beat);
+                }
+            }
+            self.drive(|shard, context| shard.tick(context));
+        }
+    }
+
+    /// Time passes while the store is paused.
+    pub fn jump(&mut self, length: Millis) {
+        self.now = Now { mono: self.now.mono + length, wall: self.now.wall + length };
+    }
+
+    pub fn call_id(&mut self) -> CallId {
+        self.calls += 1;
+        CallId { boot: 7, lane: 0, number: self.calls }
+    }
+
+    /// Returns the number under which its reply will be filed.
+    pub fn send(&mut self, space: &str, request: Request) -> u64 {
+        if self.mode == Mode::Reopened {
+            self.reopen();
+        }
+        let id = self.call_id();
+        self.drive(|shard, context| {
+            shard.handle(context, CLIENT, Message::Call { id, space: name(space), request })
+        });
+        id.number
+    }
+
+    pub fn call(&mut self, space: &str, request: Request) -> Answer {
+        let number = self.send(space, request);
+        self.replies.remove(&number).expect("an answer at once")
+    }
+
+    pub fn take_items(&mut self) -> Vec<FeedItem> {
+        self.feeds.drain(..).flat_map(|(_, feed)| feed.items).collect()
+    }
+
+    /// The keys of a space's rows of one family.
+    pub fn keys(&self, table: Table, space: &str, tag: char) -> Vec<(Table, Bytes)> {
+        let prefix = format!("{space}\0{tag}");
+        let keys = self.disk.tables.0.keys();
+        keys.filter(|(of, key)| *of == table && key[8..].starts_with(prefix.as_bytes())).cloned().collect()
+    }
+}
