@@ -35,6 +35,7 @@ fn filled_folder() -> TempDir {
     for key in (0..ROWS).map(u64::to_be_bytes) {
         engine.write(&[EngineWrite::Put { table: Table::Data, key: &key, value: &key.repeat(20) }]).unwrap();
     }
+    engine.write(&[EngineWrite::Record { group: 1, record: b"record" }]).unwrap();
     engine.flush(Result::unwrap);
     folder
 }
@@ -126,6 +127,36 @@ fn a_damaged_log_is_a_shorter_one_or_an_error_and_never_a_wrong_entry() {
         }
     }
     assert!(shorter > 0 && unreadable > 0);
+}
+
+/// Damage may cost the folder's contents or make rows unreadable. It must not stop the node from starting.
+#[test]
+fn no_flipped_bit_in_any_file_prevents_a_start_or_changes_a_row() {
+    let original = filled_folder();
+    let files = ["log", "state"].map(|part| fs::read_dir(original.path().join(part)).unwrap());
+    let files: Vec<_> = files.into_iter().flatten().map(|file| file.unwrap().path()).collect();
+    for damaged in &files {
+        let length =
+            fs::read(damaged).unwrap().iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        for offset in (0..length).step_by(length / 12 + 1).chain(length.checked_sub(1)) {
+            let copy = tempfile::tempdir().unwrap();
+            let copy_of = |file: &Path| copy.path().join(file.strip_prefix(original.path()).unwrap());
+            for file in files.iter().chain([&original.path().join("LABEL")]) {
+                fs::create_dir_all(copy_of(file).parent().unwrap()).unwrap();
+                fs::copy(file, copy_of(file)).unwrap();
+            }
+            edit(copy_of(damaged), |bytes| bytes[offset] ^= 1 << (offset % 8));
+
+            let disk = Disk::open_or_reset(&lock(copy.path()), 0);
+            let engine = disk.unwrap_or_else(|error| panic!("{damaged:?} at {offset}: {error}")).engine;
+            let has_rows = !engine.records().unwrap().is_empty();
+            for key in (0..ROWS).step_by(10).map(u64::to_be_bytes) {
+                let expected = has_rows.then(|| key.repeat(20).into());
+                let read = engine.get(Table::Data, &key);
+                assert!(read.ok().is_none_or(|value| value == expected), "{damaged:?} at {offset}");
+            }
+        }
+    }
 }
 
 /// Rewrites rows and flushes until the engine fails.

@@ -25,7 +25,10 @@ impl Rocks {
         let tuning = Tuning::new(budget);
         let columns = COLUMNS.map(|name| ColumnFamilyDescriptor::new(name, tuning.column()));
         let db = DB::open_cf_descriptors(&tuning.database(fresh), folder.state_path(), columns);
-        Ok(Rocks { db: db.map_err(open_error)?, folder: folder.clone() })
+        let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone() };
+        // Other copies can stand in for a damaged row, but no group starts without its record.
+        let unreadable = rocks.record_rows().find_map(Result::err);
+        unreadable.map_or(Ok(rocks), |error| Err(open_error(error)))
     }
 
     /// Applies one batch, which must begin with its range deletions.
@@ -66,13 +69,18 @@ impl Rocks {
     }
 
     pub fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
-        let rows = self.db.iterator_cf(self.column(RECORDS), rocksdb::IteratorMode::Start);
-        rows.map(|row| {
-            let (key, record) = row.map_err(read_error)?;
-            let group = key[..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
-            Ok((ShardId::from_be_bytes(group), record.into()))
-        })
-        .collect()
+        self.record_rows()
+            .map(|row| {
+                let (key, record) = row.map_err(read_error)?;
+                let group =
+                    key[..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
+                Ok((ShardId::from_be_bytes(group), record.into()))
+            })
+            .collect()
+    }
+
+    fn record_rows(&self) -> rocksdb::DBIterator<'_> {
+        self.db.iterator_cf(self.column(RECORDS), rocksdb::IteratorMode::Start)
     }
 
     /// Counts what has been flushed.
