@@ -14,6 +14,7 @@ mod trial;
 mod world;
 
 use std::collections::BTreeMap;
+use std::io::{IsTerminal, stdout};
 
 use anyhow::{Result, ensure};
 use indicatif::{ParallelProgressIterator, ProgressBar};
@@ -42,7 +43,11 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    tracing_subscriber::fmt().without_time().with_env_filter(EnvFilter::try_new(&args.log)?).init();
+    tracing_subscriber::fmt()
+        .with_ansi(stdout().is_terminal())
+        .without_time()
+        .with_env_filter(EnvFilter::try_new(&args.log)?)
+        .init();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build()?;
     let seeds = (0..args.seeds).into_par_iter().progress_with(ProgressBar::new(args.seeds.into()));
     let run = |offset| (args.seed + u64::from(offset), run_seed(args.seed + u64::from(offset)));
