@@ -66,12 +66,15 @@ impl Post {
         let payload = input::json(&self.payload, "the payload", limits::PAYLOAD_BYTES)?;
         let client = self.connection.open()?;
         let until = Instant::now() + Duration::from_secs(self.wait.into());
+        let mut accepted = None;
         loop {
             let wait = until.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
             let request = Request::new(Method::POST, format!("{path}?wait={:.3}", wait.as_secs_f64()));
-            let reply = client.send(&request.body(payload.as_bytes()).key(key.into()))?;
-            if reply.status != 202 || wait < WAIT_SLICE {
-                return Ok(reply);
+            match client.send(&request.body(payload.as_bytes()).key(key.into())) {
+                Ok(reply) if reply.status == 202 && wait == WAIT_SLICE => accepted = Some(reply),
+                Ok(reply) if matches!(reply.status, 200 | 202 | 422) => return Ok(reply),
+                // An accepted event will run, and to report a failure would invite a second post.
+                failure => return accepted.map_or(failure, Ok),
             }
         }
     }

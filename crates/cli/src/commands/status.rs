@@ -22,7 +22,7 @@ pub struct Status {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     shards: u64,
-    under_replicated: u64,
+    pub under_replicated: u64,
 }
 
 #[derive(Deserialize)]

@@ -69,9 +69,7 @@ impl Token {
 }
 
 pub fn read_key(secret_file: &Path) -> Result<TokenKey> {
-    let secret =
-        std::fs::read(secret_file).with_context(|| format!("cannot read {}", secret_file.display()))?;
-    Ok(TokenKey::from_cluster_secret(&secret))
+    Ok(TokenKey::from_cluster_secret(&tidewell_node::read_secret(secret_file)?))
 }
 
 /// The first whole second since 1970 by which `lifetime` has passed.

@@ -2,6 +2,7 @@
 
 mod folder;
 mod processes;
+mod readiness;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::num::NonZeroU16;
@@ -9,21 +10,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidewell_gateway::Claims;
 use tidewell_model::cluster::Role;
-use ureq::http::Method;
 
 pub use self::folder::Folder;
 use self::folder::{ClusterFile, Layout, Node};
 use self::processes::Processes;
-use crate::client::{Client, Request};
-use crate::commands::status::Cluster;
 use crate::commands::token::{expiry, read_key};
 use crate::output;
 
@@ -32,8 +30,6 @@ const DEFAULT_LAYOUT: Layout = Layout { stores: 3, executors: 2, port: 7400 };
 /// One for clients, then one for other nodes.
 const PORTS_PER_NODE: u16 = 2;
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
-const START_TIMEOUT: Duration = Duration::from_secs(300);
-const START_POLL: Duration = Duration::from_millis(25);
 const RUNNING_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -141,7 +137,7 @@ impl Up {
         for node in &mut cluster.nodes {
             node.pid = processes.start(node, folder.log_path(&node.name))?;
         }
-        wait_until_ready(&cluster, &mut processes, stopped)?;
+        readiness::wait_until_ready(&cluster, &mut processes, stopped)?;
         if !stopped() {
             folder.write_cluster_file(&cluster)?;
             self.announce(&cluster)?;
@@ -185,38 +181,4 @@ fn check_ports(layout: Layout) -> Result<()> {
             )
         })
     })
-}
-
-fn wait_until_ready(
-    cluster: &ClusterFile,
-    processes: &mut Processes,
-    stopped: &dyn Fn() -> bool,
-) -> Result<()> {
-    let client = Client::new(cluster.nodes.iter().map(|node| node.url.clone()).collect(), &cluster.token)?;
-    let progress = output::progress("Starting nodes", Some(cluster.nodes.len()));
-    let deadline = Instant::now() + START_TIMEOUT;
-    for node in progress.wrap_iter(cluster.nodes.iter()) {
-        while let Err(cause) = check_ready(&client, node) {
-            let ended = processes.take_ended()?;
-            if stopped() {
-                return Ok(());
-            }
-            if let Some(ended) = ended {
-                bail!("{ended}, which ends with:\n{}", ended.log_tail());
-            }
-            if Instant::now() >= deadline {
-                return Err(cause.context(format!("{} is not ready after {START_TIMEOUT:?}", node.name)));
-            }
-            sleep(START_POLL);
-        }
-    }
-    Ok(())
-}
-
-fn check_ready(client: &Client, node: &Node) -> Result<()> {
-    let get = |path| client.attempt(&node.url, &Request::new(Method::GET, path))?.success();
-    get("/readyz")?;
-    let cluster: Cluster = get("/v1/cluster")?.parse()?;
-    ensure!(cluster.nodes.iter().any(|seen| seen.name == node.name && seen.up), "it has not joined");
-    Ok(())
 }
