@@ -1,0 +1,158 @@
+//! The commands of daily work.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{BINARY, COUNTER, Space, assert_contains, source, stderr, stdout};
+
+/// A space, and a folder that commands run in.
+struct Shell {
+    space: Space,
+    folder: TempDir,
+}
+
+impl Shell {
+    fn new() -> Self {
+        Self { space: Space::new(), folder: TempDir::new().unwrap() }
+    }
+
+    fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.folder.path().join(name), content).unwrap();
+    }
+
+    fn run(&self, line: &str) -> Output {
+        self.space.command(&line.split(' ').collect::<Vec<_>>()).current_dir(&self.folder).output().unwrap()
+    }
+
+    #[track_caller]
+    fn prints(&self, line: &str) -> String {
+        stdout(&self.run(line))
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.prints(&format!("{line} --json"))).unwrap()
+    }
+}
+
+#[test]
+fn deploy_then_post_then_get() {
+    let shell = Shell::new();
+    shell.write("counter.ts", format!("\u{feff}{}", source(COUNTER).replace('\n', "\r\n")));
+    assert_contains(shell.prints("deploy counter.ts"), "/counter");
+    assert_eq!(shell.prints("post counter/add 5 --key k"), "5\n");
+    assert_eq!(shell.prints("post counter/add 5 --key k"), "5\n");
+    assert_eq!(shell.json(&format!("post {}/counter/add -2", shell.space.name))["result"], 3);
+    assert_eq!(shell.prints("get count"), "3\n");
+    assert_eq!(shell.json("status")["nodes"].as_array().unwrap().len(), 5);
+    assert_contains(shell.prints(&format!("status --space {}", shell.space.name)), "store-");
+
+    shell.write("broken.ts", "\nconst a = ;");
+    assert_contains(stderr(&shell.run("deploy broken.ts")), "broken.ts:2:11");
+    assert_contains(stderr(&shell.run("post counter/subtract 1")), "subtract");
+}
+
+/// A tool that reads JSON numbers as doubles would round these without a word.
+#[test]
+fn no_command_rounds_a_large_integer() {
+    const BIG: &str = "[9007199254740993,-18446744073709551617]";
+    let shell = Shell::new();
+    shell.write(
+        "p.ts",
+        source("on: { echo: (ctx, payload) => payload, config: (ctx) => ctx.config, fail() { throw 1 } }"),
+    );
+    shell.write("in.jsonl", format!(r#"{{"id":"imported","value":{BIG}}}"#));
+    shell.prints(&format!("deploy p.ts --config {BIG}"));
+    shell.prints(&format!("put written {BIG}"));
+    shell.prints("import in.jsonl");
+    stderr(&shell.run(&format!("post p/fail {BIG}")));
+    let echo = format!("post p/echo {BIG}");
+    let lines = [
+        "get written",
+        "get imported",
+        "list",
+        "list --json",
+        "export",
+        "failures --json",
+        "post p/config",
+        &echo,
+    ];
+    for line in lines {
+        assert_contains(shell.prints(line), BIG);
+    }
+}
+
+#[test]
+fn put_list_and_delete() {
+    let shell = Shell::new();
+    shell.write("value.json", "{\n  \"a\": 1\n}\n");
+    let version = shell.json("put t/1?# @value.json --if-version 0")["seq"].take();
+    assert_contains(stderr(&shell.run("put t/1?# 2 --if-version 0")), "version_mismatch");
+    assert_contains(stderr(&shell.run("put t/2 word")), "needs quotes");
+    shell.prints("put t/3 null");
+    assert_eq!(
+        shell.json("list t/ --limit 1"),
+        json!({ "id": "t/1?#", "version": version, "value": { "a": 1 } })
+    );
+    shell.prints("delete t/1?#");
+    assert_eq!(shell.prints("export"), "{\"id\":\"t/3\",\"value\":null}\n");
+}
+
+#[test]
+fn an_export_imports_again_across_pages_and_batches() {
+    let shell = Shell::new();
+    let lines: String =
+        (0..12_000).map(|number| format!("{{\"id\":\"d/{number:05}\",\"value\":[{number}]}}\n")).collect();
+    shell.write("saved.jsonl", format!("\u{feff}{}", lines.replace('\n', "\r\n\r\n")));
+    assert_eq!(shell.json("import saved.jsonl"), json!({ "imported": 12_000 }));
+    assert!(shell.prints("export") == lines);
+}
+
+#[test]
+fn an_import_with_a_bad_record_writes_nothing() {
+    let shell = Shell::new();
+    let good: String = (0..5_000).map(|number| format!("{{\"id\":\"{number}\",\"value\":1}}\n")).collect();
+    shell.write("bad.jsonl", good + "{\"id\":\"x\"}\n");
+    assert_contains(stderr(&shell.run("import bad.jsonl")), "line 5001");
+    shell.write("latin-1.jsonl", b"\n{\"id\":\"caf\xe9\",\"value\":1}");
+    assert_contains(stderr(&shell.run("import latin-1.jsonl")), "line 2");
+    assert_eq!(shell.prints("export"), "");
+}
+
+#[test]
+fn failures_and_logs_show_users_text_harmlessly() {
+    let shell = Shell::new();
+    shell.space.deploy(
+        "p",
+        r"on: { go(ctx) { if (!ctx.get('ok')) throw new Error('\x1b[2J'); console.log('\x1b[2J'); } }",
+    );
+    assert_contains(stderr(&shell.run("post p/go")), r"\u{1b}[2J");
+    assert_contains(shell.prints("failures"), r"\u{1b}[2J");
+    shell.prints(&format!("failures dismiss {}", shell.json("failures")["id"].as_str().unwrap()));
+    stderr(&shell.run("post p/go"));
+    shell.prints("put ok true");
+    shell.prints(&format!("failures retry {}", shell.json("failures")["id"].as_str().unwrap()));
+    shell.space.wait_until_drained();
+    assert_eq!(shell.prints("failures"), "");
+    assert_contains(shell.prints("logs"), r"p: \u{1b}[2J");
+    assert_eq!(shell.json("logs")["text"], "\x1b[2J");
+}
+
+#[test]
+fn the_environment_names_a_cluster_and_its_absence_is_explained() {
+    let shell = Shell::new();
+    shell.space.put("a", 1);
+    let get = |variables: &[(&str, &str)]| {
+        let mut command = Command::new(BINARY);
+        command.current_dir(&shell.folder).env_clear().envs(variables.iter().copied());
+        command.args(["get", "a", "--space", &shell.space.name]).output().unwrap()
+    };
+    let url = ("TIDEWELL_URL", shell.space.cluster.nodes[4].url.as_str());
+    assert_eq!(stdout(&get(&[url, ("TIDEWELL_TOKEN", &shell.space.cluster.token)])), "1\n");
+    assert_contains(stderr(&get(&[url, ("TIDEWELL_TOKEN", "wrong")])), "unauthorized");
+    assert_contains(stderr(&get(&[url])), "TIDEWELL_TOKEN");
+    assert_contains(stderr(&get(&[])), "tidewell cluster up");
+}

@@ -1,0 +1,17 @@
+//! The public interface, as users meet it: HTTP and the command line, against real processes.
+
+mod backlog;
+mod bad_input;
+mod cluster_up;
+mod commands;
+mod derived;
+mod documents;
+mod effects;
+mod events;
+mod handlers;
+mod operations;
+mod programs;
+mod retries;
+mod rights;
+mod support;
+mod triggers;
