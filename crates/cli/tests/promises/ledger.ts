@@ -1,8 +1,6 @@
-import { program } from "tidewell";
+import { type Context, type HandlerContext, program } from "tidewell";
 
-type Context = any;
-
-function note(ctx: Context, entry: unknown): void {
+function note(ctx: HandlerContext, entry: unknown): void {
   ctx.set(`log/${ctx.program}`, [...(ctx.get(`log/${ctx.program}`) ?? []), entry]);
 }
 
@@ -17,18 +15,18 @@ function tryToGet(ctx: Context, id: string): unknown {
 export default program({
   on: {
     /** Notes the value of a document, and passes it on to the program `copy`. */
-    look(ctx: Context, id: string) {
+    look(ctx, id: string) {
       ctx.send("copy/_take", id);
       const seen = tryToGet(ctx, id);
       note(ctx, seen);
       return seen;
     },
-    send(ctx: Context, { to, items }: { to: string; items: number[] }) {
+    send(ctx, { to, items }: { to: string; items: number[] }) {
       for (const item of items) ctx.send(`${to}/main/_take`, item);
     },
     _take: note,
   },
   derive: {
-    pointed: (ctx: Context) => tryToGet(ctx, ctx.get("pointer") ?? "nothing"),
+    pointed: (ctx) => tryToGet(ctx, ctx.get("pointer") ?? "nothing"),
   },
 });

@@ -1,4 +1,4 @@
-//! Clients that post, commit, read and deploy at a steady rate, in the same few cells.
+//! Clients that post, commit, read and deploy in the same few cells.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_model::Text;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -20,6 +21,8 @@ use crate::check::script::{COLD_CELLS, Cell, PROGRAMS_PER_ROOM, cold_cell, progr
 
 /// While the cluster is down, further requests are not made.
 const MAX_IN_FLIGHT: usize = 500;
+/// Requests come to one space in bursts. Spread evenly, they would seldom share a wave or conflict.
+const MEAN_BURST: u32 = 8;
 /// How often one space goes to rest and another wakes.
 const SHIFT: Duration = Duration::from_secs(15);
 const SWEEP_GAP: Duration = Duration::from_millis(500);
@@ -77,7 +80,7 @@ async fn drive(clients: Arc<Clients>, seed: u64, rate: u32, stopped: watch::Rece
         });
     }
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut ticks = interval(Duration::from_secs(1) / rate);
+    let mut ticks = interval(Duration::from_secs(1) * MEAN_BURST / rate);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let started = Instant::now();
     while is_running() {
@@ -85,17 +88,22 @@ async fn drive(clients: Arc<Clients>, seed: u64, rate: u32, stopped: watch::Rece
         while let Some(ended) = requests.try_join_next() {
             ended.expect("a client panicked");
         }
-        if requests.len() < MAX_IN_FLIGHT + clients.spaces.len() {
-            let (clients, seed) = (clients.clone(), rng.random());
-            let first_awake = (started.elapsed().as_secs() / SHIFT.as_secs()) as usize;
-            requests.spawn(async move { act(&clients, Dice::new(&clients, seed, first_awake)).await });
+        let first_awake = (started.elapsed().as_secs() / SHIFT.as_secs()) as usize;
+        let space = Text::from(Dice::new(&clients, rng.random(), first_awake).space());
+        for _ in 0..rng.random_range(1..2 * MEAN_BURST) {
+            let (clients, space, seed) = (clients.clone(), space.clone(), rng.random());
+            if requests.len() < MAX_IN_FLIGHT + clients.spaces.len() {
+                requests.spawn(
+                    async move { act(&clients, &space, Dice::new(&clients, seed, first_awake)).await },
+                );
+            }
         }
     }
     requests.join_all().await;
 }
 
-async fn act(clients: &Clients, mut dice: Dice<'_>) {
-    let (space, room) = (dice.space(), dice.room());
+async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {
+    let room = dice.room();
     let effort = if dice.percent(85) { Effort::Retrying } else { Effort::Once };
     match dice.rng.random_range(0..1_000) {
         0..500 => post(clients, &mut dice, space, room, effort).await,

@@ -1,6 +1,6 @@
 // Runs the script in each event's payload, and leaves a receipt that says what the run saw.
 // script.rs has the shapes, and state.rs the same logic as a sequential model.
-import { program } from "tidewell";
+import { type Change, type Context, type HandlerContext, program } from "tidewell";
 
 const ROOM = "$ROOM";
 const EDITION = Number("$EDITION");
@@ -8,11 +8,23 @@ const EDITIONS = 3;
 const COLD_CELLS = 200;
 const ABSENT = 0xffffffff;
 
-type Context = any;
 type Cell = number | null | undefined;
 type Range = { prefix: string; after: string | null; limit: number; reverse: boolean };
-type Send = { space: string; program: string; delayMs: number; cancelled: boolean; wantsReply: boolean; script: Script };
-type Step = { get: string } | { getMany: string[] } | { list: Range } | { set: string } | { delete: string } | { send: Send };
+type Send = {
+  space: string;
+  program: string;
+  delayMs: number;
+  cancelled: boolean;
+  wantsReply: boolean;
+  script: Script;
+};
+type Step =
+  | { get: string }
+  | { getMany: string[] }
+  | { list: Range }
+  | { set: string }
+  | { delete: string }
+  | { send: Send };
 type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
 
 function mix(digest: number, cell: Cell): number {
@@ -22,28 +34,54 @@ function mix(digest: number, cell: Cell): number {
 
 const digestOf = (cells: Cell[]): number => cells.reduce(mix, 1);
 const values = (docs: { value: number }[]): Cell[] => docs.map((doc) => doc.value);
-const cold = (pointer: Cell): string => `${ROOM}/cell/cold/${String((pointer ?? 0) % COLD_CELLS).padStart(3, "0")}`;
+const cold = (pointer: Cell): string =>
+  `${ROOM}/cell/cold/${String((pointer ?? 0) % COLD_CELLS).padStart(3, "0")}`;
 const nextNumber = (ctx: Context): number => (ctx.get(`${ROOM}/count`) ?? 0) + 1;
 
 /** 0 if the code and the config are not from the same deploy. */
-const release = (ctx: Context): number => (ctx.config.release % EDITIONS === EDITION ? ctx.config.release : 0);
+const release = (ctx: Context): number =>
+  ctx.config.release % EDITIONS === EDITION ? ctx.config.release : 0;
 
-function sign(ctx: Context, name: string, cause: object, saw: Cell[] = [], number = nextNumber(ctx)): void {
+function sign(
+  ctx: HandlerContext,
+  name: string,
+  cause: object,
+  saw: Cell[] = [],
+  number = nextNumber(ctx),
+): void {
   const { id, seq, attempt, acceptedAt, source } = ctx.event;
   const sender = source.kind === "effect" ? `${source.space}/${source.program}` : source.kind;
-  const receipt = { program: ctx.program, release: release(ctx), number, cause, saw, id, seq, attempt, acceptedAt, sender };
+  const receipt = {
+    program: ctx.program,
+    release: release(ctx),
+    number,
+    cause,
+    saw,
+    id,
+    seq,
+    attempt,
+    acceptedAt,
+    sender,
+  };
   ctx.set(`${ROOM}/count`, number);
   ctx.set(`receipt/run/${ROOM}/${number}/${name}`, receipt);
 }
 
-function send(ctx: Context, { space, program, delayMs, cancelled, wantsReply, script }: Send, stamp: number): void {
+function send(
+  ctx: HandlerContext,
+  { space, program, delayMs, cancelled, wantsReply, script }: Send,
+  stamp: number,
+): void {
   const key = String(script.tag);
-  const options = { ...(delayMs > 0 && { delayMs, key }), ...(wantsReply && { replyTo: "_reply", context: script.tag }) };
+  const options = {
+    ...(delayMs > 0 && { delayMs, key }),
+    ...(wantsReply && { replyTo: "_reply", context: script.tag }),
+  };
   ctx.send(`${space}/${program}/_run`, { ...script, stamp }, options);
   if (cancelled) ctx.cancel(key);
 }
 
-function run(ctx: Context, { tag, steps, end, stamp }: Script): number {
+function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
   // Half of the runs have read the count by the time they wait for a load, so that it can go stale.
   const number = tag % 2 === 0 ? nextNumber(ctx) : undefined;
   const saw: Cell[] = [];
@@ -72,19 +110,20 @@ export default program({
   on: {
     run,
     _run: run,
-    _reply(ctx: Context, { context, result }: { context: number; result?: number }) {
+    _reply(ctx, { context, result }: { context: number; result?: number }) {
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },
   derive: {
     release,
-    all: (ctx: Context) => digestOf(values(ctx.list(`${ROOM}/cell/hot/`))),
-    parity: (ctx: Context) => ctx.get(`@${ctx.program}/all`) % 2,
-    chase: (ctx: Context) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
-    either: (ctx: Context) => (ctx.get(`@${ctx.program}/parity`) ? ctx.get(`@${ROOM}.0/chase`) : mix(1, ctx.get(cold(1)))),
+    all: (ctx) => digestOf(values(ctx.list(`${ROOM}/cell/hot/`))),
+    parity: (ctx) => ctx.get(`@${ctx.program}/all`) % 2,
+    chase: (ctx) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
+    either: (ctx) =>
+      ctx.get(`@${ctx.program}/parity`) ? ctx.get(`@${ROOM}.0/chase`) : mix(1, ctx.get(cold(1))),
   },
   onChange: {
-    "$ROOM/cell/watched/": (ctx: Context, { id, before, after }: { id: string; before: Cell; after: Cell }) => {
+    "$ROOM/cell/watched/": (ctx, { id, before, after }: Change<number>) => {
       sign(ctx, "change", { change: { id, before, after } });
     },
   },
