@@ -139,4 +139,7 @@ pub enum Verdict {
     Conflict,
     /// It named an event that is not pending. The executor must start the space afresh.
     Invalid,
+    /// With the triggers, replies and failures that follow from them, its runs are too much for one
+    /// commit. The executor must send fewer. A wave of one run never gets this.
+    TooLarge,
 }

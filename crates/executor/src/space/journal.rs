@@ -42,6 +42,8 @@ pub struct Journal {
     sent_bytes: usize,
     open_bytes: usize,
     pub effects: u64,
+    /// Replaces `OPEN_RUNS` after a wave that was too large, and grows back with each commit.
+    fewer_runs: Option<usize>,
 }
 
 impl Journal {
@@ -54,7 +56,7 @@ impl Journal {
     }
 
     pub fn is_full(&self) -> bool {
-        self.open_bytes >= OPEN_BYTES || self.open.len() >= OPEN_RUNS
+        self.open_bytes >= OPEN_BYTES || self.open.len() >= self.fewer_runs.unwrap_or(OPEN_RUNS)
     }
 
     pub fn send(&mut self) {
@@ -81,6 +83,10 @@ impl Space {
         let handled =
             Handled { seq: event.seq, outcome: output.outcome, effects: output.effects, logs: output.logs };
         let mut size = handled.size() + footprint.size();
+        if handled.outcome.is_err() || event.reply_to.is_some() {
+            // The store copies the payload into a failure, and the context into a reply.
+            size += event.size();
+        }
         let mut writes = Vec::new();
         for write in job.attempt.writes.into_iter().filter(|_| handled.outcome.is_ok()) {
             size += write.size();
@@ -113,6 +119,8 @@ impl Space {
     pub(super) fn commit_runs(&mut self, cx: &mut Context, seq: Seq) {
         cx.stats.events_committed += self.journal.sent.len() as u64;
         self.journal.sent_bytes = 0;
+        self.journal.fewer_runs =
+            self.journal.fewer_runs.map(|runs| runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
         for run in self.journal.sent.drain(..) {
             run.footprint.release(&mut self.cache);
             self.journal.effects -= run.handled.effects.len() as u64;
@@ -143,6 +151,14 @@ impl Space {
         let withdrawn = self.take_dependents(touched);
         self.undo_writes(&withdrawn);
         self.rerun(cx, withdrawn);
+    }
+
+    /// Withdraws all runs but the first `count`, which saw nothing of the others.
+    pub(super) fn keep_first_runs(&mut self, cx: &mut Context, count: usize) {
+        self.journal.fewer_runs = Some(count.max(1));
+        let later = self.journal.open.split_off(count.max(1).min(self.journal.open.len()));
+        self.undo_writes(&later);
+        self.rerun(cx, later);
     }
 
     fn take_dependents(&mut self, mut touched: Touched) -> Vec<Run> {

@@ -180,13 +180,16 @@ impl Space {
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
             }
-            Verdict::Conflict => {
+            Verdict::Conflict | Verdict::TooLarge => {
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
                 self.withdraw_queries(None);
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 self.contention.on_refused();
+                if fate.verdict == Verdict::TooLarge {
+                    self.keep_first_runs(cx, flight.wave.handled.len() / 2);
+                }
             }
             Verdict::Committed | Verdict::Invalid => {
                 tracing::error!(space = %self.name, ?fate, "the store and the executor disagree; reopening the space");

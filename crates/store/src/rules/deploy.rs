@@ -12,9 +12,6 @@ use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS};
 use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
-/// An upgrade is one log entry, which has to fit into a message.
-const MAX_UPGRADE_BYTES: usize = 32 << 20;
-
 /// A program's name, its old row and what it becomes.
 type Replacement = (Name, Option<Arc<Installed>>, Option<Program>);
 
@@ -92,11 +89,7 @@ impl Edit<'_> {
         }
         self.store_code(to)?;
         let seq = self.replace_programs(replacements)?;
-        if self.written_bytes() > MAX_UPGRADE_BYTES {
-            let limit = MAX_UPGRADE_BYTES >> 20;
-            let message = format!("the upgrade writes more than the limit of {limit} MiB: deploy one by one");
-            return Err(Problem::refused(ErrorCode::LimitExceeded, message));
-        }
+        self.check_size()?;
         Ok(Response::Deployed { code: to.hash, seq })
     }
 

@@ -11,13 +11,15 @@ use serde::de::DeserializeOwned;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::storage::Table;
-use tidewell_model::{HashMap, Millis, Name, Now, Seq};
+use tidewell_model::{ErrorCode, HashMap, Millis, Name, Now, Seq};
 
 use super::Cache;
 use super::outbox::Outgoing;
 use crate::format::{Family, Header, KeyPart, Reader, encode};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors};
+
+const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
 /// What an edit needs to know of the world outside its space.
 #[derive(Clone, Copy)]
@@ -49,6 +51,7 @@ pub struct Edit<'a> {
     pub(super) nudge: bool,
     before: Header,
     writes: Vec<RawWrite>,
+    written_bytes: usize,
     /// Where each key was last written, among the first `indexed` writes. Most edits never need it.
     index: HashMap<(Table, Bytes), usize>,
     indexed: usize,
@@ -86,6 +89,7 @@ impl<'a> Edit<'a> {
             nudge: false,
             before: header,
             writes: Vec::new(),
+            written_bytes: 0,
             index: HashMap::default(),
             indexed: 0,
         }
@@ -149,20 +153,30 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn put<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
-        self.writes.push((family.table, self.whole_key(family, key), Some(encode(row))));
+        self.write(family.table, self.whole_key(family, key), Some(encode(row)));
     }
 
     pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
-        self.writes.push((family.table, self.whole_key(family, key), None));
+        self.write(family.table, self.whole_key(family, key), None);
     }
 
     /// Deletes a row by the key that a scan gave.
     pub(super) fn delete_scanned<K, R>(&mut self, family: &Family<K, R>, key: &[u8]) {
-        self.writes.push((family.table, self.whole_key(family, &key), None));
+        self.write(family.table, self.whole_key(family, &key), None);
     }
 
-    pub(super) fn written_bytes(&self) -> usize {
-        self.writes.iter().map(|(_, key, row)| key.len() + row.as_ref().map_or(0, Bytes::len)).sum()
+    /// Whether the edit has outgrown what one request may add to a log entry, which must fit a message.
+    pub(super) fn check_size(&self) -> Result<()> {
+        if self.written_bytes <= MAX_WRITTEN_BYTES {
+            return Ok(());
+        }
+        let message = format!("the request writes more than the limit of {} MiB", MAX_WRITTEN_BYTES >> 20);
+        Err(Problem::refused(ErrorCode::LimitExceeded, message))
+    }
+
+    fn write(&mut self, table: Table, key: Bytes, row: Option<Bytes>) {
+        self.written_bytes += key.len() + row.as_ref().map_or(0, Bytes::len);
+        self.writes.push((table, key, row));
     }
 
     fn whole_key<K, R>(&self, family: &Family<K, R>, key: &impl KeyPart) -> Bytes {

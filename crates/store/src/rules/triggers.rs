@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tidewell_model::event::Source;
 use tidewell_model::wave::{DerivedValue, is_under};
-use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
+use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text, limits};
 
 use super::Edit;
 use crate::format::rows::{Installed, PROGRAMS, values_of};
@@ -15,6 +15,7 @@ use crate::problem::{Problem, Result, absent_if_malformed};
 /// The most that one commit's events may weigh, so that its log entry fits into a message.
 const MAX_WEIGHT: usize = 32 << 20;
 const EVENT_WEIGHT: usize = 128;
+const ROWS_OF_A_FAILURE: usize = 3;
 const TRIGGER_BYTES: usize = 64;
 
 /// The `onChange` prefixes of a space's programs.
@@ -129,7 +130,9 @@ impl Edit<'_> {
         for (prefix, program) in matching.filter(|(_, program)| installed != Some(program.as_str())) {
             let firing =
                 Firing { program: program.clone(), prefix: prefix.clone(), payload: payload.clone(), hops };
-            firings.weight += EVENT_WEIGHT + prefix.len() + payload.byte_len();
+            let names = 2 * stored.space.len() + program.len() + prefix.len();
+            let rows = if hops > limits::HOPS { ROWS_OF_A_FAILURE } else { 1 };
+            firings.weight += rows * (EVENT_WEIGHT + names) + payload.byte_len();
             if firings.weight > MAX_WEIGHT {
                 firings.overflow = Some(firing);
                 break;
@@ -145,7 +148,7 @@ impl Edit<'_> {
             event.hops = hops;
             self.accept(event)?;
         }
-        // A wave cannot be refused for this, or it would be sent again for ever.
+        // A wave of one run cannot be refused for this, or it would be sent again for ever.
         if let Some(Firing { program, prefix, payload, .. }) = firings.overflow {
             let event = self.new_event(program, prefix, payload, Source::Change);
             let message = overflow_message() + "; this one and those after it did not run";

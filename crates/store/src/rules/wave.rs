@@ -18,6 +18,7 @@ use crate::problem::{Result, absent_if_malformed};
 
 impl Edit<'_> {
     /// The epoch must be current. Returns `None` for a wave that has been judged before.
+    /// After `LimitExceeded`, another edit must record that the wave is too large.
     pub fn wave(&mut self, wave: &Wave) -> Result<Option<Verdict>> {
         let last_number = self.header.last_wave.map_or(0, |fate| fate.number);
         if wave.number <= last_number {
@@ -25,16 +26,23 @@ impl Edit<'_> {
             self.repeat_feed = true;
             return Ok(None);
         }
-        let admitted = self.admit(wave, last_number)?;
-        let verdict = admitted.as_ref().map_or_else(|&verdict| verdict, |_| Verdict::Committed);
+        match self.admit(wave, last_number)? {
+            Ok(events) => self.commit_wave(wave, events).map(|()| Some(Verdict::Committed)),
+            Err(verdict) => Ok(Some(self.refuse_wave(wave, verdict))),
+        }
+    }
+
+    pub fn refuse_wave(&mut self, wave: &Wave, verdict: Verdict) -> Verdict {
+        self.counters.waves_refused += 1;
+        self.record_fate(wave, verdict);
+        verdict
+    }
+
+    fn record_fate(&mut self, wave: &Wave, verdict: Verdict) -> Seq {
         let fate = WaveFate { number: wave.number, seq: self.next_seq(), verdict };
         self.header.last_wave = Some(fate);
         self.items.push(FeedItem::Wave(fate));
-        match admitted {
-            Ok(events) => self.commit_wave(wave, events, fate.seq)?,
-            Err(_) => self.counters.waves_refused += 1,
-        }
-        Ok(Some(verdict))
+        fate.seq
     }
 
     /// Takes the wave's events off the queue, if it may commit.
@@ -49,7 +57,8 @@ impl Edit<'_> {
         Ok(self.take_events(&seqs)?.ok_or(Verdict::Invalid))
     }
 
-    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, seq: Seq) -> Result<()> {
+    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>) -> Result<()> {
+        let seq = self.record_fate(wave, Verdict::Committed);
         self.consume_changes(wave.seen)?;
         let mut firings = Firings::default();
         for write in &wave.writes {
@@ -70,7 +79,13 @@ impl Edit<'_> {
         }
         self.flush_outbox();
         self.counters.waves_committed += 1;
-        self.fire(firings)
+        if wave.handled.len() <= 1 {
+            return self.fire(firings);
+        }
+        // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
+        firings.check_limit()?;
+        self.fire(firings)?;
+        self.check_size()
     }
 
     fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq, firings: &mut Firings) -> Result<()> {

@@ -183,7 +183,14 @@ impl Shard {
     fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
         let judged = self.edit(call.context, call.space, |edit| {
             edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
-        })?;
+        });
+        let judged = match judged {
+            Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
+                let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_wave(wave, Verdict::TooLarge));
+                Some(Some(self.edit(call.context, call.space, refuse)?))
+            }
+            judged => judged?,
+        };
         let Some(verdict) = judged else { return Ok(Some(Response::Superseded)) };
         if verdict == Some(Verdict::Committed)
             && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)

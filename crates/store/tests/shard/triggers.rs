@@ -1,5 +1,5 @@
 use tidewell_model::request::Request;
-use tidewell_model::wave::Write;
+use tidewell_model::wave::{Verdict, Write};
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
 use crate::shorthand::*;
@@ -80,4 +80,24 @@ fn too_many_triggers_refuse_a_client_and_fail_visibly_in_a_wave() {
     world.commit_wave("a", |wave| wave.writes.push(write("x", &large)));
     assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40 + 33, 1));
     assert!(world.feeds.iter().all(|(_, feed)| feed.items.len() <= 41));
+}
+
+#[test]
+fn runs_whose_triggers_are_too_many_together_commit_apart_and_lose_none() {
+    in_every_mode(|world| {
+        world.install("a");
+        for program in 0..20 {
+            world.ok("a", deploy(&format!("p{program}"), code("p", &[], &["x"])));
+        }
+        let large = "1".repeat(1_000_000);
+        let runs = ["x1", "x2"].map(|doc| (handled(world.post("a").seq, vec![]), write(doc, &large)));
+        let mut together = world.wave("a");
+        (together.handled, together.writes) = runs.clone().into_iter().unzip();
+        assert_eq!(world.judge("a", together), Verdict::TooLarge);
+        assert_eq!((world.get("a", "x1"), world.status("a").pending_events), (None, 2));
+        for (run, write) in runs {
+            world.commit_wave("a", |wave| (wave.handled, wave.writes) = (vec![run], vec![write]));
+        }
+        assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40, 0));
+    });
 }

@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
-use tidewell_model::Message;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::request::{InjectedFault, Refusal, Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::wave::{IdRange, ReadSet, Verdict, Wave};
+use tidewell_model::wave::{Handled, IdRange, ReadSet, Verdict, Wave};
+use tidewell_model::{EventErrorCode, Message};
 
 use crate::expect;
 use crate::shorthand::*;
@@ -207,4 +207,20 @@ fn a_late_copy_of_a_request_for_a_turn_blocks_nobody() {
     world.commit_wave("a", |_| {});
     world.drive(|shard, context| shard.handle(context, CLIENT, late));
     world.put("a", "x", "1");
+}
+
+/// A log entry that no message can carry would stop the whole shard.
+#[test]
+fn a_small_wave_whose_failures_would_make_a_huge_commit_is_refused() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let payload = "1".repeat(250_000);
+    let runs = (0..200).map(|_| {
+        let seq = expect!(Response::Event, world.ok("a", post(&payload, None, 0))).seq;
+        Handled { outcome: failed(EventErrorCode::HandlerThrew), ..handled(seq, vec![]) }
+    });
+    let handled: Vec<_> = runs.collect();
+    let wave = Wave { handled: handled.clone(), ..world.wave("a") };
+    assert_eq!((world.judge("a", wave), world.failures("a")), (Verdict::TooLarge, vec![]));
+    world.commit_wave("a", |wave| wave.handled = handled[..100].to_vec());
 }
