@@ -1,10 +1,12 @@
 //! What all the groups of a process share.
 
+use std::collections::BTreeMap;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::{Millis, NodeId, ShardId};
 
-use crate::layout::Layout;
+use crate::layout::{Layout, Rumour};
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
@@ -17,7 +19,7 @@ const CLOCK_START: Millis = 1 << 40;
 pub(crate) enum Offspring {
     /// The engine holds the group's first state.
     Born(Birth),
-    /// A snapshot has skipped the split, so this node lacks the group without having lost it.
+    /// A snapshot or removal has skipped the split, so this node lacks the group without having lost it.
     Missed,
 }
 
@@ -42,6 +44,7 @@ pub(crate) struct Context<T> {
     /// The groups with work for the next flush.
     pub dirty: Vec<ShardId>,
     pub offspring: Vec<(ShardId, Offspring)>,
+    pub rumours: BTreeMap<ShardId, Rumour>,
     /// Some group's members, range or contents have changed.
     pub reshaped: bool,
     /// The process is about to stop, and wants to lead nothing.
@@ -59,6 +62,7 @@ impl<T> Context<T> {
             events: Vec::new(),
             dirty: Vec::new(),
             offspring: Vec::new(),
+            rumours: BTreeMap::new(),
             reshaped: true,
             draining: false,
             config,
@@ -67,6 +71,19 @@ impl<T> Context<T> {
 
     pub fn me(&self) -> NodeId {
         self.config.node
+    }
+
+    pub fn rumour(&self, group: ShardId) -> Rumour {
+        self.rumours.get(&group).cloned().unwrap_or_default()
+    }
+
+    /// True if it is news.
+    pub fn note_rumour(&mut self, group: ShardId, generation: u64, members: &[NodeId]) -> bool {
+        let is_news = generation > self.rumours.get(&group).map_or(0, |known| known.generation);
+        if is_news {
+            self.rumours.insert(group, Rumour { generation, members: members.to_vec() });
+        }
+        is_news
     }
 
     /// Between `least` and one and a half times that.

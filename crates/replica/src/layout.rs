@@ -103,6 +103,14 @@ impl Layout {
     }
 }
 
+/// What the cluster's map says of a group. It outlives the memory of every former member, but is only
+/// trusted to say whom to ask.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rumour {
+    pub generation: u64,
+    pub members: Vec<NodeId>,
+}
+
 /// Raft reserves 0.
 pub(crate) fn raft_id(node: NodeId) -> u64 {
     node.0.wrapping_add(1)

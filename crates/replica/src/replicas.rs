@@ -94,7 +94,8 @@ impl<E: Engine, T> Replicas<E, T> {
             }
             (Some(group), message) => group.receive(context, from, message),
             (None, Message::Probe(probe)) => {
-                context.peers.send(from, id, &Message::Answer(Box::new(Answer::blank(probe.nonce))));
+                let answer = Answer::blank(probe.nonce, context.rumour(id));
+                context.peers.send(from, id, &Message::Answer(Box::new(answer)));
             }
             (None, message @ Message::Raft { .. }) => {
                 let (group, context) = self.group_or_blank(id);
@@ -310,11 +311,13 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.iter().filter(|(_, group)| !group.is_dormant()).map(status).collect()
     }
 
-    /// Tells a copy whom else to ask, should all the members that it remembers be gone. It deletes nothing
-    /// on this word alone.
+    /// To be given every route of the cluster's map: the saved one before the first message, and each
+    /// later one. It keeps old disks from reviving a group's former members. Nothing is deleted on its word.
     pub fn note_route(&mut self, route: &Route) {
-        if let Some(group) = self.groups.get_mut(&route.shard) {
-            group.note_route(&mut self.context, route);
+        if self.context.note_rumour(route.shard, route.generation, &route.replicas)
+            && let Some(group) = self.groups.get_mut(&route.shard)
+        {
+            group.on_rumour(&mut self.context, route.generation);
         }
     }
 

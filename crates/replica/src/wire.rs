@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::{BootId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::layout::{Layout, MAX_COUNT, Position, Record};
+use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
@@ -117,11 +117,12 @@ pub(crate) struct Answer {
     /// The copy knows that it may have forgotten everything.
     pub lost: bool,
     pub leading: bool,
+    pub rumour: Rumour,
 }
 
 impl Answer {
     /// From a node that has never heard of the group.
-    pub fn blank(nonce: Option<u64>) -> Self {
+    pub fn blank(nonce: Option<u64>, rumour: Rumour) -> Self {
         let (oldest, last) = Default::default();
         Self {
             nonce,
@@ -132,6 +133,7 @@ impl Answer {
             proposed: vec![],
             lost: true,
             leading: false,
+            rumour,
         }
     }
 }
@@ -194,6 +196,7 @@ impl Message {
             Self::Raft { message: RaftMessage::Rejected { hint, .. }, .. } => hint.is_valid(),
             Self::Answer(answer) => {
                 answer.term < MAX_COUNT
+                    && answer.rumour.members.len() <= MAX_MEMBERS
                     && answer.record.is_valid()
                     && answer.proposed.iter().all(Layout::is_valid)
             }

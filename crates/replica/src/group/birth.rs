@@ -26,7 +26,7 @@ impl<T> Group<T> {
             quiet_until: None,
             lost: true,
             recovered_index: 0,
-            rumour: Default::default(),
+
             written: Default::default(),
             checkpoints: VecDeque::new(),
             log_needed_until: 0,

@@ -170,7 +170,7 @@ impl<T> Group<T> {
         }
         if context.now >= self.election.probe_at {
             self.election.probe_at = context.now + context.config.election_ms;
-            for node in self.record.layout.nodes().chain(self.rumoured_members()) {
+            for node in self.record.layout.nodes().chain(self.rumoured_members(context)) {
                 self.send_probe(context, node, None);
             }
         }

@@ -117,13 +117,17 @@ impl<T> Group<T> {
             return false;
         }
         tracing::info!(group = self.id, index = theirs.applied.index, "installing a snapshot");
-        let missed = theirs.splits.iter().filter(|split| !self.lost && split.at > self.record.applied);
-        context.offspring.extend(missed.map(|split| (split.child, Offspring::Missed)));
+        self.note_missed_splits(context, theirs);
         self.clear_claim(context);
         context.engine.clear(Territory::of(self.id, theirs.layout.range));
         (self.record.layout, self.record.contents) = (theirs.layout.clone(), Contents::Partial);
         context.engine.record(self.id, &self.record);
         true
+    }
+
+    fn note_missed_splits(&self, context: &mut Context<T>, newer: &Record) {
+        let missed = newer.splits.iter().filter(|split| !self.lost && split.at > self.record.applied);
+        context.offspring.extend(missed.map(|split| (split.child, Offspring::Missed)));
     }
 
     fn clear_claim(&mut self, context: &mut Context<T>) {
@@ -157,6 +161,7 @@ impl<T> Group<T> {
             return;
         }
         tracing::info!(group = self.id, generation = tombstone.layout.generation, "removing this copy");
+        self.note_missed_splits(context, &tombstone);
         self.clear_claim(context);
         self.rewrite(context, tombstone, Then::Sleep);
     }

@@ -54,8 +54,7 @@ pub(crate) struct Group<T> {
     lost: bool,
     /// Where the log ended at the last recovery. No earlier start of the process applied beyond it.
     recovered_index: u64,
-    /// The newest generation that the cluster's map has shown, and its members.
-    rumour: (u64, Vec<NodeId>),
+
     written: persist::Written,
     /// What was applied when each of the last few flushes of the engine began, oldest first.
     checkpoints: VecDeque<Position>,
@@ -187,9 +186,8 @@ impl<T> Group<T> {
         }
     }
 
-    pub fn note_route(&mut self, context: &mut Context<T>, route: &Route) {
-        if route.generation > self.rumour.0.max(self.record.layout.generation) {
-            self.rumour = (route.generation, route.replicas.clone());
+    pub fn on_rumour(&mut self, context: &mut Context<T>, generation: u64) {
+        if generation > self.record.layout.generation {
             self.wake(context);
         }
     }

@@ -5,7 +5,8 @@
 //!
 //! 1. It asks every other contender of the newest committed layout that anyone shows it, and of every
 //!    later layout in anyone's log. A forgotten layout was committed by a quorum of the one before, so
-//!    the answers lead to it.
+//!    the answers lead to it. Former members may since have lost all trace of the group, so it also
+//!    waits to be shown the generation that any of their cached maps names.
 //! 2. It takes the highest term, and counts its vote in that term as spent. Whoever got a forgotten
 //!    vote or acknowledgement is among those asked, and is in that term or a later one.
 //! 3. It copies the most up-to-date log, from whoever has it, leader or not. That log holds every
@@ -119,16 +120,18 @@ impl<T> Group<T> {
         }
     }
 
-    pub(super) fn rumoured_members(&self) -> impl Iterator<Item = NodeId> {
-        self.rumour.1.iter().copied().filter(|_| self.rumour.0 > self.record.layout.generation)
+    pub(super) fn rumoured_members(&self, context: &Context<T>) -> Vec<NodeId> {
+        let rumour = context.rumour(self.id);
+        if rumour.generation > self.record.layout.generation { rumour.members } else { Vec::new() }
     }
 
     pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {
+        context.note_rumour(self.id, answer.rumour.generation, &answer.rumour.members);
         if self.is_active() && self.is_removed_by(context, &answer.record.layout) {
             self.start_recovery(context);
             return self.ask_too(context, from);
         }
-        let known_generation = self.survey().newest.layout.generation;
+        let known_generation = self.survey(context).newest.layout.generation;
         let Some(recovery) = self.recovery() else { return };
         if answer.nonce != Some(recovery.nonce) || !matches!(recovery.step, Step::Probing) {
             return;
@@ -154,8 +157,8 @@ impl<T> Group<T> {
             && self.proposed_layouts().all(|layout| outdates(&layout))
     }
 
-    fn survey(&self) -> Survey {
-        let own = self.own_answer(None);
+    fn survey(&self, context: &Context<T>) -> Survey {
+        let own = self.own_answer(context, None);
         let others = match &self.phase {
             Phase::Recovering(recovery) => Some(recovery.answers.values()),
             _ => None,
@@ -213,9 +216,9 @@ impl<T> Group<T> {
         let (nonce, mut wait) = (recovery.nonce, context.config.election_ms / 2);
         match &recovery.step {
             Step::Probing => {
-                let mut nodes = self.survey().contenders;
+                let mut nodes = self.survey(context).contenders;
                 nodes.extend(recovery.contacts.iter().chain(recovery.survivors.iter().flatten()));
-                nodes.extend(self.rumoured_members());
+                nodes.extend(self.rumoured_members(context));
                 nodes.into_iter().for_each(|node| self.send_probe(context, node, Some(nonce)));
                 wait = context.config.heartbeat_ms;
             }
@@ -246,7 +249,7 @@ impl<T> Group<T> {
     }
 
     fn weigh_answers(&mut self, context: &mut Context<T>) {
-        let survey = self.survey();
+        let survey = self.survey(context);
         let Phase::Recovering(recovery) = &self.phase else { return };
         let has_answered = |node: &NodeId| *node == context.me() || recovery.answers.contains_key(node);
         if self.has_backlog() || (self.claim().is_none() && recovery.answers.is_empty()) {
@@ -259,7 +262,7 @@ impl<T> Group<T> {
             Some(survivors) => survivors.iter().all(has_answered),
             None => {
                 survey.contenders.iter().all(has_answered)
-                    && survey.last_generation >= self.rumour.0
+                    && survey.last_generation >= context.rumour(self.id).generation
                     && !self.is_majority_lost(context, recovery, &survey)
             }
         };

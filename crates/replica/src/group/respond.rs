@@ -29,7 +29,7 @@ impl<T> Group<T> {
         self.log().layouts_after(self.record.applied.index).map(|(_, layout)| layout)
     }
 
-    pub(super) fn own_answer(&self, nonce: Option<u64>) -> Answer {
+    pub(super) fn own_answer(&self, context: &Context<T>, nonce: Option<u64>) -> Answer {
         Answer {
             nonce,
             term: self.raft.term,
@@ -39,11 +39,12 @@ impl<T> Group<T> {
             proposed: self.proposed_layouts().collect(),
             lost: self.lost,
             leading: self.leadership.is_some(),
+            rumour: context.rumour(self.id),
         }
     }
 
     pub(super) fn send_answer(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
-        self.send(context, to, Message::Answer(Box::new(self.own_answer(nonce))));
+        self.send(context, to, Message::Answer(Box::new(self.own_answer(context, nonce))));
     }
 
     pub(super) fn on_fetch(&mut self, context: &mut Context<T>, from: NodeId, nonce: u64, after: u64) {

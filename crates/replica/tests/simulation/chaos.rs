@@ -27,8 +27,6 @@ struct Chaos {
     next_group: ShardId,
     /// The chance of an operation in each step.
     load: f64,
-    /// Whether nodes are shown the newest routes.
-    has_map: bool,
 }
 
 /// Returns how many operations were released.
@@ -36,8 +34,7 @@ pub fn run(seed: u64) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
     let cluster = Cluster::new(seed, nodes, shards, tiny);
     let backups = cluster.nodes.iter().map(|node| vec![node.disk.duplicate()]).collect();
-    let mut chaos =
-        Chaos { cluster, backups, harmed: None, next_group: shards + 1, load: 0.3, has_map: seed % 2 == 0 };
+    let mut chaos = Chaos { cluster, backups, harmed: None, next_group: shards + 1, load: 0.3 };
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
         chaos.offer_load();
@@ -48,7 +45,7 @@ pub fn run(seed: u64) -> u64 {
     }
     chaos.heal();
     chaos.cluster.weather = Weather::default();
-    chaos.show_map();
+    chaos.cluster.publish_map();
     chaos.cluster.check();
     chaos.cluster.history.released
 }
@@ -83,7 +80,7 @@ impl Chaos {
             46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
             50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
             57..70 => self.harm_disk(node),
-            70..74 => self.show_map(),
+            70..74 => cluster.publish_map(),
             _ => self.reshape(node),
         }
     }
@@ -104,13 +101,6 @@ impl Chaos {
         };
     }
 
-    fn show_map(&mut self) {
-        for route in self.cluster.learn_routes().iter().filter(|_| self.has_map) {
-            let cores = self.cluster.nodes.iter_mut().filter_map(|node| node.core.as_mut());
-            cores.for_each(|core| core.note_route(route));
-        }
-    }
-
     fn has_recovered(&mut self, node: usize) -> bool {
         let routes = self.cluster.learn_routes();
         let Some(copies) = self.cluster.nodes[node].core.as_ref().map(|core| core.status()) else {
@@ -125,7 +115,10 @@ impl Chaos {
         if self.harmed.is_some_and(|harmed| harmed != node && !self.has_recovered(harmed)) {
             return;
         }
-        self.harmed = Some(node);
+        // Recovery ends with a current map.
+        if self.harmed.replace(node) != Some(node) {
+            self.cluster.publish_map();
+        }
         let (cluster, backups) = (&mut self.cluster, &self.backups[node]);
         let old = if cluster.rng.random() { backups.last() } else { backups.choose(&mut cluster.rng) };
         let (old, present) = (old.unwrap().duplicate(), cluster.nodes[node].disk.clone());
@@ -137,8 +130,8 @@ impl Chaos {
                 cluster.restart_with(node, Disk::default());
                 cluster.found(node);
             }
-            2 => cluster.restart_with(node, Disk { log: old.log, engine: present.engine }),
-            3 => cluster.restart_with(node, Disk { log: present.log, engine: old.engine }),
+            2 => cluster.restart_with(node, Disk { log: old.log, ..present }),
+            3 => cluster.restart_with(node, Disk { engine: old.engine, ..present }),
             4 => {
                 cluster.crash(node);
                 present.log.fail_reads(true);

@@ -20,11 +20,13 @@ pub const STEP_MS: Millis = 10;
 pub struct Disk {
     pub log: MemoryLog,
     pub engine: MemoryEngine,
+    /// The node's saved copy of the cluster's map.
+    pub map: Vec<Route>,
 }
 
 impl Disk {
     pub fn duplicate(&self) -> Self {
-        Self { log: self.log.duplicate(), engine: self.engine.duplicate() }
+        Self { log: self.log.duplicate(), engine: self.engine.duplicate(), map: self.map.clone() }
     }
 }
 
@@ -113,8 +115,9 @@ impl Cluster {
             let mut config = Config::new(id(node), self.rng.random(), self.rng.random());
             (self.tune)(&mut config);
             let disk = self.nodes[node].disk.clone();
-            let core =
+            let mut core =
                 Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
+            disk.map.iter().for_each(|route| core.note_route(route));
             self.nodes[node] = Node { disk, core: Some(core), ..Node::default() };
         }
     }
@@ -176,6 +179,17 @@ impl Cluster {
             }
         }
         self.routes.values().cloned().collect()
+    }
+
+    /// Does what the control group would, for the nodes that are up.
+    pub fn publish_map(&mut self) {
+        let routes = self.learn_routes();
+        for node in &mut self.nodes {
+            if let Some(core) = &mut node.core {
+                routes.iter().for_each(|route| core.note_route(route));
+                node.disk.map = routes.clone();
+            }
+        }
     }
 
     /// Every group is served, with all of its members caught up as voters, and there is no other copy.

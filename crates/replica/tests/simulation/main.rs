@@ -10,7 +10,7 @@ mod history;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Seeds that once found a bug.
-const REGRESSIONS: &[u64] = &[];
+const REGRESSIONS: &[u64] = &[355, 3978, 5548, 5771];
 
 #[test]
 fn storms_lose_nothing_and_heal() {
