@@ -71,9 +71,9 @@ pub trait Txn: View {
     fn delete(&mut self, table: Table, key: Bytes);
 }
 
-/// Tables in memory, for tests of the cores.
+/// Tables in memory, for tests and simulations. A clone is a cheap snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct MemoryTables(pub std::collections::BTreeMap<(Table, Bytes), Bytes>);
+pub struct MemoryTables(pub imbl::OrdMap<(Table, Bytes), Bytes>);
 
 impl View for MemoryTables {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
 
-use crate::command::Territory;
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 #[derive(Clone, Default)]
@@ -112,7 +111,7 @@ impl Log for MemoryLog {
 /// The engine's contents at one moment.
 #[derive(Clone, Default)]
 pub struct MemorySnapshot {
-    tables: Arc<MemoryTables>,
+    tables: MemoryTables,
     records: Arc<BTreeMap<ShardId, Bytes>>,
     /// Rows that fail every read until they are written or deleted.
     unreadable: Vec<(Table, Bytes)>,
@@ -130,14 +129,14 @@ impl MemorySnapshot {
 
     fn delete(&mut self, table: Table, key: Bytes) {
         self.unreadable.retain(|row| row.0 != table || row.1 != key);
-        Arc::make_mut(&mut self.tables).delete(table, key);
+        self.tables.delete(table, key);
     }
 
     fn apply(&mut self, write: EngineWrite<'_>) {
         match write {
             EngineWrite::Put { table, key, value } => {
                 self.unreadable.retain(|row| row.0 != table || row.1 != key);
-                Arc::make_mut(&mut self.tables).put(table, key.to_vec().into(), value.to_vec().into());
+                self.tables.put(table, key.to_vec().into(), value.to_vec().into());
             }
             EngineWrite::Delete { table, key } => self.delete(table, key.to_vec().into()),
             EngineWrite::DeleteRange { table, start, end } => {
@@ -179,7 +178,7 @@ struct EngineDisk {
     flushed: MemorySnapshot,
 }
 
-/// An empty one stands for a wiped disk. The first write after a snapshot or flush copies all rows.
+/// An empty one stands for a wiped disk.
 #[derive(Clone, Default)]
 pub struct MemoryEngine(Arc<Mutex<EngineDisk>>);
 
@@ -238,8 +237,14 @@ impl Engine for MemoryEngine {
     }
 
     fn size(&self, range: HashRange) -> u64 {
-        let (territory, snapshot) = (Territory::of_shard(range), self.snapshot());
-        let rows = snapshot.tables.0.iter().filter(|((table, key), _)| territory.contains(*table, key));
-        rows.map(|((_, key), value)| (key.len() + value.len()) as u64).sum()
+        let (first, end) = (range.first.to_be_bytes(), range.last.checked_add(1).map(u64::to_be_bytes));
+        let scan =
+            Scan { table: Table::Data, start: &first, end: end.as_ref().map(|end| &end[..]), reverse: false };
+        let mut bytes = 0;
+        let _ = self.snapshot().tables.scan(scan, &mut |key, value| {
+            bytes += (key.len() + value.len()) as u64;
+            true
+        });
+        bytes
     }
 }

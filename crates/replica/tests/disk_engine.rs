@@ -55,9 +55,12 @@ impl Model {
         match write.clone() {
             Write::Put(table, key, value) => self.tables.put(table, key.into(), value.into()),
             Write::Delete(table, key) => self.tables.delete(table, key.into()),
-            Write::DeleteRange(table, start, end) => self.tables.0.retain(|(of, key), _| {
-                *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)
-            }),
+            Write::DeleteRange(table, start, end) => {
+                let is_kept = |((of, key), _): &((Table, Bytes), Bytes)| {
+                    *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)
+                };
+                self.tables.0 = self.tables.0.clone().into_iter().filter(is_kept).collect();
+            }
             Write::Record(group, record) => drop(self.records.insert(group, record.into())),
         }
     }
