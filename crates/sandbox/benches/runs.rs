@@ -16,8 +16,8 @@ use tidewell_sandbox::{Config, Sandbox};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SOURCES: usize = 5000;
-const ROUNDS: usize = 9;
-const ROUND: Duration = Duration::from_millis(150);
+const ROUNDS: usize = 49;
+const ROUND: Duration = Duration::from_millis(20);
 
 /// The handler or derived value in `small.ts`, how many sources take turns, and how many threads run.
 const CASES: [(&str, usize, usize); 9] = [
@@ -55,9 +55,9 @@ fn main() -> anyhow::Result<()> {
             workers.into_iter().flat_map(|worker| worker.join().expect("no run fails")).collect()
         });
         rounds.sort_by(f64::total_cmp);
-        let (best, median, worst) = (rounds[0], rounds[rounds.len() / 2], rounds[rounds.len() - 1]);
+        let (best, median) = (rounds[0], rounds[rounds.len() / 2]);
         println!(
-            "{entry:8} {sources:4} sources, {threads} threads: {median:7.1} µs ({best:.1} to {worst:.1})"
+            "{entry:8} {sources:4} sources, {threads} threads: median {median:6.1} µs, best {best:6.1} µs"
         );
     }
     Ok(())

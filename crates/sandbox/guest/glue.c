@@ -1,6 +1,8 @@
 // The guest's entry points, and its one way out. The engine is included, not linked, because moving
 // values quickly needs its internals.
 
+// Selects a plain switch for the interpreter. WebAssembly has no computed goto, and emulates it slowly.
+#define EMSCRIPTEN
 #include "quickjs.h"
 
 // The engine has data properties whose value is made on first use, and no free kind of them. This
@@ -118,6 +120,25 @@ static JSValue evaluate(const char *source, const char *name, int kind) {
     return checked(JS_Eval(ctx, source, strlen(source), name, kind));
 }
 
+// Does in advance what the engine would otherwise do in each run, and record in each snapshot: growing
+// its tables, and laying out arenas. A run's small blocks then also lie together, on few cards.
+static void make_room(void) {
+    JSAtom atoms[512];
+    for (size_t i = 0; i < countof(atoms); i++) {
+        char name[16];
+        atoms[i] = JS_NewAtomLen(ctx, name, snprintf(name, sizeof name, "spare %zu", i));
+    }
+    for (size_t i = countof(atoms); i-- > 0;) JS_FreeAtom(ctx, atoms[i]);
+    resize_shape_hash(rt, rt->shape_hash_bits + 1);
+    for (int class = 0; class < JS_ARENA_BLOCK_SIZE_COUNT; class++) {
+        size_t size = arena_block_sizes[class];
+        while (!list_empty(&rt->arena_state.free_arena_list[class]))
+            js_malloc_rt(rt, size - sizeof(JSMallocBlockHeader));
+        // An arena that counts one block as used is never freed.
+        for (int left = size <= 128 ? 4 : 2; left > 0; left--) arena_new(rt, class)->n_used_blocks = 1;
+    }
+}
+
 // Runs once, at build time.
 EXPORT(initialize) {
     rt = JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
@@ -143,6 +164,7 @@ EXPORT(initialize) {
     JS_SetHostPromiseRejectionTracker(rt, track_rejection, NULL);
 
     JS_RunGC(rt);
+    make_room();
     // A run that stays below this never looks for cycles: its reset frees them.
     JS_SetGCThreshold(rt, 2 * 1024 * 1024);
     reply.bytes = malloc(reply.capacity = 16 * 1024);

@@ -13,7 +13,7 @@ pub const CARD_TABLE_BYTES: usize = MAX_MEMORY_BYTES >> CARD_SHIFT;
 /// Room for the C stack, which follows the card table and grows down towards it.
 pub const STACK_BYTES: usize = 1 << 20;
 /// The card table, the stack, the initialised engine, and enough heap for a small run.
-pub const INITIAL_MEMORY_BYTES: usize = 5 << 19;
+pub const INITIAL_MEMORY_BYTES: usize = 3 << 20;
 /// The engine's share and a run's.
 pub const MAX_MEMORY_BYTES: usize = 68 << 20;
 /// How many lists of keys a tape can refer back to.

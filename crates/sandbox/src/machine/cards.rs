@@ -14,7 +14,7 @@ const CARD: usize = 1 << CARD_SHIFT;
 /// A write marks the card in which it starts, and is at most this long.
 const OVERHANG: usize = 16;
 /// The grain of a snapshot.
-const BLOCK: usize = 32;
+const BLOCK: usize = 64;
 /// The table is searched this many cards at a time.
 const GROUP: usize = 64;
 const _: () = assert!(CARD_TABLE_BYTES.is_multiple_of(CARD * GROUP));
@@ -81,36 +81,42 @@ fn marks_of(group: &[u8; GROUP]) -> u64 {
 /// How a memory differed from the base between two calls, when its stack held nothing.
 pub struct Snapshot {
     pub memory_bytes: usize,
-    blocks: Box<[(u32, [u8; BLOCK])]>,
+    ranges: Box<[Range<u32>]>,
+    /// The contents of the ranges, one after another.
+    bytes: Box<[u8]>,
 }
 
 impl Snapshot {
     pub fn take(memory: &mut [u8], base: &[u8]) -> Result<Self, Tampered> {
-        let mut blocks: Vec<(u32, [u8; BLOCK])> = Vec::new();
+        let (mut ranges, mut bytes) = (Vec::<Range<u32>>::new(), Vec::new());
         let mut next = CARD_TABLE_BYTES + STACK_BYTES;
         each_written(memory, |memory, range| {
             for at in (range.start.max(next)..range.end).step_by(BLOCK) {
-                let block = memory[at..].first_chunk().expect("a memory is whole blocks");
+                let block = &memory[at..at + BLOCK];
                 if block != base.get(at..at + BLOCK).unwrap_or(&[0; BLOCK]) {
-                    blocks.push((at as u32, *block));
+                    bytes.extend_from_slice(block);
+                    match ranges.last_mut() {
+                        Some(last) if last.end == at as u32 => last.end += BLOCK as u32,
+                        _ => ranges.push(at as u32..(at + BLOCK) as u32),
+                    }
                 }
                 next = at + BLOCK;
             }
         })?;
-        Ok(Self { memory_bytes: memory.len(), blocks: blocks.into() })
+        Ok(Self { memory_bytes: memory.len(), ranges: ranges.into(), bytes: bytes.into() })
     }
 
     /// `memory` must have been reset, and hold at least `memory_bytes`.
     pub fn restore(&self, memory: &mut [u8]) {
-        for (at, block) in &self.blocks {
-            let at = *at as usize;
-            memory[at..at + BLOCK].copy_from_slice(block);
-            memory[at / CARD] = 1;
+        let mut bytes = &self.bytes[..];
+        for range in &self.ranges {
+            let part = bytes.split_off(..range.len()).expect("the ranges add up to the bytes");
+            write(memory, range.start as usize, part).expect("the memory is large enough");
         }
     }
 
     pub fn byte_len(&self) -> usize {
-        size_of_val(&*self.blocks)
+        size_of_val(&*self.ranges) + self.bytes.len()
     }
 }
 
