@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::program::Code;
@@ -47,6 +48,10 @@ fn main() -> anyhow::Result<()> {
     for (entry, sources, threads) in
         CASES.into_iter().filter(|case| only.as_ref().is_none_or(|it| it == case.0))
     {
+        // 40,000 instances do not fit in the address space.
+        if threads > 1 && env::var("TIDEWELL_CLEAN_STATE").as_deref() == Ok("keep") {
+            continue;
+        }
         let mut rounds: Vec<f64> = thread::scope(|scope| {
             let (sandbox, codes) = (&sandbox, &codes[..sources]);
             let spawn =
@@ -63,7 +68,7 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The mean microseconds for a run, in each round.
+/// The mean microseconds of CPU time for a run, in each round.
 fn measure(sandbox: &Sandbox, codes: &[Arc<Code>], entry: &str, first: usize) -> Vec<f64> {
     let name = Name::new(entry).expect("a valid name");
     let event = event(&name);
@@ -71,22 +76,29 @@ fn measure(sandbox: &Sandbox, codes: &[Arc<Code>], entry: &str, first: usize) ->
     let config = &Json::of(&json!({ "doc": "requests/42" }));
     let mut host = Documents { small: document(500), board: document(50_000) };
     let mut runner = sandbox.runner();
-    let mut codes = codes.iter().cycle().skip(first);
+    let mut turns = codes.iter().cycle().skip(first);
+    let mut run = || {
+        let code = turns.next().expect("it cycles");
+        let mut step = runner.start(RunSpec { space: &name, program: &name, config, code, entry }, &mut host);
+        while let Step::Preempted(run) = step {
+            step = runner.resume(run, &mut host);
+        }
+        assert!(matches!(&step, Step::Finished(output) if output.outcome.is_ok()), "{step:?}");
+    };
+    codes.iter().for_each(|_| run());
     let round = |_| {
-        let (start, mut runs) = (Instant::now(), 0);
+        let (start, cpu_before, mut runs) = (Instant::now(), cpu_time(), 0);
         while start.elapsed() < ROUND {
-            let code = codes.next().expect("it cycles");
-            let mut step =
-                runner.start(RunSpec { space: &name, program: &name, config, code, entry }, &mut host);
-            while let Step::Preempted(run) = step {
-                step = runner.resume(run, &mut host);
-            }
-            assert!(matches!(&step, Step::Finished(output) if output.outcome.is_ok()), "{step:?}");
+            run();
             runs += 1;
         }
-        start.elapsed().as_secs_f64() * 1e6 / f64::from(runs)
+        (cpu_time() - cpu_before).as_secs_f64() * 1e6 / f64::from(runs)
     };
     (0..ROUNDS).map(round).collect()
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn event(name: &Name) -> Event {

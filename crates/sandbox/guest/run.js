@@ -27,6 +27,7 @@ function adopt({ default: definition }) {
 }
 
 function start() {
+  space = program = config = event = undefined;
   const entry = begin();
   if (entry === undefined) {
     result = sections.map(({ functions }) => [...functions.keys()]);

@@ -52,9 +52,12 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    let mut machine = pool.lend();
+    let mut machine = pool.lend(job.code.hash);
     machine.begin(job, mailbox);
-    load(&mut machine, &pool.shared().modules).await?;
+    if machine.loaded.is_none() {
+        load(&mut machine, &pool.shared().modules).await?;
+        machine.loaded = Some(machine.run().job.code.hash);
+    }
     machine.call(Export::Run).await?;
     machine.run().take_ending()
 }
