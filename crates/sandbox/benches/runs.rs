@@ -48,10 +48,6 @@ fn main() -> anyhow::Result<()> {
     for (entry, sources, threads) in
         CASES.into_iter().filter(|case| only.as_ref().is_none_or(|it| it == case.0))
     {
-        // 40,000 instances do not fit in the address space.
-        if threads > 1 && env::var("TIDEWELL_CLEAN_STATE").as_deref() == Ok("keep") {
-            continue;
-        }
         let mut rounds: Vec<f64> = thread::scope(|scope| {
             let (sandbox, codes) = (&sandbox, &codes[..sources]);
             let spawn =

@@ -73,7 +73,7 @@ impl Reencode for Barrier<'_> {
         let (address, length) = (scratch + 5, scratch + 6);
         for operator in body.get_operators_reader()? {
             let operator = operator?;
-            let write = classify(&operator).filter(|_| std::env::var_os("TIDEWELL_NO_BARRIER").is_none());
+            let write = classify(&operator);
             let instruction = self.instruction(operator)?;
             match write {
                 None => _ = function.instruction(&instruction),

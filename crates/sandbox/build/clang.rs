@@ -51,7 +51,7 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let wasm = out.join("guest.wasm");
     let mut link = Command::new(clang);
     link.args(["--target=wasm32-wasi", "-mexec-model=reactor"]).args(objects).arg("-o").arg(&wasm);
-    link.arg("-Wl,--stack-first,--strip-debug,--export=__stack_pointer,--export=heap_end");
+    link.arg("-Wl,--stack-first,--strip-debug,--export=__stack_pointer");
     link.arg(format!("-Wl,-z,stack-size={}", abi::CARD_TABLE_BYTES + abi::STACK_BYTES));
     link.arg(format!("-Wl,--initial-memory={}", abi::INITIAL_MEMORY_BYTES));
     link.arg(format!("-Wl,--max-memory={}", abi::MAX_MEMORY_BYTES));
@@ -92,7 +92,6 @@ fn header() -> Result<String> {
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;
     prelude += "};";
-    writeln!(text, "#define BARRIER {}", u8::from(env::var_os("TIDEWELL_NO_BARRIER").is_none()))?;
     for file in ["guest/globals.js", "guest/context.js", "guest/run.js"] {
         prelude += &fs::read_to_string(file)?;
     }

@@ -14,7 +14,6 @@ use wasmtime::{Config, Engine, Linker, Module, OptLevel, RegallocAlgorithm, Stor
 
 fn main() -> Result<()> {
     println!("cargo::rerun-if-changed=guest");
-    println!("cargo::rerun-if-env-changed=TIDEWELL_NO_BARRIER");
     let out = PathBuf::from(env::var("OUT_DIR")?);
     let wasm = clang::build_guest(&out)?;
     let image = initialised_memory(&wasm).context("initialising the engine")?;

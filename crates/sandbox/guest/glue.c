@@ -130,7 +130,7 @@ static void make_room(void) {
     }
     for (size_t i = countof(atoms); i-- > 0;) JS_FreeAtom(ctx, atoms[i]);
     resize_shape_hash(rt, rt->shape_hash_bits + 1);
-    for (int class = 0; BARRIER && class < JS_ARENA_BLOCK_SIZE_COUNT; class++) {
+    for (int class = 0; class < JS_ARENA_BLOCK_SIZE_COUNT; class++) {
         size_t size = arena_block_sizes[class];
         while (!list_empty(&rt->arena_state.free_arena_list[class]))
             js_malloc_rt(rt, size - sizeof(JSMallocBlockHeader));

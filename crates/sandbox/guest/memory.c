@@ -13,7 +13,7 @@ typedef uint64_t Long __attribute__((aligned(1), may_alias));
 typedef uint32_t Word __attribute__((aligned(1), may_alias));
 
 extern char __heap_base;
-uintptr_t heap_end;
+static uintptr_t heap_end;
 
 // The end of the heap lives in memory, so a reset takes it back although a memory cannot shrink.
 void *sbrk(intptr_t increment) {

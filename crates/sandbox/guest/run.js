@@ -27,7 +27,6 @@ function adopt({ default: definition }) {
 }
 
 function start() {
-  space = program = config = event = undefined;
   const entry = begin();
   if (entry === undefined) {
     result = sections.map(({ functions }) => [...functions.keys()]);

@@ -52,12 +52,9 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    let mut machine = pool.lend(job.code.hash);
+    let mut machine = pool.lend();
     machine.begin(job, mailbox);
-    if machine.loaded.is_none() {
-        load(&mut machine, &pool.shared().modules).await?;
-        machine.loaded = Some(machine.run().job.code.hash);
-    }
+    load(&mut machine, &pool.shared().modules).await?;
     machine.call(Export::Run).await?;
     machine.run().take_ending()
 }

@@ -3,7 +3,6 @@
 
 mod cards;
 mod pool;
-mod strategy;
 
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -19,7 +18,6 @@ use wasmtime::{
 
 pub use cards::Snapshot;
 pub use pool::Pool;
-use strategy::{STRATEGY, Strategy};
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
@@ -41,14 +39,6 @@ impl Blueprint {
     pub fn new(secret: [u8; 32]) -> anyhow::Result<Self> {
         let mut config = abi::engine_config();
         config.async_stack_size(FIBER_STACK_BYTES).max_wasm_stack(FIBER_STACK_BYTES - (1 << 20));
-        if matches!(*STRATEGY, Strategy::Fresh | Strategy::FreshResident) {
-            let mut pool = wasmtime::PoolingAllocationConfig::new();
-            pool.total_memories(64).total_stacks(64).table_keep_resident(1 << 20);
-            if *STRATEGY == Strategy::FreshResident {
-                pool.linear_memory_keep_resident(1 << 20).pagemap_scan(wasmtime::Enabled::Yes);
-            }
-            config.allocation_strategy(pool);
-        }
         let engine = Engine::new(&config)?;
         // SAFETY: these bytes are the output of `precompile_module` in the build script.
         let module = unsafe {
@@ -80,10 +70,6 @@ pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    /// The address of the variable that holds the end of the heap.
-    heap_end: usize,
-    /// The code that is loaded, under `Strategy::Keep`.
-    pub loaded: Option<tidewell_model::CodeHash>,
     exports: [TypedFunc<(), ()>; 3],
     base: Arc<[u8]>,
     secret: [u8; 32],
@@ -117,24 +103,11 @@ impl Machine {
         };
         let memory = instance.get_memory(&mut store, "memory").context("no memory")?;
         let stack_pointer = instance.get_global(&mut store, "__stack_pointer").context("no stack pointer")?;
-        let heap_end =
-            instance.get_global(&mut store, "heap_end").context("no heap end")?.get(&mut store).unwrap_i32()
-                as usize;
         let mut export = |name| instance.get_typed_func(&mut store, name);
         let exports = [export("compile")?, export("load")?, export("run")?];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
-        Ok(Self {
-            store,
-            memory,
-            stack_pointer,
-            heap_end,
-            loaded: None,
-            exports,
-            base,
-            secret,
-            touched_bytes: 0,
-        })
+        Ok(Self { store, memory, stack_pointer, exports, base, secret, touched_bytes: 0 })
     }
 
     pub fn begin(&mut self, job: Job, mailbox: Arc<Mailbox>) {
@@ -159,11 +132,6 @@ impl Machine {
 
     /// `None` if it would take more than `max_bytes`.
     pub fn snapshot(&mut self, max_bytes: usize) -> Option<Snapshot> {
-        if *STRATEGY != Strategy::Cards {
-            let memory = self.memory.data_mut(&mut self.store);
-            let cards = (CARD_TABLE_BYTES + STACK_BYTES) >> abi::CARD_SHIFT..memory.len() >> abi::CARD_SHIFT;
-            memory[cards].fill(1);
-        }
         let snapshot = Snapshot::take(self.memory.data_mut(&mut self.store), &self.base).ok()?;
         (snapshot.byte_len() <= max_bytes).then_some(snapshot)
     }
@@ -178,22 +146,8 @@ impl Machine {
     }
 
     pub fn reset(&mut self) -> Result<(), Box<EventError>> {
-        let memory = self.memory.data_mut(&mut self.store);
-        let restored = if *STRATEGY == Strategy::Cards {
-            cards::reset(memory, &self.base).map_err(|_| engine_failed("it wrote outside its heap"))?
-        } else {
-            let heap_end =
-                u32::from_le_bytes(*memory[self.heap_end..].first_chunk().expect("it is in the data"));
-            let (start, end) = if *STRATEGY == Strategy::CopyAll {
-                (0, memory.len())
-            } else {
-                (CARD_TABLE_BYTES + STACK_BYTES, heap_end as usize)
-            };
-            let split = end.min(self.base.len());
-            memory[start..split].copy_from_slice(&self.base[start..split]);
-            memory[split..end].fill(0);
-            0
-        };
+        let restored = cards::reset(self.memory.data_mut(&mut self.store), &self.base)
+            .map_err(|_| engine_failed("it wrote outside its heap"))?;
         self.touched_bytes = self.touched_bytes.max(restored);
         let top = Val::I32((CARD_TABLE_BYTES + STACK_BYTES) as i32);
         self.stack_pointer.set(&mut self.store, top).map_err(engine_failed)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Machine, STRATEGY, Strategy};
+use super::Machine;
 use crate::Shared;
 
 const MAX_IDLE: usize = 64;
@@ -20,7 +20,6 @@ pub struct Pool {
     shared: Arc<Shared>,
     #[expect(clippy::vec_box, reason = "a machine moves in and out for every run")]
     idle: Mutex<Vec<Box<Machine>>>,
-    kept: Mutex<tidewell_model::HashMap<tidewell_model::CodeHash, Box<Machine>>>,
 }
 
 /// A machine that goes back to its pool when its run ends or is dropped.
@@ -31,18 +30,17 @@ pub struct Loan<'a> {
 
 impl Pool {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, idle: Mutex::default(), kept: Mutex::default() }
+        Self { shared, idle: Mutex::default() }
     }
 
     pub fn shared(&self) -> &Shared {
         &self.shared
     }
 
-    pub fn lend(&self, code: tidewell_model::CodeHash) -> Loan<'_> {
+    pub fn lend(&self) -> Loan<'_> {
         // Like any other lack of memory this stops the node. It must not become an event's outcome.
         let new = || Box::new(Machine::new(&self.shared.blueprint).expect("the system has memory for a run"));
-        let idle =
-            if *STRATEGY == Strategy::Keep { self.kept.lock().remove(&code) } else { self.idle.lock().pop() };
+        let idle = self.idle.lock().pop();
         Loan { pool: self, machine: Some(idle.unwrap_or_else(new)) }
     }
 
@@ -51,11 +49,6 @@ impl Pool {
         state.run = None;
         state.reply.clear();
         state.reply.shrink_to(MAX_REPLY_BYTES);
-        match (*STRATEGY, machine.loaded) {
-            (Strategy::Fresh | Strategy::FreshResident, _) => return,
-            (Strategy::Keep, Some(code)) => return drop(self.kept.lock().insert(code, machine)),
-            _ => machine.loaded = None,
-        }
         if machine.memory.data_size(&machine.store) > MAX_MEMORY_BYTES || machine.reset().is_err() {
             return;
         }
