@@ -23,7 +23,9 @@ pub struct Rocks {
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
         let tuning = Tuning::new(budget);
-        let columns = COLUMNS.map(|name| ColumnFamilyDescriptor::new(name, tuning.column()));
+        let columns = COLUMNS.map(|name| {
+            ColumnFamilyDescriptor::new(name, tuning.column(name == COLUMNS[Table::History as usize]))
+        });
         let db = DB::open_cf_descriptors(&tuning.database(fresh), folder.state_path(), columns);
         let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone() };
         // Other copies can stand in for a damaged row, but no group starts without its record.
@@ -59,6 +61,19 @@ impl Rocks {
         rows.seek_to_last();
         rows.status().map_err(|error| self.write_error(error))?;
         Ok([rows.key().unwrap_or_default(), &[0]].concat())
+    }
+
+    /// Tells whether `table` may hold each of a rising series of keys. A key that falls before the next stored
+    /// row costs one comparison.
+    pub fn probe(&self, table: Table) -> impl FnMut(&[u8]) -> bool {
+        let mut rows = self.db.raw_iterator_cf(self.column(table as usize));
+        let mut started = false;
+        move |key| {
+            if !std::mem::replace(&mut started, true) || rows.key().is_some_and(|stored| stored < key) {
+                rows.seek(key);
+            }
+            rows.key().map_or_else(|| rows.status().is_err(), |stored| stored == key)
+        }
     }
 
     /// Returns once all that was written before is on the disk.

@@ -9,8 +9,8 @@ const MIB: usize = 1 << 20;
 pub struct Budget {
     /// For each write-back buffer.
     pub buffer_bytes: usize,
-    pub memtable_bytes: usize,
-    pub cache_bytes: usize,
+    memtable_bytes: usize,
+    cache_bytes: usize,
 }
 
 impl Budget {
@@ -58,10 +58,12 @@ impl Tuning {
         options
     }
 
-    pub fn column(&self) -> Options {
+    pub fn column(&self, is_rarely_read: bool) -> Options {
         let mut blocks = BlockBasedOptions::default();
         blocks.set_block_cache(&self.cache);
         blocks.set_bloom_filter(10.0, false);
+        // Larger blocks are cheaper to write and dearer to read.
+        blocks.set_block_size(if is_rarely_read { 16 << 10 } else { 8 << 10 });
         // Indexes and filters grow with the data, so they are cached in small parts, within the budget.
         blocks.set_cache_index_and_filter_blocks(true);
         blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

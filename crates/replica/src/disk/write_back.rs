@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
-use tidewell_model::storage::{Table, View};
+use tidewell_model::storage::Table;
 
 use super::layers::SharedBuffer;
 use super::rocks::{Rocks, RocksSnapshot};
@@ -58,12 +58,13 @@ impl WriteBack {
 
     fn write(&self, buffer: &SharedBuffer) -> Written {
         let buffer = buffer.contents.read();
-        self.rocks.write(buffer.net_writes().filter(|write| !self.is_needless(write)))?;
+        let mut queues = self.rocks.probe(Table::Queues);
+        // Most queue rows come and go within one buffer, and need no tombstone.
+        let is_needed = |write: &EngineWrite<'_>| match *write {
+            EngineWrite::Delete { table: Table::Queues, key } => queues(key),
+            _ => true,
+        };
+        self.rocks.write(buffer.net_writes().filter(is_needed))?;
         Ok(self.rocks.snapshot())
-    }
-
-    /// Most queue rows come and go within one buffer, and need no tombstone.
-    fn is_needless(&self, write: &EngineWrite<'_>) -> bool {
-        matches!(*write, EngineWrite::Delete { table: Table::Queues, key } if self.rocks.get(Table::Queues, key) == Ok(None))
     }
 }
