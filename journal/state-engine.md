@@ -1,0 +1,92 @@
+# The state engine
+
+## The problem
+
+A client event makes about ten writes on each of three copies: a space's header twice, a queue row and an
+outbox row that are deleted milliseconds later, a document, a derived value, an outcome and an idempotency
+key. 35,000 events a second are a million writes a second in all, and a store applies its share on the one
+thread that also evaluates requests. The aim was well under three cores for all copies, and no stalls.
+
+## Method
+
+`cargo run --release -p tidewell-replica --example engine_bench` plays one copy. It preloads 4 million
+documents of 500 B in 9,000 spaces, then applies 35,000 events a second in a batch each millisecond, with
+spaces and documents drawn Zipf 0.99. It takes about 2,500 snapshots a second, looks up a third of the
+idempotency keys, loads and scans a little, and flushes every 256 MiB, within a budget of 1 GiB. The rows
+imitate the store's; they are not produced by it. CPU figures include 1.5 µs for the generator.
+
+The machine was a 32-core AMD EPYC VM shared with other work, at load averages from 10 to 150. That moved
+CPU figures by up to 70% and inflated the tails, so compare only runs made side by side. No run lasted
+over five minutes: compaction of a whole day's history will cost more than is shown here.
+
+## Three engines
+
+Side by side, three runs of 100 s, at load averages from 30 to 110:
+
+| | CPU per event | On the core thread | Longest batch | Events/s |
+|---|---|---|---|---|
+| RocksDB alone (`cff2180`) | 59, 67, 58 µs | 41, 49, 42 µs | 54, 48, 51 ms | 17,400–22,500 |
+| Buffers, then RocksDB (`d9a09cb`) | 33, 31, 28 µs | 16, 15, 14 µs | 54, 14, 44 ms | 34,100–35,000 |
+| Buffers, then fjall 3.1.13 (`e5be9b6`, `--features fjall`) | 28, 27, 22 µs | 15, 14, 12 µs | 1,032, 725, 1,368 ms | 34,400–35,000 |
+
+In runs of 60 s at a load of 10 to 17, the three cost 41, 26 and 20 µs, with longest batches of 4, 20 and
+262 ms. RocksDB alone kept up there, with 27 µs on the core thread: 95% of it, before any other work.
+
+**Buffers.** The log is the source of truth, so applied writes can wait in a sorted map in memory. Rewrites
+replace each other, and another thread writes what is left to RocksDB in key order, as one batch. A snapshot
+is a batch number, and overwritten values are kept only while one can see them.
+
+**fjall** passed the crash test, and the model test once that used no empty keys. We expected it to be the
+slower, and it used less CPU. It lost on stalls: a batch that waits a second is an election. It also cannot
+delete a range, or size one, which moving and splitting shards need. It was not measured without the buffers.
+
+## Tuning
+
+Each group of rows ran side by side. "Background" is CPU per event off the core thread.
+
+| Change | CPU per event | Background | Kept |
+|---|---|---|---|
+| Start, 150 s | 26.4 µs | 12.6 µs | |
+| A Bloom filter on memtables | 26.2 | 13.0 | Yes |
+| Also no compression above the last level | 25.1 | 12.7 | For the first two levels |
+| Both, with buffers of 16 MiB instead of 64 | 27.5 | 16.1 | No |
+| Both, with universal compaction for all large tables | 24.3 | 11.1 | No |
+| Start, 120 s; all five starved to about 30,000 events/s | 27.7 | 14.4 | |
+| One iterator instead of lookups to find needless tombstones | 24.6 | 10.8 | Yes |
+| That, and blocks of 16 KiB for history and 8 KiB for data | 23.9 | 9.8 | Yes |
+| That, and documents in blob files | 28.9 | 14.9 | No |
+| That, and universal compaction | 22.5 | 7.5 | No: 47% more disk |
+
+We expected options for each table to matter most, and the first group shows that they hardly did. Looking
+up each deleted queue row, which seemed free beside writing its tombstone, cost more than any option saved.
+
+## Result
+
+Three copies at once, 100 s, at a load of 130: 21.4, 21.1 and 22.1 µs an event, 12 of them on the core thread.
+That is **2.3 cores for all three** at 35,000 events a second. The median batch took 0.37 ms; the tails of
+that run (p99 13 ms) say more about the machine than the engine.
+
+With 40 million documents and 4 GiB, one run of 300 s at `d9a09cb` cost 34 µs, while runs with 4 million cost
+31 to 33 µs in the same minutes. It was not repeated after the last two changes.
+
+The largest single cost in the profile was searching the buffer's tree, at 13%.
+
+Reasoned about, not built:
+
+- A persistent tree for the buffer. With a snapshot after nearly every batch, most writes would copy a path.
+- A hash map for the buffer. Writes would be cheaper, but scans need a second, sorted index.
+- Ingesting sorted files. Without its own write-ahead log, RocksDB then no longer recovers to a prefix.
+
+## What reading raft-engine 0.4.2 turned up
+
+- **Replaced entries can come back.** Purging moves an idle group's entries to a second queue of files. If
+  some are then replaced by fewer entries and those are cut, a restart revives the surplus. A test reproduced
+  it. The log now stores each group's last appended index and drops what lies beyond. Recovery on several
+  threads joins its parts in the same way, so it runs on one.
+- `Engine::sync` writes an empty batch, which returns before syncing. Every write here asks for its own sync.
+- The folder is not synced when the first file is created, and a restart trusts records that a killed process
+  left in the page cache. Opening a data folder syncs both.
+- Damage in the last file's record headers is cut off as a torn write, with all that follows. That makes an
+  old disk, which the replica's recovery covers. Damage inside entries shows only when they are read.
+- Its cache of the last record read is keyed by position and not by log, so a thread may read only one log.
+- A failed sync panics instead of returning an error.
