@@ -8,6 +8,7 @@ mod api;
 mod auth;
 mod backend;
 mod calls;
+mod compiler;
 mod http;
 mod metrics;
 
@@ -22,16 +23,12 @@ use tidewell_model::routing::Route;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].
 pub const FIRST_LANE: u16 = 0x8000;
-
-/// Compiles that may run at once. Others wait their turn.
-const COMPILES: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -46,7 +43,7 @@ pub struct Gateway {
     tokens: auth::Verifier,
     calls: calls::Calls,
     memory: http::BodyMemory,
-    compiles: Arc<Semaphore>,
+    compiler: compiler::Compiler,
     metrics: metrics::Metrics,
 }
 
@@ -58,7 +55,7 @@ impl Gateway {
             tokens: auth::Verifier::new(config.token_key),
             calls: calls::Calls::new(config.boot, backend.clone()),
             memory: http::BodyMemory::default(),
-            compiles: Arc::new(Semaphore::new(COMPILES)),
+            compiler: compiler::Compiler::new(),
             metrics: metrics::Metrics::new(registry),
             backend,
         })

@@ -8,15 +8,15 @@ use serde_json::value::RawValue;
 use tidewell_model::ids::excerpt;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::request::{CodeRef, Request, Response};
-use tidewell_model::{ApiError, ErrorCode, Json, Name, Text, limits};
+use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Text, limits};
 
 use super::{Answer, Scope, name, off_thread, ok, page_reply};
+use crate::CompileError;
 use crate::auth::Right;
-use crate::calls::{PATIENCE, wrong_response};
+use crate::calls::wrong_response;
 use crate::http::{
     Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, present, query_params,
 };
-use crate::{CompileError, Gateway};
 
 const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::PAYLOAD_BYTES;
 const ACCEPT_FROM_ENTRIES: usize = 10_000;
@@ -80,7 +80,7 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
     check_accept_from(accept_from.as_deref().unwrap_or_default())?;
     let code = match (source, code) {
         (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
-        (Some(source), None) => match compile(scope.gateway, source).await? {
+        (Some(source), None) => match compile(scope, source).await? {
             Ok(code) => Some(CodeRef::New(code)),
             Err(error) => return Ok(compile_error_reply(&error)),
         },
@@ -94,7 +94,7 @@ pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let Upgrade { from, source } = parse_object(&body.read("the source", limits::SOURCE_BYTES).await?)?;
     let from = from.parse()?;
-    match compile(scope.gateway, source).await? {
+    match compile(scope, source).await? {
         Ok(to) => install(scope, Request::Upgrade { from, to }).await,
         Err(error) => Ok(compile_error_reply(&error)),
     }
@@ -145,22 +145,24 @@ fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
     }
 }
 
-async fn compile(gateway: &Gateway, source: String) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
+async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
     if source.len() > limits::SOURCE_BYTES {
         let message = format!("the source has {} bytes; the limit is {}", source.len(), limits::SOURCE_BYTES);
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
-    let patience = std::time::Duration::from_millis(PATIENCE);
-    let Ok(Ok(turn)) = tokio::time::timeout(patience, gateway.compiles.clone().acquire_owned()).await else {
-        return Err(ApiError::new(ErrorCode::Overloaded, "the node is busy compiling other sources"));
-    };
+    let gateway = scope.gateway;
+    let key = (scope.claims.require_admin().is_err().then(|| scope.space.clone()), CodeHash::of(&source));
+    if let Some(code) = gateway.compiler.remembered.get(&key) {
+        return Ok(Ok(code));
+    }
+    let turn = gateway.compiler.turn().await?;
     let backend = gateway.backend.clone();
-    off_thread(gateway, move || {
+    let compiled = off_thread(gateway, move || {
         // The turn lasts as long as the work, even if the client leaves.
         let _turn = turn;
         backend.compile(&source).map(Arc::new)
-    })
-    .await
+    });
+    Ok(compiled.await?.inspect(|code| gateway.compiler.remembered.insert(key, code.clone())))
 }
 
 fn compile_error_reply(CompileError { error, position }: &CompileError) -> Reply {
