@@ -49,6 +49,16 @@ pub struct Letters {
     pub grown_bytes: usize,
     /// What the host kept for the run when it last asked a question.
     pub held_bytes: usize,
+    pub size: Size,
+}
+
+/// A runner lets one run at a time grow large, or runs that were admitted small could all grow at once.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Size {
+    #[default]
+    Small,
+    WaitingToGrow,
+    MayGrow,
 }
 
 impl Letters {
@@ -62,6 +72,17 @@ impl Letters {
         self.question = None;
         Ok(true)
     }
+}
+
+pub async fn wait_to_grow(mailbox: &Mailbox) {
+    poll_fn(|_| match &mut mailbox.lock().size {
+        Size::MayGrow => Poll::Ready(()),
+        size => {
+            *size = Size::WaitingToGrow;
+            Poll::Pending
+        }
+    })
+    .await
 }
 
 pub async fn ask(mailbox: &Mailbox, question: Question) -> Answer {

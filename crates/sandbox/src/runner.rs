@@ -2,8 +2,8 @@
 
 use std::mem;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
 
 use crate::calls::{Ending, Job, exceeded};
 use crate::machine::Pool;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Size};
 use crate::{Shared, course, ticker};
 
 /// A run gives way at the first tick after this long.
@@ -23,11 +23,17 @@ const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
 /// About what a small paused run has touched of its memory and its fiber's stack.
 const PAUSED_RUN_BYTES: usize = 256 << 10;
 
+/// The large run loses its turn if the executor leaves it paused for this long.
+const LARGE_RUN_PATIENCE: Duration = Duration::from_millis(500);
+
 pub struct SandboxRunner {
     shared: Arc<Shared>,
     pool: Arc<Pool>,
     flag: Arc<ticker::Flag>,
     paused_bytes: Arc<AtomicUsize>,
+    /// The run whose turn it is to be large, and when it last ran. Its memory is not in `paused_bytes`,
+    /// so that it keeps no small run from starting. It gives up its turn when it blocks.
+    large: Option<(Weak<Mailbox>, Instant)>,
 }
 
 /// A run that has not ended. Dropping it ends it, and none of its code runs again.
@@ -65,7 +71,13 @@ enum Halt {
 impl SandboxRunner {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let flag = shared.ticker.new_flag();
-        Self { pool: Arc::new(Pool::new(shared.clone())), shared, flag, paused_bytes: Arc::default() }
+        Self {
+            pool: Arc::new(Pool::new(shared.clone())),
+            shared,
+            flag,
+            paused_bytes: Arc::default(),
+            large: None,
+        }
     }
 
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
@@ -74,9 +86,29 @@ impl SandboxRunner {
         self.resume(Paused { course, mailbox, cpu_used: Duration::ZERO, claim: None }, host)
     }
 
+    /// Returns false while the run has to wait for its turn to be large.
+    fn may_go_on(&mut self, run: &Paused) -> bool {
+        let mut letters = run.mailbox.lock();
+        if letters.size == Size::Small {
+            return true;
+        }
+        let is_taken = self.large.as_ref().is_some_and(|(other, last_ran)| {
+            let is_large = |other: Arc<Mailbox>| {
+                !Arc::ptr_eq(&other, &run.mailbox) && other.lock().size == Size::MayGrow
+            };
+            other.upgrade().is_some_and(is_large) && last_ran.elapsed() < LARGE_RUN_PATIENCE
+        });
+        letters.size = if is_taken { Size::WaitingToGrow } else { Size::MayGrow };
+        if !is_taken {
+            self.large = Some((Arc::downgrade(&run.mailbox), Instant::now()));
+        }
+        !is_taken
+    }
+
     fn claim_for(&self, run: &Paused) -> Claim {
         let letters = run.mailbox.lock();
-        let bytes = PAUSED_RUN_BYTES + letters.grown_bytes + letters.held_bytes;
+        let own = if letters.size == Size::MayGrow { 0 } else { letters.grown_bytes + letters.held_bytes };
+        let bytes = PAUSED_RUN_BYTES + own;
         self.paused_bytes.fetch_add(bytes, Relaxed);
         Claim { total: self.paused_bytes.clone(), bytes }
     }
@@ -95,10 +127,17 @@ impl Runner for SandboxRunner {
     }
 
     fn resume(&mut self, mut run: Paused, host: &mut dyn Host) -> Step<Paused> {
+        if !self.may_go_on(&run) {
+            run.claim = Some(self.claim_for(&run));
+            return Step::Preempted(run);
+        }
         let cpu_before = thread_cpu_time();
         let pause = match self.shared.ticker.during(&self.flag, || run.advance(host)) {
             Halt::Ended(ending) => return run.finish(ending),
-            Halt::Blocked => Step::Blocked,
+            Halt::Blocked => {
+                run.mailbox.lock().size = Size::Small;
+                Step::Blocked
+            }
             Halt::Preempted => Step::Preempted,
         };
         run.cpu_used += thread_cpu_time().saturating_sub(cpu_before).min(MAX_CHARGE_PER_SLICE);

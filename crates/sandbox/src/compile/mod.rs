@@ -39,7 +39,9 @@ pub fn compile(sandbox: &Sandbox, source: &str) -> Result<Code, CompileError> {
         let message = format!("the source has {} bytes; the limit is {SOURCE_BYTES}", source.len());
         return Err(CompileError::new(message));
     }
-    let strip::Stripped { javascript, source_map } = sandbox.0.workers.strip(source)?;
+    // Held to the end, since evaluating a module can take as much memory as a run.
+    let mut turn = sandbox.0.workers.turn();
+    let strip::Stripped { javascript, source_map } = turn.strip(source)?;
     let (hash, source) = (CodeHash::of(source), source.to_owned());
     let code = Arc::new(Code { hash, source, javascript, source_map, manifest: Manifest::default() });
     let manifest = manifest_of(&describe(sandbox, code.clone())?)?;

@@ -45,27 +45,38 @@ struct State {
 }
 
 impl Workers {
-    pub fn strip(&self, source: &str) -> Result<Stripped, CompileError> {
+    /// Waits until fewer than `MAX_WORKERS` sources are being compiled.
+    pub fn turn(&self) -> Turn<'_> {
         let mut state = self.state.lock();
         self.freed.wait_while(&mut state, |state| state.busy == MAX_WORKERS);
         state.busy += 1;
         state.idle.retain_mut(|worker| matches!(worker.0.try_wait(), Ok(None)));
-        let idle = state.idle.pop();
-        drop(state);
+        Turn { workers: self, worker: state.idle.pop() }
+    }
+}
 
-        let (result, kept) = match idle.map_or_else(Worker::start, Ok) {
-            Err(error) => (Err(unavailable(error)), None),
-            Ok(mut worker) => match worker.ask(source) {
-                Ok((result, is_fit)) => (result, is_fit.then_some(worker)),
-                Err(_) => (Err(worker.0.wait().map_or_else(unavailable, cause_of_death)), None),
-            },
+pub struct Turn<'a> {
+    workers: &'a Workers,
+    worker: Option<Worker>,
+}
+
+impl Turn<'_> {
+    pub fn strip(&mut self, source: &str) -> Result<Stripped, CompileError> {
+        let mut worker = self.worker.take().map_or_else(Worker::start, Ok).map_err(unavailable)?;
+        let Ok((result, is_fit)) = worker.ask(source) else {
+            return Err(worker.0.wait().map_or_else(unavailable, cause_of_death));
         };
-
-        let mut state = self.state.lock();
-        state.busy -= 1;
-        state.idle.extend(kept);
-        self.freed.notify_one();
+        self.worker = is_fit.then_some(worker);
         result
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut state = self.workers.state.lock();
+        state.busy -= 1;
+        state.idle.extend(self.worker.take());
+        self.workers.freed.notify_one();
     }
 }
 

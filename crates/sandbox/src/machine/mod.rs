@@ -12,8 +12,8 @@ use anyhow::Context as _;
 use tidewell_model::limits::RUN_MEMORY_BYTES;
 use tidewell_model::{EventError, EventErrorCode};
 use wasmtime::{
-    Caller, Engine, Global, InstancePre, Linker, Memory, Module, ResourceLimiter, Store, Trap, TypedFunc,
-    UpdateDeadline, Val, format_err,
+    Caller, Engine, Global, InstancePre, Linker, Memory, Module, ResourceLimiterAsync, Store, Trap,
+    TypedFunc, UpdateDeadline, Val, format_err,
 };
 
 pub use cards::Snapshot;
@@ -21,10 +21,12 @@ pub use pool::Pool;
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{self, Mailbox};
 
 /// Enough that the engine's own check, on its C stack, comes first. Untouched pages cost nothing.
 const FIBER_STACK_BYTES: usize = 8 << 20;
+/// To grow by more than this, a run waits for its turn.
+const SMALL_GROWTH_BYTES: usize = 2 << 20;
 const WASM_PAGE: usize = 1 << 16;
 
 /// What all machines are made from.
@@ -88,7 +90,7 @@ struct State {
 impl Machine {
     fn new(blueprint: &Blueprint) -> anyhow::Result<Self> {
         let mut store = Store::new(blueprint.engine(), State::default());
-        store.limiter(|state| state);
+        store.limiter_async(|state| state);
         store.epoch_deadline_callback(|store| {
             let slice_end = store.data().run.as_ref().and_then(|run| run.mailbox.lock().slice_end);
             let is_due = slice_end.is_some_and(|end| Instant::now() >= end);
@@ -136,10 +138,11 @@ impl Machine {
         (snapshot.byte_len() <= max_bytes).then_some(snapshot)
     }
 
-    pub fn restore(&mut self, snapshot: &Snapshot) -> Result<(), Box<EventError>> {
+    pub async fn restore(&mut self, snapshot: &Snapshot) -> Result<(), Box<EventError>> {
         let missing = snapshot.memory_bytes.saturating_sub(self.memory.data_size(&self.store));
         if missing > 0 {
-            self.memory.grow(&mut self.store, (missing / WASM_PAGE) as u64).map_err(engine_failed)?;
+            let pages = (missing / WASM_PAGE) as u64;
+            self.memory.grow_async(&mut self.store, pages).await.map_err(engine_failed)?;
         }
         snapshot.restore(self.memory.data_mut(&mut self.store));
         Ok(())
@@ -183,19 +186,23 @@ async fn answer(
     Ok(reply.len() as u32)
 }
 
-impl ResourceLimiter for State {
-    fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+#[async_trait::async_trait]
+impl ResourceLimiterAsync for State {
+    async fn memory_growing(&mut self, _: usize, desired: usize, _: Option<usize>) -> wasmtime::Result<bool> {
         let Some(run) = &mut self.run else { return Ok(true) };
         let grown = desired.saturating_sub(INITIAL_MEMORY_BYTES);
         if grown > RUN_MEMORY_BYTES {
             run.failure.get_or_insert_with(out_of_memory);
             wasmtime::bail!("the run has failed");
         }
+        if grown > SMALL_GROWTH_BYTES {
+            mailbox::wait_to_grow(&run.mailbox).await;
+        }
         run.mailbox.lock().grown_bytes = grown;
         Ok(true)
     }
 
-    fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+    async fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {
         Ok(true)
     }
 }

@@ -127,3 +127,32 @@ fn threads_get_the_right_code_from_a_cache_that_is_too_small() {
         }
     });
 }
+
+#[test]
+fn runs_that_grow_large_take_turns_and_keep_no_small_run_out() {
+    let sandbox = Sandbox::new(Config { paused_bytes: 16 << 20, ..Config::new([1; 32], 1) }).unwrap();
+    let mut space = Space { runner: sandbox.runner(), ..Space::new() };
+    let code = program(
+        "const big = new ArrayBuffer(30 << 20); ctx.set(`large/${payload}`, 1); while (!ctx.get('stop'));",
+    );
+    let mut steps = Vec::new();
+    for index in 0..4 {
+        space.event.payload = json(&index.to_string());
+        steps.push(space.start(&code, None));
+    }
+    let mut resume_all = |space: &mut Space| {
+        let resume = |step| match step {
+            Step::Preempted(run) => space.runner.resume(run, &mut space.docs),
+            other => other,
+        };
+        steps = std::mem::take(&mut steps).into_iter().map(resume).collect();
+        steps.iter().all(|step| matches!(step, Step::Finished(output) if output.outcome.is_ok()))
+    };
+    while space.docs.values.is_empty() {
+        resume_all(&mut space);
+    }
+    resume_all(&mut space);
+    assert!(space.docs.values.len() < 4 && space.runner.has_room());
+    space.put("stop", "true");
+    assert!((0..1000).any(|_| resume_all(&mut space)));
+}
