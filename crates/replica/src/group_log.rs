@@ -72,6 +72,10 @@ impl GroupLog {
         Self::empty(self.group, self.disk.clone(), base)
     }
 
+    pub fn cache_bytes(&self) -> usize {
+        self.cache_bytes
+    }
+
     pub fn base(&self) -> Position {
         self.base
     }

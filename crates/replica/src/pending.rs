@@ -149,3 +149,63 @@ fn next_row<'a>(rest: &mut LayerRange<'a>, reverse: bool) -> Option<LayerRow<'a>
     let (key, value) = if reverse { rest.next_back() } else { rest.next() }?;
     Some((key, value.as_deref()))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidewell_model::storage::{MemoryTables, Txn};
+
+    use super::*;
+    use crate::command::Rows;
+
+    fn write(tables: &mut MemoryTables, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(value) => tables.put(Table::Data, key.to_vec().into(), value.to_vec().into()),
+            None => tables.delete(Table::Data, key.to_vec().into()),
+        }
+    }
+
+    fn first_rows(
+        limit: usize,
+        scan: impl FnOnce(&mut dyn FnMut(&[u8], &[u8]) -> bool),
+    ) -> Vec<[Vec<u8>; 2]> {
+        let mut rows = Vec::new();
+        scan(&mut |key, value| {
+            rows.push([key.to_vec(), value.to_vec()]);
+            rows.len() < limit
+        });
+        rows
+    }
+
+    proptest! {
+        #[test]
+        fn reads_see_the_newest_write_wherever_it_is(
+            steps in prop::collection::vec((0..12u8, prop::option::of(any::<[u8; 1]>()), 0..6u8), 0..60),
+            (start, end, reverse, limit) in (0..12u8, prop::option::of(0..13u8), any::<bool>(), 1..12usize),
+        ) {
+            let (mut pending, mut applied, mut expected) = <(Pending, MemoryTables, MemoryTables)>::default();
+            let mut entries = VecDeque::new();
+            for (index, (key, value, then)) in (1..).zip(steps) {
+                pending.write(Table::Data, vec![key].into(), value.map(|value| value.to_vec().into()));
+                write(&mut expected, &[key], value.as_ref().map(|value| &value[..]));
+                if then < 2 {
+                    let bytes = pending.open_bytes();
+                    entries.push_back((index, pending.seal(index)));
+                    prop_assert_eq!(entries[entries.len() - 1].1.len(), 1 + bytes);
+                } else if then == 2 && let Some((index, entry)) = entries.pop_front() {
+                    Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row.key, row.value));
+                    pending.drop_applied(index);
+                }
+            }
+            for key in 0..12 {
+                prop_assert_eq!(pending.get(&applied, Table::Data, &[key]), expected.get(Table::Data, &[key]));
+            }
+            let end = end.map(|end| [end]);
+            let scan = Scan { table: Table::Data, start: &[start], end: end.as_ref().map(|end| &end[..]), reverse };
+            prop_assert_eq!(
+                first_rows(limit, |visit| pending.scan(&applied, scan, visit).unwrap()),
+                first_rows(limit, |visit| expected.scan(scan, visit).unwrap())
+            );
+        }
+    }
+}

@@ -344,9 +344,11 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     /// Before a shutdown: from now on, every group that can find another leader does.
-    pub fn hand_over_all(&mut self) {
+    /// True once this node leads none but those that cannot.
+    pub fn hand_over_all(&mut self) -> bool {
         self.context.draining = true;
         self.groups.values_mut().for_each(|group| group.hand_over(&mut self.context));
+        !self.groups.values().any(|group| group.can_hand_over(&self.context))
     }
 
     /// The operator's remedy for a lost majority, to be used on one surviving copy. It takes the best log

@@ -60,6 +60,7 @@ pub(crate) enum RaftMessage {
         round: u64,
         beat: Beat,
         damaged: bool,
+        draining: bool,
     },
     AskVote {
         ballot: Ballot,

@@ -48,8 +48,9 @@ impl Election {
     /// A split vote is retried soon. Later attempts wait longer, in case the voters' disks are slow.
     pub fn note_candidacy<T>(&mut self, context: &mut Context<T>, term: u64) {
         if std::mem::replace(&mut self.attempt_term, term) != term {
-            self.attempts = (self.attempts + 1).min(12);
-            self.campaign_at = context.now + context.jittered(context.config.election_ms * self.attempts / 3);
+            self.attempts = (self.attempts + 1).min(8);
+            let least = context.config.election_ms * self.attempts / 6;
+            self.campaign_at = context.now + context.rng.random_range(least..=4 * least);
         }
     }
 }
@@ -66,6 +67,7 @@ impl<T> Group<T> {
         let mut heartbeat = None;
         match &message {
             RaftMessage::Append(append) if is_current && self.contradicts_commit(append) => return,
+            RaftMessage::Append(_) if self.is_swamped(context) => return,
             RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
                 return self.fall_behind(context, from);
             }
@@ -73,7 +75,7 @@ impl<T> Group<T> {
                 return self.fall_behind(context, from);
             }
             RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),
-            RaftMessage::TakeOver if !self.may_campaign(context) => return,
+            RaftMessage::TakeOver if context.draining || !self.may_campaign(context) => return,
             RaftMessage::AskVote { .. } => self.prepare_to_vote(context, from),
             RaftMessage::Appended { .. }
             | RaftMessage::Rejected { .. }
@@ -106,10 +108,15 @@ impl<T> Group<T> {
     }
 
     /// No true leader sends this, and raft-rs would panic on it.
-    pub(super) fn contradicts_commit(&self, append: &Append) -> bool {
+    fn contradicts_commit(&self, append: &Append) -> bool {
         let committed = self.raft.raft_log.committed;
         append.prev.index >= committed
             && self.log().position(committed).is_none_or(|at| append.prev.term < at.term)
+    }
+
+    /// Bounds the entries that wait in memory for a stuck disk.
+    fn is_swamped(&self, context: &Context<T>) -> bool {
+        self.log().cache_bytes() > 8 * context.config.pending_bytes && !self.is_synced(context)
     }
 
     fn has_reached(&self, committed: Position) -> bool {
@@ -124,7 +131,8 @@ impl<T> Group<T> {
 
     fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
         let damaged = self.record.contents == Contents::Damaged;
-        self.send_raft(context, leader, RaftMessage::HeartbeatReply { round, beat, damaged });
+        let reply = RaftMessage::HeartbeatReply { round, beat, damaged, draining: context.draining };
+        self.send_raft(context, leader, reply);
         if beat == Beat::Quiet {
             self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
         }
@@ -158,14 +166,14 @@ impl<T> Group<T> {
     }
 
     pub(super) fn tick_election(&mut self, context: &mut Context<T>) {
-        if context.now < self.election.campaign_at {
+        if context.now < self.election.campaign_at || !self.is_synced(context) {
             return;
         }
         self.election.campaign_at = context.now + context.jittered(context.config.heartbeat_ms);
         // A draining node stands only when nobody else has for a while: its log may be the best.
         let defers =
             context.draining && context.now - self.election.heard_leader < 4 * context.config.election_ms;
-        if self.may_campaign(context) && self.is_synced(context) && !defers {
+        if self.may_campaign(context) && !defers {
             self.step(context, raft_codec::local(MessageType::MsgHup, self.raft.id));
         }
         if context.now >= self.election.probe_at {

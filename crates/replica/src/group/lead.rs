@@ -25,6 +25,7 @@ pub(super) struct Follower {
     /// The last round that it answered.
     pub round: u64,
     pub damaged: bool,
+    pub draining: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
 }
@@ -49,6 +50,9 @@ pub(crate) struct Leadership<T> {
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
     commit_at_last_beat: u64,
+    /// The last beat at which this node's own disk was not behind the quorum's, or had moved on.
+    disk_moved_at: Millis,
+    synced_at_last_beat: u64,
 }
 
 impl<T> Leadership<T> {
@@ -69,6 +73,7 @@ impl<T> Leadership<T> {
                     heard: context.now,
                     round: 0,
                     damaged: false,
+                    draining: false,
                     keeps_up: false,
                 });
             }
@@ -124,6 +129,8 @@ impl<T> Group<T> {
                 round: 0,
                 quiet_round: None,
                 commit_at_last_beat: self.raft.raft_log.committed,
+                disk_moved_at: context.now,
+                synced_at_last_beat: 0,
             });
             leadership.set_followers(&self.record.layout, context);
             self.quiet_until = None;
@@ -209,9 +216,9 @@ impl<T> Group<T> {
         let Some(follower) = leadership.follower_mut(from) else { return false };
         follower.heard = context.now;
         match *reply {
-            RaftMessage::HeartbeatReply { round, beat, damaged } if round <= last_round => {
+            RaftMessage::HeartbeatReply { round, beat, damaged, draining } if round <= last_round => {
                 if round > follower.round {
-                    (follower.round, follower.damaged) = (round, damaged);
+                    (follower.round, follower.damaged, follower.draining) = (round, damaged, draining);
                 }
                 beat != Beat::Confirm
             }
@@ -238,15 +245,23 @@ impl<T> Group<T> {
     pub(super) fn beat(&mut self, context: &mut Context<T>) {
         let Some(leadership) = &mut self.leadership else { return };
         let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
-        if context.now.saturating_sub(heard) > 2 * context.config.election_ms {
-            tracing::warn!(group = self.id, "stepping down: no quorum answers");
+        let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);
+        if std::mem::replace(&mut leadership.synced_at_last_beat, synced) < synced || committed <= synced {
+            leadership.disk_moved_at = context.now;
+        }
+        if context.now - heard.min(leadership.disk_moved_at) > 2 * context.config.election_ms {
+            let why =
+                if heard < leadership.disk_moved_at { "no quorum answers" } else { "the disk is stuck" };
+            tracing::warn!(group = self.id, why, "stepping down");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
         }
-        let due = std::mem::replace(&mut leadership.commit_at_last_beat, self.raft.raft_log.committed);
+        let due = std::mem::replace(&mut leadership.commit_at_last_beat, committed);
         for follower in &mut leadership.followers {
             let matched = self.raft.prs().get(raft_id(follower.node)).map_or(0, |progress| progress.matched);
-            follower.keeps_up = matched >= due && context.now - follower.heard < context.config.election_ms;
+            follower.keeps_up = follower.round > 0
+                && matched >= due
+                && context.now - follower.heard < context.config.election_ms;
         }
         self.steer(context);
         self.beat_or_go_quiet(context);

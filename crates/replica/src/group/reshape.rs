@@ -75,7 +75,7 @@ impl<T> Group<T> {
         if to == context.me() {
             return Ok(());
         }
-        if !self.sound_voters(context).any(|voter| voter == to) {
+        if !self.successors(context).any(|voter| voter == to) {
             return Err(Refused::TooFewVoters);
         }
         self.wake(context);
@@ -88,9 +88,9 @@ impl<T> Group<T> {
         Ok(())
     }
 
-    /// Transfers to any sound voter. Groups choose differently, so that the load spreads.
+    /// Transfers to any fit successor. Groups choose differently, so that the load spreads.
     pub fn hand_over(&mut self, context: &mut Context<T>) {
-        let others: Vec<_> = self.sound_voters(context).filter(|&voter| voter != context.me()).collect();
+        let others: Vec<_> = self.successors(context).collect();
         if !others.is_empty() {
             let to = others[(self.id.wrapping_add(self.raft.term) % others.len() as u64) as usize];
             // A group that is busy tries again at its next beat.
@@ -147,8 +147,7 @@ impl<T> Group<T> {
                 let must_go = (is_silent || needs_repair(follower)) && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
-                (follower.keeps_up && follower.round > 0 && !needs_repair(follower))
-                    .then_some(Standing::Voter)
+                (follower.keeps_up && !needs_repair(follower)).then_some(Standing::Voter)
             };
             Some((follower.node, standing?))
         });
@@ -176,8 +175,14 @@ impl<T> Group<T> {
         }
     }
 
-    fn sound_voters(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
-        self.record.layout.voters().filter(move |&voter| self.is_sound(context, voter))
+    fn successors(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
+        let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.draining);
+        self.record.layout.voters().filter(is_staying).filter(move |&voter| self.is_sound(context, voter))
+    }
+
+    /// Whether this copy leads, and some other could.
+    pub fn can_hand_over(&self, context: &Context<T>) -> bool {
+        self.successors(context).next().is_some()
     }
 
     pub fn copies(&self, context: &Context<T>) -> Vec<CopyStatus> {

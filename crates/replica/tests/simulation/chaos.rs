@@ -2,11 +2,12 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tidewell_model::storage::{Table, View};
 use tidewell_model::{Millis, ShardId};
 use tidewell_replica::{Config, Role};
 
 use crate::cluster::{Cluster, Disk, STEP_MS, Weather, id};
-use crate::history::{SPACES, hash};
+use crate::history::{SPACES, hash, key};
 
 const STORM_MS: Millis = 60_000;
 
@@ -46,6 +47,7 @@ pub fn run(seed: u64) -> u64 {
     chaos.heal();
     chaos.cluster.weather = Weather::default();
     chaos.cluster.publish_map();
+    chaos.repair();
     chaos.cluster.check();
     chaos.cluster.history.released
 }
@@ -69,8 +71,8 @@ impl Chaos {
         let (node, other) = (cluster.rng.random_range(0..count), cluster.rng.random_range(0..count));
         match cluster.rng.random_range(0..100) {
             0..3 => cluster.crash(node),
-            3..7 => cluster.restart_with(node, cluster.nodes[node].disk.clone()),
-            7..8 => (0..count).for_each(|node| cluster.restart_with(node, cluster.nodes[node].disk.clone())),
+            3..7 => cluster.restart(node),
+            7..8 => (0..count).for_each(|node| cluster.restart(node)),
             8..11 => cluster.nodes[node].paused_until = cluster.now + cluster.rng.random_range(0..4_000),
             11..15 => cluster.isolate(node),
             15..21 => drop(cluster.cuts.insert((node, other))),
@@ -90,6 +92,18 @@ impl Chaos {
         (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
     }
 
+    /// A damaged copy is replaced only where its group can spare it, which takes a third.
+    fn repair(&mut self) {
+        self.cluster.await_that("damaged copies to be replaced", |cluster| {
+            let nodes = 0..cluster.nodes.len();
+            for route in cluster.learn_routes().iter().filter(|route| route.replicas.len() < 3) {
+                let spare = nodes.clone().map(id).find(|node| !route.replicas.contains(node)).unwrap();
+                nodes.clone().for_each(|node| _ = cluster.core(node).add_copy(route.shard, spare));
+            }
+            nodes.filter(|&node| cluster.scrub(node)).count() == 0
+        });
+    }
+
     fn change_weather(&mut self) {
         let rng = &mut self.cluster.rng;
         self.cluster.weather = Weather {
@@ -107,7 +121,8 @@ impl Chaos {
             return false;
         };
         let mut due = routes.iter().filter(|route| route.replicas.contains(&id(node)));
-        copies.iter().all(|copy| copy.role != Role::Recovering && !copy.damaged)
+        !self.cluster.scrub(node)
+            && copies.iter().all(|copy| copy.role != Role::Recovering && !copy.damaged)
             && due.all(|route| copies.iter().any(|copy| copy.group == route.shard))
     }
 
@@ -122,7 +137,7 @@ impl Chaos {
         let (cluster, backups) = (&mut self.cluster, &self.backups[node]);
         let old = if cluster.rng.random() { backups.last() } else { backups.choose(&mut cluster.rng) };
         let (old, present) = (old.unwrap().duplicate(), cluster.nodes[node].disk.clone());
-        let kind = cluster.rng.random_range(0..9);
+        let kind = cluster.rng.random_range(0..10);
         tracing::info!(node, kind, cluster.now, "harming a disk");
         match kind {
             0 => cluster.restart_with(node, Disk::default()),
@@ -137,6 +152,13 @@ impl Chaos {
                 present.log.fail_reads(true);
                 cluster.start(node);
                 present.log.fail_reads(false);
+            }
+            5 => {
+                let row = key(cluster.rng.random_range(0..SPACES), 1);
+                if present.engine.get(Table::History, &row).is_ok_and(|value| value.is_some()) {
+                    present.engine.fail_reads(Table::History, row);
+                    cluster.scrub(node);
+                }
             }
             _ => cluster.restart_with(node, old),
         }

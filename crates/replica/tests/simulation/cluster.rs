@@ -35,6 +35,7 @@ pub struct Node {
     pub disk: Disk,
     pub core: Option<Replicas<MemoryEngine, Op>>,
     pub paused_until: Millis,
+    pub disk_is_stuck: bool,
     /// When each log batch will be synced.
     syncs: VecDeque<(Millis, u64)>,
     flush_ends: Option<Millis>,
@@ -144,6 +145,11 @@ impl Cluster {
         self.nodes[node].disk = disk;
     }
 
+    pub fn restart(&mut self, node: usize) {
+        self.crash(node);
+        self.start(node);
+    }
+
     pub fn restart_with(&mut self, node: usize, disk: Disk) {
         self.crash(node);
         self.nodes[node].disk = disk;
@@ -248,7 +254,7 @@ impl Cluster {
         let _span = tracing::info_span!("node", at, now).entered();
         core.tick(now);
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
-        while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now) {
+        while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now && !node.disk_is_stuck) {
             node.disk.log.sync(token);
             core.log_synced(token);
         }

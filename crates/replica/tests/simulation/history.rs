@@ -131,6 +131,29 @@ impl Cluster {
         });
     }
 
+    /// Reads all of a node's lists, as its clients would in time, and reports failures. True if there was one.
+    pub fn scrub(&mut self, node: usize) -> bool {
+        let engine = self.nodes[node].disk.engine.clone();
+        let is_unreadable = |&space: &u64| {
+            let (start, end) = (key(space, 0), key(space, u64::MAX));
+            engine
+                .scan(
+                    Scan { table: Table::History, start: &start, end: Some(&end), reverse: false },
+                    &mut |_, _| true,
+                )
+                .is_err()
+        };
+        let unreadable: Vec<_> = (0..SPACES).filter(is_unreadable).collect();
+        for &space in &unreadable {
+            if let Some(core) = &mut self.nodes[node].core
+                && let Some(group) = core.group_of(hash(space))
+            {
+                core.report_corrupt(group);
+            }
+        }
+        !unreadable.is_empty()
+    }
+
     pub fn write_everywhere(&mut self) {
         (0..SPACES).for_each(|space| self.write(space));
     }

@@ -1,0 +1,145 @@
+//! Moves, splits and handovers.
+
+use tidewell_model::ShardId;
+use tidewell_replica::{Refused, Role};
+
+use crate::chaos::tiny;
+use crate::cluster::{Cluster, id};
+use crate::history::{SPACES, hash};
+use crate::serving::usual;
+
+impl Cluster {
+    /// Adds and then removes copies, as the control plane would.
+    pub fn set_members(&mut self, group: ShardId, wanted: &[usize]) {
+        self.await_that("the new members", |cluster| {
+            let Some(leader) = cluster.leader(group) else { return false };
+            let members = cluster.core(leader).route(group).unwrap().replicas;
+            if let Some(&missing) = wanted.iter().find(|&&node| !members.contains(&id(node))) {
+                cluster.core(leader).add_copy(group, id(missing)).ok();
+            } else if let Some(&extra) = members.iter().find(|node| !wanted.contains(&(node.0 as usize))) {
+                cluster.core(leader).remove_copy(group, extra).ok();
+            } else {
+                return cluster.is_whole();
+            }
+            false
+        });
+    }
+}
+
+#[test]
+fn a_group_of_one_serves_restarts_and_grows() {
+    let mut cluster = Cluster::new(1, 1, 2, tiny);
+    (0..5).for_each(|_| cluster.write_everywhere());
+    cluster.restart(0);
+    cluster.check();
+    cluster.nodes.resize_with(3, Default::default);
+    (1..3).for_each(|node| cluster.start(node));
+    (1..=2).for_each(|group| cluster.set_members(group, &[0, 1, 2]));
+    cluster.crash(0);
+    cluster.write_everywhere();
+}
+
+#[test]
+fn a_group_moves_to_other_nodes_and_back() {
+    let mut cluster = Cluster::new(1, 6, 1, tiny);
+    for members in [[3, 4, 5], [0, 1, 2]] {
+        cluster.write_everywhere();
+        cluster.set_members(1, &members);
+        cluster.check();
+    }
+}
+
+#[test]
+fn changes_that_would_harm_a_group_are_refused() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    assert_eq!(cluster.core(1).remove_copy(1, id(2)), Err(Refused::NotLeader));
+    assert!(matches!(cluster.core(0).split(1, 0, 2), Err(Refused::Invalid(_))));
+    cluster.crash(2);
+    cluster.run(2_000);
+    assert_eq!(cluster.core(0).remove_copy(1, id(1)), Err(Refused::TooFewVoters));
+    assert_eq!(cluster.core(0).transfer(1, id(2)), Err(Refused::TooFewVoters));
+    assert_eq!(cluster.core(0).remove_copy(1, id(2)), Ok(()));
+    assert_eq!(cluster.core(0).split(1, 5, 2), Err(Refused::Busy));
+    cluster.run(1_000);
+    assert_eq!(cluster.core(0).remove_copy(1, id(1)), Err(Refused::TooFewVoters));
+}
+
+#[test]
+fn a_split_stops_serving_the_upper_part_at_once_and_moves_no_data() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    (0..20).for_each(|_| cluster.write_everywhere());
+    assert!(cluster.begin(0, 12, true));
+    cluster.bytes_sent = 0;
+    cluster.core(0).split(1, hash(8), 2).unwrap();
+    assert!(cluster.begin(0, 7, true) && !cluster.begin(0, 8, true));
+    let gap_ms = cluster.await_that("the new group", |cluster| cluster.leader(2) == Some(0));
+    assert!(gap_ms <= 200 && cluster.bytes_sent < 2_000, "{gap_ms} ms, {} bytes", cluster.bytes_sent);
+    assert!(cluster.learn_routes().iter().all(|route| route.generation == 2));
+    assert_eq!(cluster.history.dropped, 0);
+    cluster.check();
+}
+
+#[test]
+fn a_follower_that_misses_splits_gets_every_part() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    cluster.write_everywhere();
+    cluster.crash(2);
+    for (group, space, child) in [(1, 8, 2), (2, 12, 3), (1, 4, 4)] {
+        cluster.await_that("the split", |cluster| {
+            cluster
+                .leader(group)
+                .is_some_and(|leader| cluster.core(leader).split(group, hash(space), child).is_ok())
+        });
+        (0..10).for_each(|_| cluster.write_everywhere());
+    }
+    cluster.start(2);
+    cluster.check();
+    assert_eq!(cluster.core(2).routes().count(), 4);
+}
+
+#[test]
+fn a_copy_that_was_removed_while_away_deletes_its_rows_when_it_returns() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write_everywhere();
+    cluster.run(1_000);
+    cluster.isolate(2);
+    cluster.core(0).remove_copy(1, id(2)).unwrap();
+    cluster.run(100_000);
+    assert!(!cluster.rows(2, 0).is_empty(), "silence proves nothing");
+    cluster.cuts.clear();
+    cluster.check();
+}
+
+#[test]
+fn handing_over_before_a_shutdown_drops_nothing() {
+    let mut cluster = Cluster::new(1, 3, 6, usual);
+    let begun = (0..SPACES).filter(|&space| cluster.begin(0, space, true)).count() as u64;
+    cluster.core(0).hand_over_all();
+    let took_ms = cluster.await_that("the handover", |cluster| {
+        (1..=6).all(|group| cluster.role(0, group) == Some(Role::Follower) && cluster.leader(group).is_some())
+    });
+    assert!(took_ms <= 200, "{took_ms} ms");
+    assert_eq!((cluster.history.released, cluster.history.dropped), (begun, 0));
+}
+
+#[test]
+fn nodes_that_all_shut_down_do_not_pass_leadership_around() {
+    let mut cluster = Cluster::new(1, 3, 6, usual);
+    let terms = |cluster: &mut Cluster| Vec::from_iter(cluster.core(0).routes().map(|route| route.term));
+    let before = terms(&mut cluster);
+    let took_ms = cluster.await_that("all to be ready", |cluster| {
+        (0..3).filter(|&node| cluster.core(node).hand_over_all()).count() == 3
+    });
+    assert!(took_ms <= 300, "{took_ms} ms");
+    cluster.run(5_000);
+    assert_eq!(terms(&mut cluster), before);
+}
+
+#[test]
+fn a_leader_serves_again_when_a_handover_fails() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.crash(1);
+    cluster.core(0).transfer(1, id(1)).unwrap();
+    assert_eq!(cluster.leader(1), None);
+    cluster.write(0);
+}

@@ -1,0 +1,216 @@
+//! Restarts, and disks that come back empty, old or damaged.
+
+use tidewell_model::storage::{HashRange, Table, View};
+use tidewell_replica::Role;
+
+use crate::chaos::tiny;
+use crate::cluster::{Cluster, Disk, id};
+use crate::history::{SPACES, key};
+use crate::serving::usual;
+
+/// Node 1 forgets a write that only it and node 0 had, and node 0 is away.
+fn forgetful_and_lagging_copies_must_wait(old_disk: impl Fn(&Cluster) -> Disk) {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let old = old_disk(&cluster);
+    cluster.isolate(2);
+    cluster.write(0);
+    cluster.crash(0);
+    cluster.restart_with(1, old);
+    cluster.cuts.clear();
+    cluster.run(30_000);
+    assert_eq!((cluster.leader(1), cluster.role(1, 1)), (None, Some(Role::Recovering)));
+    cluster.start(0);
+    cluster.check();
+}
+
+#[test]
+fn an_old_disk_and_a_lagging_copy_elect_nobody() {
+    forgetful_and_lagging_copies_must_wait(|cluster| cluster.nodes[1].disk.duplicate());
+}
+
+#[test]
+fn an_empty_disk_and_a_lagging_copy_elect_nobody() {
+    forgetful_and_lagging_copies_must_wait(|_| Disk::default());
+}
+
+/// After two of three nodes restart, no group may look healthy and yet serve nothing.
+#[test]
+fn every_group_serves_again_after_two_of_three_nodes_restart() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, 3, SPACES, usual);
+        cluster.write_everywhere();
+        cluster.run(seed % 2 * 3_000);
+        cluster.restart(seed as usize % 3);
+        cluster.run(seed / 2 * 10);
+        cluster.restart((seed as usize + 1) % 3);
+        cluster.run(3_000);
+        assert!(cluster.is_whole());
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_restart_of_all_nodes_with_one_empty_disk_recovers_unaided() {
+    let mut cluster = Cluster::new(1, 3, 3, tiny);
+    (0..5).for_each(|_| cluster.write_everywhere());
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.nodes[0].disk = Disk::default();
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.check();
+}
+
+fn voters(cluster: &mut Cluster) -> usize {
+    let status = cluster.leader(1).and_then(|leader| cluster.status(leader, 1));
+    status.map_or(0, |status| status.copies.iter().filter(|copy| copy.voter).count())
+}
+
+#[test]
+fn with_a_silent_voter_demoted_the_other_two_recover_without_it() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.crash(2);
+    cluster.await_that("the demotion", |cluster| voters(cluster) == 2);
+    cluster.write(0);
+    cluster.restart_with(1, Disk::default());
+    cluster.write(0);
+    (0..2).for_each(|node| cluster.restart(node));
+    cluster.write(0);
+
+    cluster.crash(1);
+    cluster.run(30_000);
+    assert_eq!(cluster.leader(1), None, "one voter must never be enough");
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.check();
+    assert_eq!(voters(&mut cluster), 3);
+}
+
+#[test]
+fn an_old_disk_cannot_revive_a_group_with_a_member_that_forgot_its_removal() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.set_members(1, &[0, 1]);
+    cluster.nodes[0].disk.engine.flush();
+    let old = cluster.nodes[0].disk.duplicate();
+    cluster.set_members(1, &[2, 3]);
+    cluster.write(0);
+    cluster.restart_with(1, Disk::default());
+    cluster.publish_map();
+    cluster.restart_with(0, old);
+    cluster.run(10_000);
+    assert_eq!((cluster.role(0, 1), cluster.role(1, 1)), (None, None));
+    cluster.check();
+}
+
+#[test]
+fn a_lost_majority_waits_for_the_operator() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write_everywhere();
+    cluster.run(1_000);
+    (0..2).for_each(|node| cluster.restart_with(node, Disk::default()));
+    (0..2).for_each(|node| cluster.found(node));
+    cluster.run(30_000);
+    assert_eq!(cluster.leader(1), None);
+    cluster.core(2).force(1, &[id(0), id(1)]).unwrap();
+    cluster.check();
+}
+
+#[test]
+fn forcing_takes_the_survivors_best_log_and_removes_copies_that_return() {
+    let mut cluster = Cluster::new(1, 5, 1, usual);
+    cluster.set_members(1, &[0, 1, 2, 3, 4]);
+    cluster.isolate(4);
+    cluster.write_everywhere();
+    cluster.run(500);
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.cuts.clear();
+    cluster.run(10_000);
+    cluster.core(4).force(1, &[id(3)]).unwrap();
+    cluster.write(0);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.check();
+    assert_eq!(cluster.learn_routes()[0].replicas, [id(3), id(4)]);
+}
+
+#[test]
+fn a_damaged_leader_hands_over_and_is_replaced() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    (0..3).for_each(|_| cluster.write_everywhere());
+    cluster.nodes[0].disk.engine.fail_reads(Table::History, key(9, 1));
+    assert!(cluster.scrub(0));
+    cluster.await_that("the repair", |cluster| !cluster.scrub(0));
+    cluster.check();
+}
+
+#[test]
+fn a_damaged_copy_is_kept_while_no_other_is_readable() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    (0..3).for_each(|_| cluster.write_everywhere());
+    cluster.run(1_000);
+    (0..3).for_each(|node| cluster.nodes[node].disk.engine.fail_reads(Table::History, key(9, 1)));
+    cluster.scrub(1);
+    for _ in 0..600 {
+        cluster.run(100);
+        assert_eq!(
+            cluster.nodes[1].disk.engine.get(Table::History, &key(15, 1)).map(|row| row.is_some()),
+            Ok(true)
+        );
+    }
+    cluster.write_everywhere();
+    assert_eq!(voters(&mut cluster), 3);
+}
+
+/// Neither a corrupt snapshot nor a map that leaves a copy out may make a node delete data.
+#[test]
+fn corrupt_snapshots_and_wrong_maps_delete_nothing() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    cluster.write_everywhere();
+    cluster.run(1_000);
+    let rows = cluster.rows(2, 3);
+    cluster.nodes[2].disk.engine.flush();
+    cluster.crash(2);
+    (0..20).for_each(|_| cluster.write_everywhere());
+    // Only chunks are this long.
+    cluster.tamper = Some(Box::new(|bytes| {
+        if bytes.len() > 1_000 {
+            *bytes = bytes.iter().zip(0..).map(|(byte, at)| byte ^ u8::from(at == 500)).collect();
+        }
+    }));
+    cluster.start(2);
+    let mut route = cluster.learn_routes().remove(0);
+    (route.generation, route.replicas) = (route.generation + 1, vec![id(0), id(1)]);
+    route.range = HashRange { first: 0, last: 1 };
+    cluster.run(10_000);
+    cluster.core(2).note_route(&route);
+    cluster.run(10_000);
+    assert_eq!((cluster.role(2, 1), cluster.rows(2, 3)), (Some(Role::Recovering), rows));
+}
+
+#[test]
+fn a_crash_at_any_point_of_a_snapshot_is_safe() {
+    for crash_after_ms in (0..400).step_by(10) {
+        let mut cluster = Cluster::new(crash_after_ms, 3, 1, tiny);
+        cluster.weather.max_sync_ms = 20;
+        cluster.crash(2);
+        (0..10).for_each(|_| cluster.write_everywhere());
+        cluster.start(2);
+        cluster.run(crash_after_ms);
+        cluster.nodes[2].disk.engine.flush();
+        cluster.restart(2);
+        cluster.check();
+    }
+}
+
+#[test]
+fn snapshots_are_throttled_and_finish_under_load() {
+    let mut cluster = Cluster::new(1, 3, 1, |config| {
+        tiny(config);
+        (config.snapshot_bytes_per_s, config.flush_bytes) = (10_000, 10_000);
+    });
+    (0..100).for_each(|_| cluster.write_everywhere());
+    let size = cluster.status(0, 1).unwrap().size_bytes;
+    cluster.restart_with(2, Disk::default());
+    let took_ms = cluster.await_that("the snapshot", |cluster| {
+        cluster.offer_write(0);
+        cluster.role(2, 1).is_some_and(|role| role != Role::Recovering)
+    });
+    assert!((size / 10..size / 4).contains(&took_ms), "{size} bytes in {took_ms} ms");
+    cluster.check();
+}
