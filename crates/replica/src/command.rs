@@ -43,7 +43,9 @@ impl Reshape {
 
 /// A new leader's first entry is empty.
 pub(crate) fn is_valid(entry: &[u8]) -> bool {
-    entry.is_empty() || Rows::of(entry).is_some_and(Rows::is_valid) || Reshape::decode(entry).is_some()
+    entry.is_empty()
+        || Rows::of(entry).is_some_and(|rows| rows.is_valid())
+        || Reshape::decode(entry).is_some()
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,9 +93,10 @@ impl<'a> Rows<'a> {
         entry.strip_prefix(&[ROWS]).map(Self)
     }
 
-    pub fn is_valid(mut self) -> bool {
-        while self.next().is_some() {}
-        self.0.is_empty()
+    pub fn is_valid(&self) -> bool {
+        let mut rest = self.clone();
+        while rest.next().is_some() {}
+        rest.0.is_empty()
     }
 }
 

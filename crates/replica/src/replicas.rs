@@ -1,6 +1,6 @@
 //! All the groups of one process, as its driver sees them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use crate::context::{Context, Offspring};
 use crate::group::Group;
-use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
+use crate::layout::{Contents, Layout, MAX_MEMBERS, Record, Standing, decode_stored};
 use crate::peers::PeerChange;
 use crate::sources::Sources;
 use crate::wire::{self, Answer, Message};
@@ -296,7 +296,7 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn status(&self) -> Vec<GroupStatus> {
-        let status = |(&id, group): (&ShardId, &Box<Group<T>>)| GroupStatus {
+        let status = |id, group: &Group<T>| GroupStatus {
             group: id,
             role: group.role(self.context.me()),
             route: group.route(),
@@ -308,7 +308,11 @@ impl<E: Engine, T> Replicas<E, T> {
                 .map_or(0, |range| self.engine.size(range)),
             copies: group.copies(&self.context),
         };
-        self.groups.iter().filter(|(_, group)| !group.is_dormant()).map(status).collect()
+        self.groups
+            .iter()
+            .filter(|(_, group)| !group.is_dormant())
+            .map(|(&id, group)| status(id, group))
+            .collect()
     }
 
     /// To be given every route of the cluster's map: the saved one before the first message, and each
@@ -355,13 +359,10 @@ impl<E: Engine, T> Replicas<E, T> {
     /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
-        let nodes: std::collections::BTreeSet<_> =
-            survivors.iter().copied().chain([self.context.me()]).collect();
+        let nodes: BTreeSet<_> = survivors.iter().copied().chain([self.context.me()]).collect();
         match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
             None => Err(Refused::Invalid("this node has no copy of the group")),
-            Some(_) if nodes.len() > crate::layout::MAX_MEMBERS => {
-                Err(Refused::Invalid("too many survivors"))
-            }
+            Some(_) if nodes.len() > MAX_MEMBERS => Err(Refused::Invalid("too many survivors")),
             Some(group) if group.is_rewriting() => Err(Refused::Busy),
             Some(group) => {
                 group.force(&mut self.context, &Vec::from_iter(nodes));

@@ -161,7 +161,7 @@ impl Driver {
             Input::WriteFailed(error) => return Err(error),
             Input::ReadError(hash, error) => self.host.on_read_error(hash, &error),
             Input::HttpDone(ticket, result) => self.host.on_http(ticket, result),
-            Input::HandOver => self.host.replicas().hand_over_all(),
+            Input::HandOver => _ = self.host.replicas().hand_over_all(),
         }
         Ok(())
     }

@@ -80,7 +80,7 @@ impl<T> Group<T> {
         let is_same_state = *install.applied.get_or_insert(chunk.record.applied) == chunk.record.applied;
         let territory = Territory::of(self.id, chunk.record.layout.range);
         let is_inside = Rows::of(&chunk.rows).is_some_and(|mut rows| {
-            rows.clone().is_valid() && rows.all(|row| territory.contains(row.table, row.key))
+            rows.is_valid() && rows.all(|row| territory.contains(row.table, row.key))
         });
         if is_taken || !is_same_state || !is_inside || !self.can_install(&chunk.record) {
             return self.retry_recovery(context);

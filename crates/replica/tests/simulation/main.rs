@@ -24,7 +24,7 @@ fn storms_lose_nothing_and_heal() {
     }
     let range = std::env::var("SEEDS").unwrap_or("0..150".into());
     let (start, end) = range.split_once("..").expect("SEEDS=start..end");
-    let seeds = parking_lot::Mutex::new((start.parse().unwrap()..end.parse().unwrap()));
+    let seeds = parking_lot::Mutex::new(start.parse().unwrap()..end.parse().unwrap());
     let (failed, released) = (parking_lot::Mutex::new(Vec::new()), AtomicU64::new(0));
     let work = || {
         while let Some(seed) = { seeds.lock().next() } {

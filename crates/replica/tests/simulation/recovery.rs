@@ -205,7 +205,8 @@ fn snapshots_are_throttled_and_finish_under_load() {
         (config.snapshot_bytes_per_s, config.flush_bytes) = (10_000, 10_000);
     });
     (0..100).for_each(|_| cluster.write_everywhere());
-    let size = cluster.status(0, 1).unwrap().size_bytes;
+    let rows = (0..SPACES).flat_map(|space| cluster.rows(0, space));
+    let size: u64 = rows.map(|((_, key), value)| (key.len() + value.len()) as u64).sum();
     cluster.restart_with(2, Disk::default());
     let took_ms = cluster.await_that("the snapshot", |cluster| {
         cluster.offer_write(0);
