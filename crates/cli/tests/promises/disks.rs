@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewell_lab::chaos::{Damage, Fault, until};
+use tokio::time::sleep;
 
 use crate::under_load::{Scene, keeps_every_promise};
 
-/// Only the leader and one follower hold the newest writes. The leader's disk is then damaged, and all
-/// start again at once, so that the damaged copy and the one that lags could make a majority.
+const TIME_TO_ELECT: Duration = Duration::from_secs(4);
+
+/// Only the leader and one follower hold the newest writes. The leader's disk is then damaged, and it
+/// starts again with only the copy that lags. The two make a majority, and must not act on it.
 async fn damage_the_leader_while_a_follower_lags(scene: &mut Scene<'_>, damage: Damage) -> Result<()> {
     let status = scene.busy_space().await?;
     let follower = status.replicas.iter().find(|&store| *store != status.leader).unwrap();
@@ -17,6 +20,8 @@ async fn damage_the_leader_while_a_follower_lags(scene: &mut Scene<'_>, damage: 
     scene.make_headway().await?;
     scene.injector.cluster.kill_all()?;
     scene.injector.damage(&status.leader, damage)?;
+    [&status.leader, follower].into_iter().try_for_each(|store| scene.injector.cluster.restart(store))?;
+    sleep(TIME_TO_ELECT).await;
     scene.injector.cluster.restart_killed()?;
     scene.injector.wait_until_whole().await?;
     scene.make_headway().await

@@ -1,8 +1,9 @@
-//! A lease that moves while its old holder still has effects to deliver.
+//! Executors and leaders that wake from a pause and do not know that they have been replaced.
 
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use serde_json::json;
 use tidewell_lab::chaos::{Links, until};
 use tidewell_lab::client::Client;
@@ -68,6 +69,35 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
         let sent = send(&target).await?;
         source.log("main").await?;
         assert_eq!(target.log("main").await?, json!((0..sent).collect::<Vec<_>>()));
+        Ok(())
+    });
+}
+
+/// The reads wait in the old leader's sockets, and it has heard nothing of its successor when it wakes.
+#[test]
+fn a_replaced_leader_answers_no_read_from_its_old_state() {
+    with_cluster(async |cluster| {
+        let links = Links::interpose(cluster).await?;
+        let everyone = Client::new(&cluster.urls(), &cluster.token)?;
+        everyone.commit("quiet", &json!({ "set": { "doc": "old" } }), "first").await?;
+        let leader = everyone.status("quiet").await?.leader;
+        let (old, others): (Vec<_>, Vec<_>) = cluster.nodes.iter().partition(|node| node.name == leader);
+        let at_old = Client::new(&[&old[0].url], &cluster.token)?;
+        let read_all = || try_join_all((0..20).map(|_| at_old.get("quiet", "doc")));
+        assert_eq!(read_all().await?, ["old"; 20]);
+
+        cluster.pause(&leader);
+        links.cut(&others.iter().map(|node| (node.name.clone(), leader.clone())).collect::<Vec<_>>());
+        let at_others =
+            Client::new(&others.iter().map(|node| &node.url).collect::<Vec<_>>(), &cluster.token)?;
+        at_others.commit("quiet", &json!({ "set": { "doc": "new" } }), "second").await?;
+        let (seen, ()) = tokio::join!(read_all(), async {
+            sleep(PAUSE / 10).await;
+            cluster.resume(&leader);
+            sleep(PAUSE).await;
+            links.heal();
+        });
+        assert_eq!(seen?, ["new"; 20]);
         Ok(())
     });
 }
