@@ -64,8 +64,8 @@ pub trait View {
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError>;
 }
 
-/// A leader's view: applied state under its own pending writes. All that is written between two
-/// flushes of the replica goes into one log entry, so it commits whole or not at all.
+/// A leader's view: applied state under its own pending writes. All that is written through one
+/// of these goes into one log entry, so it commits whole or not at all, and never before earlier writes.
 pub trait Txn: View {
     fn put(&mut self, table: Table, key: Bytes, value: Bytes);
     fn delete(&mut self, table: Table, key: Bytes);

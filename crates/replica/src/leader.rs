@@ -12,6 +12,9 @@ const MAX_HELD: usize = 1 << 16;
 
 /// Applied state under this leader's pending writes. What is read may never commit, and this node may
 /// have been deposed, so nothing that rests on it may leave except through [`Leader::hold`].
+///
+/// All that is written through one handle commits whole or not at all, and in order. Take a new one for
+/// each request: its writes must fit in one message between nodes, with 5 MiB to spare.
 pub struct Leader<'a, E, T> {
     pub(crate) group: ShardId,
     pub(crate) range: HashRange,

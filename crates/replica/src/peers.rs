@@ -8,7 +8,7 @@ use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use crate::wire::{self, Message};
 
 /// An envelope of this size takes no more messages.
-const FULL_ENVELOPE_BYTES: usize = 4 << 20;
+const FULL_ENVELOPE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {

@@ -242,6 +242,7 @@ impl<E: Engine, T> Replicas<E, T> {
     pub fn leader(&mut self, id: ShardId) -> Option<Leader<'_, E, T>> {
         let group = self.groups.get_mut(&id)?;
         let range = group.serving()?.serving?;
+        group.propose_if_full(&mut self.context);
         group.mark_dirty(&mut self.context);
         let max_pending_bytes = self.context.config.pending_bytes;
         Some(Leader {

@@ -17,6 +17,8 @@ use crate::{Event, raft_codec};
 
 /// With this many entries of writes in flight, further writes gather in one.
 const MAX_ENTRIES_IN_FLIGHT: usize = 16;
+/// An entry of this size takes the writes of no further handle, so that it always fits in a message.
+const FULL_ENTRY_BYTES: usize = 2 << 20;
 
 pub(super) struct Follower {
     pub node: NodeId,
@@ -144,13 +146,22 @@ impl<T> Group<T> {
         }
     }
 
+    pub fn propose_if_full(&mut self, context: &mut Context<T>) {
+        if self
+            .leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.pending.open_bytes() >= FULL_ENTRY_BYTES)
+        {
+            self.propose_writes(context, true);
+        }
+    }
+
     /// Makes one entry of what was written since the last, and gates what was held.
     pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
         let last = self.log().last().index;
         let Some(Leadership { pending, holds, round, .. }) = &mut self.leadership else { return };
         if pending.open_bytes() > 0 {
-            let is_full = pending.open_bytes() >= context.config.pending_bytes;
-            if must || is_full || pending.sealed_count() < MAX_ENTRIES_IN_FLIGHT {
+            if must || pending.sealed_count() < MAX_ENTRIES_IN_FLIGHT {
                 holds.gate(last, None);
                 let data = pending.seal(last + 1);
                 self.propose(context, data);

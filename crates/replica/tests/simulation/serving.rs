@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::limits::MESSAGE_BYTES;
 use tidewell_model::storage::{HashRange, Table, Txn, View};
 
 use crate::chaos::tiny;
@@ -115,6 +116,19 @@ fn writes_to_many_groups_share_messages_and_syncs() {
     assert_eq!(cluster.log_batches, 3);
     // Two appends, two replies, and perhaps the heartbeats between each pair of nodes.
     assert!(cluster.messages_sent <= 4 + 6, "{}", cluster.messages_sent);
+}
+
+#[test]
+fn many_large_writes_between_two_flushes_still_fit_in_messages() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.tamper = Some(Box::new(|envelope| assert!(envelope.len() < MESSAGE_BYTES)));
+    let value = Bytes::from(vec![7; 1 << 20]);
+    for (request, mebibytes) in [1, 55, 1, 20].into_iter().enumerate() {
+        let mut leader = cluster.core(0).leader(1).unwrap();
+        (0..mebibytes).for_each(|n| leader.put(Table::Data, key(request as u64, n), value.clone()));
+    }
+    cluster.check();
+    assert_eq!(cluster.nodes[2].disk.engine.get(Table::Data, &key(1, 54)), Ok(Some(value)));
 }
 
 /// Idle replicas must not burn the processor or the network.
