@@ -1,7 +1,8 @@
 //! Calls to shard leaders, with routing, timeouts and safe retries. Gateways and executors share it.
 //!
 //! A request that is not repeatable is sent again only after a node has said that it did nothing.
-//! Each attempt has its own id, so such an answer cannot be taken for a later attempt's.
+//! Each attempt has its own id, so such an answer cannot be taken for a later attempt's. A response
+//! counts whichever attempt it is for, so a leader that is slower than the timeout still gets through.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,8 @@ use crate::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, SpaceHas
 const ATTEMPT_TIMEOUT: Millis = 700;
 const MAX_TIMEOUTS_COUNTED: u32 = 4;
 const MAX_BACKOFF: Millis = 100;
+/// The low bits of an id's number count a call's attempts, and the rest count the calls.
+const ATTEMPT_BITS: u32 = 16;
 
 /// A call that never gives up.
 pub const FOREVER: Millis = Millis::MAX;
@@ -62,6 +65,7 @@ impl Call {
 
 #[derive(Debug)]
 struct Pending<T> {
+    number: u64,
     call: Call,
     token: T,
     deadline: Millis,
@@ -70,6 +74,12 @@ struct Pending<T> {
     wake_at: Millis,
     attempts: u32,
     timeouts: u32,
+}
+
+impl<T> Pending<T> {
+    fn attempt_number(&self) -> u64 {
+        (self.number << ATTEMPT_BITS) | (u64::from(self.attempts) % (1 << ATTEMPT_BITS))
+    }
 }
 
 /// `T` is the caller's own note of what a call is for.
@@ -111,9 +121,11 @@ impl<T> Caller<T> {
 
     /// Starts a call, which ends with `Unavailable` if no attempt has succeeded by `deadline`.
     pub fn call(&mut self, now: Millis, call: Call, deadline: Millis, token: T) {
+        self.next_number += 1;
+        let number = self.next_number;
         self.send(
             now,
-            Pending { call, token, deadline, sent_to: None, wake_at: now, attempts: 0, timeouts: 0 },
+            Pending { number, call, token, deadline, sent_to: None, wake_at: now, attempts: 0, timeouts: 0 },
         );
     }
 
@@ -132,7 +144,13 @@ impl<T> Caller<T> {
         if (id.boot, id.lane) != (self.boot, self.lane) {
             return;
         }
-        let Some(pending) = self.take(id.number) else { return };
+        let number = id.number >> ATTEMPT_BITS;
+        let is_awaited =
+            |pending: &Pending<T>| pending.sent_to.is_some() && pending.attempt_number() == id.number;
+        if result.is_err() && !self.pending.get(&number).is_some_and(is_awaited) {
+            return;
+        }
+        let Some(pending) = self.take(number) else { return };
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
@@ -186,7 +204,7 @@ impl<T> Caller<T> {
         pending.wake_at = if only_chance { pending.deadline } else { now + wait + timeout };
         pending.sent_to = Some(target);
         pending.attempts += 1;
-        let id = CallId { boot: self.boot, lane: self.lane, number: self.next_number };
+        let id = CallId { boot: self.boot, lane: self.lane, number: pending.attempt_number() };
         self.outgoing.push((target, pending.call.message(id)));
         self.put(pending);
     }
@@ -219,9 +237,8 @@ impl<T> Caller<T> {
     }
 
     fn put(&mut self, pending: Pending<T>) {
-        self.wakes.insert((pending.wake_at, self.next_number));
-        self.pending.insert(self.next_number, pending);
-        self.next_number += 1;
+        self.wakes.insert((pending.wake_at, pending.number));
+        self.pending.insert(pending.number, pending);
     }
 
     fn take(&mut self, number: u64) -> Option<Pending<T>> {

@@ -1,0 +1,77 @@
+use tidewell_model::caller::{Call, Caller, FOREVER};
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{ErrorCode, Json, Message, Millis, NodeId};
+
+fn route(term: u64, leader: u64) -> Route {
+    let replicas = [1, 2, 3].map(NodeId).into();
+    Route { shard: 1, range: HashRange::ALL, generation: 0, replicas, term, leader: Some(NodeId(leader)) }
+}
+
+fn posting(key: Option<&str>, deadline: Millis) -> Caller<()> {
+    let mut caller = Caller::new(7, 0);
+    caller.learn(&route(1, 1));
+    let name = || "a".parse().unwrap();
+    let (user, key) = ("u".into(), key.map(Into::into));
+    let post = Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 0 };
+    caller.call(0, Call::Space(name(), post), deadline, ());
+    caller
+}
+
+fn sent(caller: &mut Caller<()>) -> Vec<(u64, CallId)> {
+    let calls = caller.outgoing.drain(..).map(|(to, message)| match message {
+        Message::Call { id, .. } => (to.0, id),
+        other => panic!("{other:?}"),
+    });
+    calls.collect()
+}
+
+fn tick_until(caller: &mut Caller<()>, end: Millis) {
+    (0..=end).step_by(10).for_each(|now| caller.tick(now));
+}
+
+#[test]
+fn a_post_without_a_key_is_never_sent_twice_into_silence() {
+    let mut caller = posting(None, 5_000);
+    tick_until(&mut caller, 6_000);
+    assert_eq!(sent(&mut caller).len(), 1);
+    assert_eq!(caller.finished[0].1.as_ref().unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[test]
+fn a_redirect_is_followed_once_even_if_it_arrives_twice() {
+    let mut caller = posting(None, 5_000);
+    let (_, first) = sent(&mut caller)[0];
+    for _ in 0..2 {
+        caller.on_reply(1, first, Err(Refusal::Elsewhere(Some(route(2, 3)))));
+    }
+    tick_until(&mut caller, 600);
+    assert_eq!(sent(&mut caller).iter().map(|(to, _)| *to).collect::<Vec<_>>(), [3]);
+}
+
+#[test]
+fn a_post_with_a_key_goes_round_the_copies() {
+    let mut caller = posting(Some("k"), FOREVER);
+    tick_until(&mut caller, 6_000);
+    assert_eq!(sent(&mut caller).iter().map(|(to, _)| *to).collect::<Vec<_>>(), [1, 2, 3, 1]);
+}
+
+#[test]
+fn a_response_that_comes_after_its_timeout_still_counts() {
+    let mut caller = posting(Some("k"), FOREVER);
+    tick_until(&mut caller, 3_000);
+    let (_, first) = sent(&mut caller)[0];
+    caller.on_reply(3_000, first, Ok(Response::Done));
+    assert_eq!(caller.finished, [((), Ok(Response::Done))]);
+    assert_eq!(caller.in_flight(), 0);
+}
+
+#[test]
+fn a_reply_to_an_earlier_start_is_ignored() {
+    let mut caller = posting(Some("k"), FOREVER);
+    let (_, id) = sent(&mut caller)[0];
+    caller.on_reply(1, CallId { boot: 6, ..id }, Ok(Response::Done));
+    assert!(caller.finished.is_empty());
+}
