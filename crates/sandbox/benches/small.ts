@@ -1,5 +1,5 @@
 // About 2 KB: three reads, one write and one effect.
-import { program } from "tidewell";
+import { type Context, program } from "tidewell";
 
 const VARIANT = 0;
 const STATES = ["draft", "submitted", "approved", "refused", "paid"] as const;
@@ -14,10 +14,10 @@ function mix(digest: number, token: number): number {
 function nextState(state: State | undefined, amount: number, limit: number): State {
   if (state === undefined || state === "paid" || state === "refused") return "draft";
   if (state === "submitted" && amount > limit) return "refused";
-  return STATES[STATES.indexOf(state) + 1];
+  return STATES[STATES.indexOf(state) + 1] as State;
 }
 
-function load(ctx: any, id: string): Request {
+function load(ctx: Context, id: string): Request {
   const found = ctx.get(id);
   if (!found) throw new Error(`${id} is missing`);
   return found;
@@ -44,7 +44,7 @@ export default program({
     },
     edit(ctx, { token }: { token: number }) {
       const board = load(ctx, "board");
-      board.notes[token % board.notes.length].votes += 1;
+      (board.notes[token % board.notes.length] as Note).votes += 1;
       ctx.set("board", board);
     },
     review(ctx) {

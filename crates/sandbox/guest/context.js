@@ -2,9 +2,11 @@
 
 /** An object of options, refused if it has a key that would be ignored. */
 function options(given, method, known) {
-  if (typeof given !== "object" || given === null) throw new TypeError(`the options of ${method} must be an object`);
+  if (typeof given !== "object" || given === null)
+    throw new TypeError(`the options of ${method} must be an object`);
   for (const key in given) {
-    if (!known.includes(key)) throw new TypeError(`${method} has no option "${key}"; it has ${known.join(", ")}`);
+    if (!known.includes(key))
+      throw new TypeError(`${method} has no option "${key}"; it has ${known.join(", ")}`);
   }
   return given;
 }
@@ -27,10 +29,16 @@ class Secret {
   }
 }
 
-const [askSpace, askProgram, askConfig, askEvent, getMany, list, nextId, nextValue, send, request] = [
-  Call.Space, Call.Program, Call.Config, Call.Event, Call.GetMany, Call.List, Call.NextId, Call.NextValue,
-  Call.Send, Call.Request,
-].map(host);
+const askSpace = host(Call.Space);
+const askProgram = host(Call.Program);
+const askConfig = host(Call.Config);
+const askEvent = host(Call.Event);
+const getMany = host(Call.GetMany);
+const list = host(Call.List);
+const nextId = host(Call.NextId);
+const nextValue = host(Call.NextValue);
+const send = host(Call.Send);
+const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
 const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
 const REQUEST_OPTIONS = ["method", "headers", "body", "replyTo", "context"];
@@ -76,7 +84,9 @@ const ctx = {
   request(url, given = {}) {
     const { method, headers, body, replyTo, context } = options(given, "ctx.request", REQUEST_OPTIONS);
     const pairs = Symbol.iterator in (headers ?? {}) ? [...headers] : Object.entries(headers ?? {});
-    const passed = pairs.filter((pair) => pair[1] !== undefined).flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
+    const passed = pairs
+      .filter((pair) => pair[1] !== undefined)
+      .flatMap((pair) => [pair[0], Secret.pass(pair[1])]);
     request(Secret.pass(url), method, passed, body, replyTo, context);
   },
   secret: (name) => new Secret(name),

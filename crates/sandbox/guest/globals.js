@@ -32,7 +32,8 @@ function show(value, depth = 0) {
   if (typeof value !== "object" || value === null) return String(value);
   if (value instanceof Error || value instanceof RegExp) return String(value);
   if (value instanceof EngineDate) return String(value.toJSON());
-  if (value instanceof Map || value instanceof Set) return value[Symbol.toStringTag] + show([...value], depth);
+  if (value instanceof Map || value instanceof Set)
+    return value[Symbol.toStringTag] + show([...value], depth);
   if (depth >= 4) return Array.isArray(value) ? "[...]" : "{...}";
   const some = (items, each) => items.slice(0, 30).map(each).join(",") + (items.length > 30 ? ",..." : "");
   if (Array.isArray(value)) return `[${some(value, (item) => show(item, depth + 1))}]`;
@@ -40,7 +41,10 @@ function show(value, depth = 0) {
 }
 
 const log = host(Call.Log);
-const logger = (level) => (...values) => log(level, values.map((value) => show(value)).join(" ").toWellFormed());
+const line = (values) => values.map((value) => show(value)).join(" ");
+function logger(level) {
+  return (...values) => log(level, line(values).toWellFormed());
+}
 const console = {
   debug: logger("debug"),
   trace: logger("debug"),
@@ -54,16 +58,18 @@ const console = {
 };
 
 function clone(value, copies) {
-  if (typeof value === "function" || typeof value === "symbol") throw new TypeError(`cannot clone a ${typeof value}`);
+  if (typeof value === "function" || typeof value === "symbol")
+    throw new TypeError(`cannot clone a ${typeof value}`);
   if (typeof value !== "object" || value === null) return value;
   if (copies.has(value)) return copies.get(value);
   if (value instanceof EngineDate || value instanceof RegExp || ArrayBuffer.isView(value)) {
     return new value.constructor(value);
   }
-  const copy = value instanceof Map ? new Map() : value instanceof Set ? new Set() : Array.isArray(value) ? [] : {};
+  const copy = new ([Map, Set, Array].find((kind) => value instanceof kind) ?? Object)();
   copies.set(value, copy);
-  if (value instanceof Map) value.forEach((item, key) => copy.set(clone(key, copies), clone(item, copies)));
-  if (value instanceof Set) value.forEach((item) => copy.add(clone(item, copies)));
+  if (value instanceof Map)
+    for (const [key, item] of value) copy.set(clone(key, copies), clone(item, copies));
+  if (value instanceof Set) for (const item of value) copy.add(clone(item, copies));
   for (const key of Object.keys(value)) {
     const item = clone(value[key], copies);
     Object.defineProperty(copy, key, { value: item, writable: true, enumerable: true, configurable: true });

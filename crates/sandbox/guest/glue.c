@@ -1,8 +1,6 @@
 // The guest's entry points, and its one way out. The engine is included, not linked, because moving
 // values quickly needs its internals.
 
-// Selects a plain switch for the interpreter. WebAssembly has no computed goto, and emulates it slowly.
-#define EMSCRIPTEN
 #include "quickjs.h"
 
 // The engine has data properties whose value is made on first use, and no free kind of them. This
@@ -19,6 +17,9 @@ static JSContext *ctx;
 
 // Tells a view's number from the engine's own small ones.
 #define VIEW_BIT 0x80000000u
+
+// Kept from programs, for frames that the engine does not check and for reporting an error.
+#define STACK_RESERVE (64 * 1024)
 
 static JSValue checked(JSValue value);
 
@@ -89,6 +90,8 @@ static JSValue bind_call(JSContext *realm, JSValueConst this, int count, JSValue
 static JSValue checked(JSValue value) {
     if (!JS_IsException(value)) return value;
     JSValue error = JS_GetException(ctx);
+    // The stack may be what ran out.
+    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE / 2);
     JS_Call(ctx, hooks[HookFail], JS_UNDEFINED, 1, vc(&error));
     __builtin_trap();
 }
@@ -142,7 +145,7 @@ static void make_room(void) {
 // Runs once, at build time.
 EXPORT(initialize) {
     rt = JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
-    JS_SetMaxStackSize(rt, STACK_BYTES - 64 * 1024);
+    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE);
     ctx = JS_NewContextRaw(rt);
     JS_AddIntrinsicBaseObjects(ctx);
     JS_AddIntrinsicDate(ctx);

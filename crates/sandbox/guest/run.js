@@ -1,6 +1,9 @@
 // The course of a run, as hooks that glue.c calls.
 
-const [begin, returnValue, threw, noHandler] = [Call.Begin, Call.Return, Call.Threw, Call.NoHandler].map(host);
+const begin = host(Call.Begin);
+const returnValue = host(Call.Return);
+const threw = host(Call.Threw);
+const noHandler = host(Call.NoHandler);
 const { apply } = Reflect;
 /** The host names a section by its place here. */
 const SECTIONS = ["on", "derive", "onChange"];

@@ -79,3 +79,27 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn it_wakes_for_each_run_and_sleeps_after_it() {
+        let ticker = Ticker::start(&Engine::default()).unwrap();
+        let wait_until_asleep_is = |expected| {
+            let start = Instant::now();
+            while ticker.state.asleep.load(SeqCst) != expected {
+                assert!(start.elapsed() < Duration::from_secs(30));
+                thread::yield_now();
+            }
+        };
+        let flag = ticker.new_flag();
+        for _ in 0..20 {
+            wait_until_asleep_is(true);
+            ticker.during(&flag, || wait_until_asleep_is(false));
+        }
+    }
+}

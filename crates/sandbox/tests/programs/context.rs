@@ -237,3 +237,11 @@ fn errors_point_at_the_sources_own_lines() {
         error.stack.as_ref().unwrap().lines().map(|frame| frame.rsplit_once(':').unwrap().0).collect();
     assert_eq!(lines, ["    at inner (program.ts:7", "    at go (program.ts:10"]);
 }
+
+#[test]
+fn structured_clone_copies_deeply_and_keeps_cycles() {
+    let body = "const a = { at: new Date(5), m: new Map([[1, new Set([2])]]), list: [1] }; a.self = a;
+        const b = structuredClone(a); a.list.push(2); a.m.get(1).clear();
+        return [b.self === b, b.at.getTime(), [...b.m.get(1)], b.list]";
+    assert_eq!(Space::new().result(body), "[true,5,[2],[1]]");
+}

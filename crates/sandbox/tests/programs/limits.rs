@@ -64,6 +64,7 @@ fn deep_recursion_fails_the_run_alone() {
     let mut space = Space::new();
     for body in [
         "(function down() { down() })()",
+        "return (async function down() { await down() })()",
         "const o = { get a() { return this.a } }; o.a",
         "const o = { toJSON() { ctx.set('a', o) } }; ctx.set('a', o)",
         "JSON.parse('['.repeat(1e6))",

@@ -1,0 +1,61 @@
+# A clean state for each run
+
+No run may see what an earlier one did, even in the same program, and even if that one took over the engine
+through a bug in its C. Throw-away trials made before the first line put a fresh instance at 107–184 µs a
+run, against a budget of 40.
+
+## Options
+
+Commit 838bb2b has all of these behind `TIDEWELL_CLEAN_STATE`. All but `cards` were built with
+`TIDEWELL_NO_BARRIER=1`, so they do not pay for its barrier.
+
+| Name | How | Holds against a subverted engine |
+|---|---|---|
+| `fresh` | A new instance from wasmtime's pool; its pages go back to the kernel. | Yes |
+| `fresh-resident` | The same, with wasmtime copying back the pages that `PAGEMAP_SCAN` reports. Needs Linux 6.7. | Yes |
+| `copy-all` | Copy back all 3 MiB. | Yes |
+| `copy-heap` | Copy back the data and the used heap. | No: the stack and the free memory keep what was there. |
+| `keep` | One instance for each source, never reset. | No |
+| `cards` | The build adds a store after every store, marking its 256-byte card. Copy back the marked cards. | Yes |
+
+`keep` is only a bound on what code proved stateless could gain. We did not build the proof: any
+`object[key] = value` may reach a prototype, so few real programs would pass.
+
+## Figures
+
+`cargo bench -p tidewell-sandbox`, in µs of CPU time for a run, on a 32-core EPYC VM that other work kept at
+a load of 60–120. Each cell is the best 20 ms round, then the range of the medians of three executions.
+
+| | Small run, 1 source | 5,000 sources | 5,000 sources, 8 threads | Tiny derived value | Loop of 10,000 turns |
+|---|---|---|---|---|---|
+| `fresh` | 165; 171–223 | 158; 162–232 | 176; 510–686 | 155; 160–213 | 1,648 |
+| `fresh-resident` | 40; 41–47 | 43; 45–49 | 31; 54–66 | 18; 19–21 | 1,491 |
+| `copy-all` | 88; 108–124 | 91; 94–127 | 90; 104–118 | 82; 89–98 | 1,527 |
+| `copy-heap` | 23; 29–34 | 26; 37–42 | 25; 31–37 | 13; 14–17 | 1,454 |
+| `keep` | 14; 15–20 | 48; 49–65 | not run | 5; 6–8 | 1,419 |
+| `cards` | 17; 18–23 | 19; 19–30 | 19; 25–30 | 7; 8–13 | 1,539 |
+
+`keep` on 8 threads would need 40,000 instances of 4 GiB of address space each, more than a process has.
+
+## The choice
+
+`cards` is the fastest that is sound, and makes no system call. It even beats never resetting once sources
+rotate, presumably because one instance stays in the CPU's caches and 5,000 do not. We had guessed that the
+barrier would slow the interpreter by 15–25%. The best rounds put it at 6%.
+
+The card table lies in the guest's own memory, which saves a second base register. A subverted engine could
+write to it, but that marks one of the table's own cards, and the lowest marks itself; an instance with such
+a mark is thrown away. The build refuses a module that could change any state other than its memory and
+stack pointer. In the early trials a trapped instance broke after 133 reuses; a test now traps one a
+thousand times.
+
+## Snapshots of modules
+
+The cards that evaluating a module marks are also a snapshot of it: 16 KB for a 2 KB program, shared by all
+threads. A run copies that in, and neither reads bytecode nor runs top-level code. The snapshot is taken only
+if the evaluation made no call to the host, so it cannot hold anything of a space. With 5,000 sources the
+benchmark's process holds 137 MiB, sources and maps included.
+
+Restoring a snapshot that is not in the CPU's cache is now the largest single cost of a tiny run, 16% in a
+profile. The engine's arenas and tables are laid out at build time to keep snapshots and marks together.
+We could not measure a gain from that: time was within the noise, and the process held 133 MiB before it.
