@@ -142,13 +142,12 @@ impl Args {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("{}, seed {seed}", self.workload.name());
         let cores = Cores::for_generator(self.generator_cores.as_ref(), self.server_cores.as_ref())?;
-        let files = raise_file_limit()?;
+        let connections = make_room_for_connections()?;
         let cluster = self.url.is_empty().then(|| self.start_cluster()).transpose()?;
         let (urls, token, nodes) = match &cluster {
             Some(cluster) => (cluster.urls(), &cluster.token, cluster.nodes.clone()),
             None => (self.url.clone(), self.token.as_ref().context("--url needs --token")?, Vec::new()),
         };
-        let connections = CONNECTIONS.min(files.saturating_sub(SPARE_FILES)) as usize;
         let limits = Limits { connections_per_node: (connections / urls.len()).max(1), ..Limits::default() };
         let client = Client::with_limits(&urls, token, limits)?;
 
@@ -156,7 +155,7 @@ impl Args {
         let threads = cores.count().min(GENERATOR_THREADS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-        let report = runtime.block_on(self.drive(client, seed, &nodes, threads));
+        let report = runtime.block_on(self.drive(client, seed, &nodes, threads, connections));
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
@@ -181,6 +180,7 @@ impl Args {
         seed: u64,
         nodes: &[Node],
         generator_cores: usize,
+        connections: usize,
     ) -> Result<Report> {
         let mut service = None;
         let workload: Arc<dyn Workload> = match self.workload {
@@ -222,6 +222,7 @@ impl Args {
             size,
             pinned_cores: self.server_cores.as_ref().map(Cores::count),
             generator_cores,
+            connections,
             uncached_share: service.map(|service| service.uncached_share()),
             stages,
         })
@@ -267,9 +268,12 @@ async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64
     Ok([before, burst?, during?])
 }
 
-/// Returns the new limit, which a cluster that is started afterwards inherits.
-fn raise_file_limit() -> Result<u64> {
+/// Raises the limit on open files, and returns how many connections it allows.
+fn make_room_for_connections() -> Result<usize> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.unwrap_or(u64::MAX))
+    let files = maximum.unwrap_or(u64::MAX).min(CONNECTIONS + SPARE_FILES);
+    // The kernel stalls a threaded process each time its table of files doubles, so grow it now.
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files as i32 - 1)?;
+    Ok(files.saturating_sub(SPARE_FILES) as usize)
 }

@@ -92,7 +92,13 @@ impl Run {
         tally.error.map_or(Ok(()), Err)?;
         let drained = if any_refused { Instant::now() } else { tally.last_answer.unwrap_or(start) };
         let drained_seconds = drained.saturating_duration_since(flight.window_start).as_secs_f64();
-        Ok(Stage { name: flight.plan.name.clone(), rate: flight.plan.rate, drained_seconds, ..tally.stage })
+        Ok(Stage {
+            name: flight.plan.name.clone(),
+            rate: flight.plan.rate,
+            burst: flight.plan.even,
+            drained_seconds,
+            ..tally.stage
+        })
     }
 
     fn pace(self: Arc<Self>, flight: &Arc<Flight>, start: Instant) {

@@ -137,6 +137,7 @@ impl Flight {
         let mut tally = self.tally.lock();
         tally.unanswered += u64::from(op.kind == Kind::Event);
         if self.is_measured(due) {
+            tally.stage.most_unanswered = tally.stage.most_unanswered.max(tally.unanswered);
             tally.stage.lag.record(due.elapsed());
         }
     }

@@ -27,7 +27,8 @@ impl Progress {
         let mut last_line = self.last_line.lock();
         if self.bar.is_hidden() && last_line.elapsed() >= LINE_INTERVAL {
             *last_line = Instant::now();
-            eprintln!("{}: {}/{}", self.bar.message(), self.bar.position(), self.bar.length().unwrap_or(0));
+            let total = self.bar.length().unwrap_or(0);
+            eprintln!("{}: {}/{total}", self.bar.message(), self.bar.position().min(total));
         }
     }
 

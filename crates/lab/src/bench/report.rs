@@ -23,6 +23,7 @@ pub struct Report {
     /// The cores that the nodes were pinned to.
     pub pinned_cores: Option<usize>,
     pub generator_cores: usize,
+    pub connections: usize,
     /// The share of events that named a document for the first time.
     pub uncached_share: Option<f64>,
     #[serde(skip)]
@@ -38,7 +39,7 @@ impl Report {
             value["perUsedCore"] = json!(stage.server_cores().map(|cores| stage.throughput() / cores));
             value["backlogGrowth"] = json!(stage.backlog_growth());
             value["withinLimits"] = json!(stage.is_within_limits());
-            value["generatorLimited"] = json!(self.is_generator_limited(stage));
+            value["generatorLimit"] = json!(self.generator_limit(stage));
             value
         };
         let mut value = json!(self);
@@ -46,12 +47,17 @@ impl Report {
         value
     }
 
-    fn is_generator_limited(&self, stage: &Stage) -> bool {
-        !stage.lag.p99_within(GENERATOR_LAG_P99_MS)
-            || stage.generator_cores > GENERATOR_BUSY * self.generator_cores as f64
+    /// How the generator fell short of an open loop, if it did.
+    fn generator_limit(&self, stage: &Stage) -> Option<&'static str> {
+        let limits = [
+            (stage.most_unanswered > self.connections as u64, "out of connections"),
+            (stage.generator_cores > GENERATOR_BUSY * self.generator_cores as f64, "out of CPU"),
+            (!stage.lag.p99_within(GENERATOR_LAG_P99_MS), "late"),
+        ];
+        limits.into_iter().find_map(|(reached, limit)| reached.then_some(limit))
     }
 
-    fn write_load(&self, f: &mut Formatter<'_>, stage: &Stage) -> fmt::Result {
+    fn write_throughput(&self, f: &mut Formatter<'_>, stage: &Stage) -> fmt::Result {
         let throughput = stage.throughput();
         let verdict = if stage.is_within_limits() { "within" } else { "OUTSIDE" };
         row(f, "completed", format_args!("{throughput:.0} events/s, {verdict} the limits"))?;
@@ -60,6 +66,13 @@ impl Report {
         }
         if let Some(cores) = stage.server_cores() {
             row(f, "per used core", format_args!("{:.0} events/s on {cores:.2}", throughput / cores))?;
+        }
+        row(f, "backlog", format_args!("{:+.0} events/s", stage.backlog_growth()))
+    }
+
+    fn write_load(&self, f: &mut Formatter<'_>, stage: &Stage) -> fmt::Result {
+        if !stage.burst {
+            self.write_throughput(f, stage)?;
         }
         let latencies = [
             ("post to commit", &stage.commit),
@@ -70,10 +83,10 @@ impl Report {
         for (name, latency) in latencies.into_iter().filter(|(_, latency)| latency.count() > 0) {
             row(f, name, latency)?;
         }
-        let (growth, drained) = (stage.backlog_growth(), stage.drained_seconds);
-        row(f, "backlog", format_args!("{growth:+.0} events/s; all answered after {drained:.3} s"))?;
+        row(f, "all answered", format_args!("after {:.3} s", stage.drained_seconds))?;
         let lag = stage.lag.quantile(0.99).unwrap_or(0.0);
-        let warning = if self.is_generator_limited(stage) { "; IT WAS A BOTTLENECK" } else { "" };
+        let warning =
+            self.generator_limit(stage).map_or(String::new(), |limit| format!("; A BOTTLENECK: {limit}"));
         let (used, cores) = (stage.generator_cores, self.generator_cores);
         row(f, "generator", format_args!("{used:.2} of {cores} cores, p99 {lag:.1} ms late{warning}"))
     }

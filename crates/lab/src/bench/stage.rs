@@ -15,6 +15,8 @@ pub struct Stage {
     pub name: String,
     /// Events due a second.
     pub rate: f64,
+    /// A fixed number of events, whose figure is how soon they drained.
+    pub burst: bool,
     /// The length of the measured window, which follows the warm-up.
     pub seconds: f64,
     /// Events that were answered within the window.
@@ -34,6 +36,8 @@ pub struct Stage {
 
     /// The cores that the generator used within the window.
     pub generator_cores: f64,
+    /// The most events that were due but unanswered. Each needs a connection.
+    pub most_unanswered: u64,
     pub nodes: Vec<NodeUsage>,
     /// From the window's start until the last answer.
     pub timeline: Vec<Second>,
