@@ -9,7 +9,7 @@ it, on one thread. In throw-away trials made before the first line, one run on s
 Commit 5fcfdfb. Rust reads the JSON and writes a tape, from which the guest builds values; on the way back
 the guest walks values onto a tape and Rust writes the text. Containers follow their members, so each is
 allocated once at its final size. A list of keys is sent once, and becomes an engine shape that all objects
-with those keys share. This alone was about ten times faster than the trials, and met both targets.
+with those keys share. This alone was about ten times faster than the trials, and left room for both targets.
 
 ## Lazy views
 
