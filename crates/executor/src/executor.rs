@@ -39,6 +39,8 @@ pub struct Executor<R: Runner> {
     hand: SpaceId,
     /// Eviction freed too little, and rests until the next tick.
     eviction_spent: bool,
+    /// Spaces have closed since the last tick, and their calls may still be out.
+    has_orphans: bool,
 }
 
 impl<R: Runner> Executor<R> {
@@ -54,6 +56,7 @@ impl<R: Runner> Executor<R> {
             timers: BTreeSet::new(),
             hand: 0,
             eviction_spent: false,
+            has_orphans: false,
         }
     }
 
@@ -99,6 +102,9 @@ impl<R: Runner> Executor<R> {
 
     pub fn tick(&mut self, now: Now) {
         self.cx.now = now.mono;
+        if std::mem::take(&mut self.has_orphans) {
+            self.cx.caller.retain(|(id, _)| self.slots.contains_key(id));
+        }
         self.cx.caller.tick(now.mono);
         self.hand_out_answers();
         let later = self.timers.split_off(&(now.mono + 1, 0));
@@ -177,6 +183,7 @@ impl<R: Runner> Executor<R> {
     fn close(&mut self, id: SpaceId) {
         let slot = self.slots.remove(&id).expect("only an open space is closed");
         self.ids.remove(slot.space.name());
+        self.has_orphans = true;
         if let Some(at) = slot.timer {
             self.timers.remove(&(at, id));
         }

@@ -1,0 +1,127 @@
+//! Clients' direct writes against runs that have not committed.
+
+use tidewell_model::Message;
+use tidewell_model::request::Request;
+
+use crate::language::{Op, get, increment, list, set};
+use crate::world::{Setup, World};
+
+/// A warm space whose waves take 50 ms to reach the store, so that a direct write can get there first.
+fn slow_waves(programs: &[&str]) -> World {
+    let mut world = World::default();
+    world.deploy_plain(programs);
+    world.deploy("d", vec![("copy", vec![get("input")])]);
+    world.run(programs[0], vec![list(""), get("@d/copy")]);
+    world.filter = Box::new(|message| {
+        Some(if matches!(message, Message::Call { request: Request::Wave(_), .. }) { 50 } else { 0 })
+    });
+    world.take_started();
+    world
+}
+
+#[test]
+fn a_conflict_withdraws_the_readers_their_dependants_and_their_programs_later_events_only() {
+    let mut world = slow_waves(&["reader", "dependant", "bystander"]);
+    world.post("reader", vec![get("input"), set("middle")]);
+    world.post("dependant", vec![get("middle"), set("output")]);
+    world.post("bystander", increment("aside"));
+    world.post("reader", increment("later"));
+    world.run_for(10);
+    world.take_started();
+    world.put("input", 9);
+    world.settle();
+    let mut rerun = world.take_started();
+    rerun.sort();
+    assert_eq!(rerun, ["@d/copy", "dependant", "reader", "reader"]);
+    assert_eq!(["output", "aside", "later"].map(|doc| world.value(doc)), [9, 1, 1]);
+    world.finish();
+}
+
+/// Dropped as a no-op, the second write would vanish with the first.
+#[test]
+fn a_write_equal_to_an_uncommitted_value_survives_that_values_withdrawal() {
+    let mut world = slow_waves(&["first", "second"]);
+    world.post("first", vec![get("input"), Op::IfEven(vec![Op::Add(4), set("doc")])]);
+    world.post("second", vec![Op::Add(4), set("doc")]);
+    world.run_for(10);
+    world.put("input", 1);
+    world.settle();
+    assert_eq!((world.value("doc"), world.total(|stats| stats.conflicts)), (4, 1));
+    world.finish();
+}
+
+/// Checking only what a wave writes would let each of these commit on what is no longer so.
+#[test]
+fn write_skew_is_refused_through_absences_ranges_derived_values_and_failures() {
+    let reads = [
+        vec![get("input")],
+        vec![list("in")],
+        vec![get("@d/copy")],
+        vec![get("input"), Op::IfEven(vec![Op::Throw])],
+    ];
+    for read in reads {
+        let mut world = slow_waves(&["p"]);
+        let event = world.post("p", [read, vec![set("output")]].concat());
+        world.run_for(10);
+        world.put("input", 1);
+        assert_ne!(world.result(&event), 0);
+        assert_eq!(world.total(|stats| stats.conflicts), 1);
+        world.finish();
+    }
+}
+
+/// It must not also run from memory, nor at all if the run that sent it is withdrawn.
+#[test]
+fn an_effect_within_a_space_runs_once_and_only_if_its_sender_commits() {
+    let mut world = slow_waves(&["sender", "target"]);
+    let (phantom, real) =
+        (world.send_op("target", increment("phantom")), world.send_op("target", increment("real")));
+    world.post("sender", vec![get("input"), Op::IfEven(vec![phantom]), real]);
+    world.run_for(10);
+    world.put("input", 1);
+    world.settle();
+    assert_eq!((world.read("phantom"), world.value("real")), (None, 1));
+    assert_eq!(world.take_started().iter().filter(|run| *run == "target").count(), 1);
+    world.finish();
+}
+
+/// The writer touches another of its documents each time, so no lock on one document would help.
+#[test]
+fn a_large_run_gets_through_a_small_background_writer_which_is_not_starved_either() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.deploy_plain(&["large"]);
+    let event = world.post("large", vec![list("docs/"), Op::Spin(150), set("sum")]);
+    let mut writes = Vec::new();
+    world.run_until("the large run commits", |world| {
+        writes.push((world.now, world.put(&format!("docs/{}", world.now % 97), world.now)));
+        world.run_for(4);
+        writes.retain(|(_, call)| !world.answers.contains_key(call));
+        assert!(writes.iter().all(|(sent, _)| world.now - sent < 250));
+        world.is_done(&event)
+    });
+    assert!(world.now < 1_000 && world.total(|stats| stats.turns_taken) > 0);
+    world.finish();
+}
+
+#[test]
+fn handlers_and_a_direct_writer_share_a_hot_document_and_neither_waits_long() {
+    for every in [10, 1] {
+        let mut world = World::new(Setup { steps_per_ms: 2, max_delay: 2, ..Setup::default() });
+        (0..100).for_each(|program| world.deploy(&format!("p{program}"), Vec::new()));
+        let (mut events, mut writes) = (Vec::new(), Vec::new());
+        for ms in 0..2_000 {
+            let ops = vec![Op::Pad(50_000), get("hot"), Op::Times(3), Op::Add(ms), set("hot"), Op::Pad(0)];
+            events.push((world.now, world.post(&format!("p{}", ms % 100), ops)));
+            if ms % every == 0 {
+                writes.push((world.now, world.put("hot", ms)));
+            }
+            world.step();
+            events.retain(|(_, event)| !world.is_done(event));
+            writes.retain(|(_, call)| !world.answers.contains_key(call));
+            let oldest = events.iter().map(|(at, _)| *at).chain(writes.iter().map(|(at, _)| *at)).min();
+            assert!(oldest.is_none_or(|at| world.now - at < 250));
+        }
+        println!("a direct write every {every} ms: {:?}", world.holder_stats());
+        world.finish();
+    }
+}

@@ -1,0 +1,178 @@
+//! Leases that move, lapse and come back, and waves whose fate is in doubt.
+
+use std::sync::Arc;
+
+use tidewell_executor::Config;
+use tidewell_model::feed::FeedItem;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{EventErrorCode, Message};
+
+use crate::language::{Op, get, increment, name};
+use crate::user::SPACE;
+use crate::world::{STORE, Setup, World, loads_in};
+
+fn counter(setup: Setup) -> World {
+    let mut world = World::new(setup);
+    world.deploy_plain(&["p"]);
+    world.run("p", increment("count"));
+    world.run_for(10);
+    world.take_started();
+    world
+}
+
+fn is_wave(message: &Message) -> bool {
+    matches!(message, Message::Call { request: Request::Wave(_), .. })
+}
+
+/// Each lost feed causes a rescan, which finds events that are queued, running or in a wave in flight.
+#[test]
+fn a_rescan_dispatches_no_event_again_and_keeps_the_cache_warm() {
+    let mut world = counter(Setup::default());
+    let mut feeds = 0;
+    world.filter = Box::new(move |message| {
+        assert_eq!(loads_in(message).count(), 0, "the cache went cold");
+        feeds += u32::from(matches!(message, Message::Feed(_)));
+        let is_lost = matches!(message, Message::Feed(_)) && feeds % 3 == 0;
+        (!is_lost).then_some(if is_wave(message) { 15 } else { 0 })
+    });
+    for _ in 0..100 {
+        world.post("p", [increment("count"), vec![Op::Spin(30)]].concat());
+        world.step();
+    }
+    world.settle();
+    assert_eq!((world.value("count"), world.take_started().len()), (101, 100));
+    world.finish();
+}
+
+/// Sending the same wave for ever would leave its events with no outcome.
+#[test]
+fn a_wave_that_is_refused_for_good_is_rebuilt_and_its_events_finish() {
+    let mut world = counter(Setup::default());
+    world.filter = Box::new(|message| (!is_wave(message)).then_some(0));
+    let sent = world.record(is_wave);
+    let event = world.post("p", increment("count"));
+    world.run_until("the wave is sent", |_| !sent.borrow().is_empty());
+    let Message::Call { id, space, request: Request::Wave(mut wave) } = sent.take().remove(0) else {
+        panic!()
+    };
+    Arc::make_mut(&mut wave).handled[0].seq += 1_000;
+    world.filter = Box::new(|_| Some(0));
+    let holder = world.holder();
+    world.deliver(world.nodes[holder].id, STORE, Message::Call { id, space, request: Request::Wave(wave) });
+    assert_eq!(world.result(&event), 2);
+    world.finish();
+}
+
+/// The resend is told that the lease has ended, which says nothing about whether the wave committed.
+#[test]
+fn a_commit_whose_reply_is_lost_before_the_lease_moves_is_not_run_again() {
+    let mut world = counter(Setup::default());
+    world.filter = Box::new(|message| match message {
+        Message::Feed(feed) if feed.items.iter().any(|item| matches!(item, FeedItem::Wave(_))) => None,
+        Message::Reply { result: Ok(Response::Done), .. } => None,
+        _ => Some(0),
+    });
+    world.run("p", increment("count"));
+    let refusals =
+        world.record(|message| matches!(message, Message::Reply { result: Ok(Response::Superseded), .. }));
+    world.evict();
+    world.run_until("the resend is refused", |_| !refusals.borrow().is_empty());
+    world.settle();
+    assert_eq!((world.value("count"), world.take_started().len()), (2, 1));
+    world.finish();
+}
+
+#[test]
+fn an_event_that_arrives_as_the_space_goes_idle_is_handled() {
+    for offset in 0..12 {
+        let executor = Config { idle_after: 100, ..Config::new(0, 0) };
+        let mut world = counter(Setup { seed: offset, executor, max_delay: 5, ..Setup::default() });
+        let releases =
+            world.record(|message| matches!(message, Message::Call { request: Request::Release { .. }, .. }));
+        world.run_until("the space is being given back", |_| !releases.borrow().is_empty());
+        world.run_for(offset);
+        assert_eq!(world.run("p", increment("count")), 2);
+        world.run_until("it is given back after all", |world| world.status(SPACE).executor.is_none());
+        world.finish();
+    }
+}
+
+/// A run that kept its thread would leave the store's nudges unanswered, and every lease would move.
+#[test]
+fn long_runs_cost_no_lease_and_hold_up_no_other_space() {
+    let mut world = counter(Setup { steps_per_ms: 1, ..Setup::default() });
+    let (holder, epoch) = (world.holder(), world.status(SPACE).epoch);
+    world.nodes[1 - holder].draining = true;
+    world.run_for(1_000);
+    world.deploy_plain(&["other:p"]);
+    let long = world.post("p", vec![Op::Spin(5_000)]);
+    for _ in 0..20 {
+        let began = world.now;
+        world.run("other:p", increment("count"));
+        assert!(world.now - began < 30);
+        world.run_for(100);
+    }
+    assert!(!world.is_done(&long) && world.status("other").executor == Some(world.nodes[holder].id));
+    world.result(&long);
+    assert_eq!(world.status(SPACE).epoch, epoch);
+    world.finish();
+}
+
+/// Whichever of the new holder's first loads the outage falls on, they are asked for again.
+#[test]
+fn a_store_outage_while_a_space_opens_drops_none_of_its_work() {
+    for answers_before in 0..8 {
+        let mut world = World::new(Setup { short_pages: 1.0, ..Setup::default() });
+        world.deploy("p", vec![("twice", vec![get("count"), Op::Times(2)])]);
+        world.deploy_plain(&["q", "away:p"]);
+        world.filter = Box::new(|message| {
+            (!matches!(message, Message::Call { request: Request::Deliver { .. }, .. })).then_some(0)
+        });
+        world.run("p", vec![world.send_op("away:p", increment("got"))]);
+        world.evict();
+        world.put("count", 10);
+        ["p", "q", "p"].iter().for_each(|program| drop(world.post(program, increment("count"))));
+        let mut answers = 0;
+        world.filter = Box::new(move |message| {
+            answers += u32::from(matches!(message, Message::Reply { .. }));
+            (answers <= answers_before).then_some(0)
+        });
+        world.run_for(1_500);
+        world.filter = Box::new(|_| Some(0));
+        world.settle();
+        assert_eq!(["count", "@p/twice", "away:got"].map(|doc| world.value(doc)), [13, 26, 1]);
+        world.finish();
+    }
+}
+
+/// The old holder's run ends after its successor has taken the same event up.
+#[test]
+fn a_draining_executor_cannot_take_back_work_that_its_successor_has_recovered() {
+    let mut world = counter(Setup { steps_per_ms: 1, ..Setup::default() });
+    let old = world.holder();
+    let event = world.post("p", [increment("count"), vec![Op::Spin(2_000)]].concat());
+    world.nodes[old].draining = true;
+    world.run_until("the lease moves", |world| world.holder() != old);
+    assert_eq!(world.result(&event), 2);
+    assert_eq!((world.take_started().len(), world.nodes[old].executor.stats().spaces), (2, 0));
+    assert_eq!(world.run("p", increment("count")), 3);
+    world.finish();
+}
+
+#[test]
+fn an_event_queued_before_an_upgrade_runs_the_new_code_or_fails_and_blocks_nothing() {
+    let mut world = counter(Setup::default());
+    world.deploy_plain(&["renamed", "removed"]);
+    world.fault("slow", tidewell_model::request::LoadFault::Delay(200));
+    let [kept, renamed, removed] =
+        ["p", "renamed", "removed"].map(|program| world.post(program, vec![get("slow"), get("@p/new")]));
+    world.run_for(50);
+    world.deploy("p", vec![("new", vec![Op::Add(8)])]);
+    world.deploy_streams("renamed", &["other"], Vec::new());
+    world.request(SPACE, Request::RemoveProgram(name("removed")));
+    assert_eq!(world.result(&kept), 8);
+    assert_eq!([renamed, removed].map(|event| world.error(&event)), [EventErrorCode::NoHandler; 2]);
+    world.deploy_plain(&["renamed"]);
+    assert_eq!(world.run("renamed", increment("count")), 2);
+    world.finish();
+}

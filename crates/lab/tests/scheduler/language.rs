@@ -1,0 +1,164 @@
+//! Programs as lists of steps on one number, which is also their result.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tidewell_executor::testing::{Entrance, Halt, Run, Script, Spec};
+use tidewell_model::outbox::{Effect, Letter};
+use tidewell_model::run::ListQuery;
+use tidewell_model::wave::DerivedValue;
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
+
+const MODULUS: u64 = 1_000_000_007;
+
+#[derive(Clone, Debug)]
+pub enum Op {
+    Add(u64),
+    Times(u64),
+    Modulo(u64),
+    /// Adds a value, or 0 for absence, and raises a derived value's error.
+    Get(DocId),
+    /// The same, but catches the error.
+    Try(DocId),
+    Many(Vec<DocId>),
+    List(ListQuery),
+    /// Gets the document that the number names under a prefix.
+    Follow(&'static str),
+    IfEven(Vec<Op>),
+    Set(DocId),
+    Delete(DocId),
+    /// Later writes, and the result, take this many bytes more.
+    Pad(usize),
+    /// To a space and a program, with the payload that [`Library::steps`] gave.
+    Send(Name, Name, Json),
+    Spin(u32),
+    Throw,
+}
+
+pub fn id(text: &str) -> DocId {
+    DocId::new(text).unwrap()
+}
+
+pub fn name(text: &str) -> Name {
+    Name::new(text).unwrap()
+}
+
+pub fn get(doc: &str) -> Op {
+    Op::Get(id(doc))
+}
+
+pub fn set(doc: &str) -> Op {
+    Op::Set(id(doc))
+}
+
+pub fn list(prefix: &str) -> Op {
+    Op::List(ListQuery { prefix: prefix.into(), after: None, limit: None, reverse: false })
+}
+
+pub fn increment(doc: &str) -> Vec<Op> {
+    vec![get(doc), Op::Add(1), set(doc)]
+}
+
+pub fn padded(number: u64, pad: usize) -> Json {
+    if pad == 0 { Json::of(&number) } else { Json::from_compact(format!("\"{number}{}\"", " ".repeat(pad))) }
+}
+
+pub fn number(value: &Json) -> u64 {
+    let digits =
+        value.as_bytes().iter().skip_while(|byte| **byte == b'"').take_while(|byte| byte.is_ascii_digit());
+    digits.fold(0, |number, digit| number * 10 + u64::from(digit - b'0'))
+}
+
+/// Payloads and configs are places in here, so that no test spends its time parsing.
+#[derive(Default)]
+pub struct Library {
+    steps: RefCell<Vec<Rc<Vec<Op>>>>,
+    derived: RefCell<Vec<BTreeMap<Name, Rc<Vec<Op>>>>>,
+    /// The programs of the handlers, and the ids of the derived values, that executors have started.
+    pub started: RefCell<Vec<String>>,
+}
+
+impl Library {
+    pub fn steps(&self, ops: Vec<Op>) -> Json {
+        self.steps.borrow_mut().push(Rc::new(ops));
+        Json::of(&(self.steps.borrow().len() - 1))
+    }
+
+    pub fn config(&self, derived: Vec<(Name, Vec<Op>)>) -> Json {
+        self.derived.borrow_mut().push(derived.into_iter().map(|(name, ops)| (name, Rc::new(ops))).collect());
+        Json::of(&(self.derived.borrow().len() - 1))
+    }
+
+    pub fn script(self: &Rc<Self>, notes_starts: bool) -> Rc<Script> {
+        let library = self.clone();
+        Rc::new(move |spec: &Spec, run: &mut Run<'_>| {
+            let (ops, label) = match &spec.entry {
+                Entrance::Handler(event) => (
+                    library.steps.borrow()[number(&event.payload) as usize].clone(),
+                    spec.program.to_string(),
+                ),
+                Entrance::Derived(name) => {
+                    let ops = library.derived.borrow()[number(&spec.config) as usize][name].clone();
+                    (ops, format!("@{}/{name}", spec.program))
+                }
+            };
+            if notes_starts && run.is_start() {
+                library.started.borrow_mut().push(label);
+            }
+            let mut machine = Machine { number: 0, pad: 0 };
+            machine.run(&ops, run)?;
+            Ok(padded(machine.number, machine.pad))
+        })
+    }
+}
+
+struct Machine {
+    number: u64,
+    pad: usize,
+}
+
+impl Machine {
+    fn run(&mut self, ops: &[Op], run: &mut Run<'_>) -> Result<(), Halt> {
+        ops.iter().try_for_each(|op| self.step(op, run).inspect(|()| self.number %= MODULUS))
+    }
+
+    fn add(&mut self, value: Option<DerivedValue>) -> Result<(), Halt> {
+        self.number += value.transpose()?.as_ref().map_or(0, number);
+        Ok(())
+    }
+
+    fn step(&mut self, op: &Op, run: &mut Run<'_>) -> Result<(), Halt> {
+        match op {
+            Op::Add(term) => self.number += term,
+            Op::Times(factor) => self.number *= factor,
+            Op::Modulo(modulus) => self.number %= modulus,
+            Op::Get(doc) => self.add(run.get(doc)?)?,
+            Op::Try(doc) => match run.get(doc)? {
+                Some(Err(error)) => self.number += error.message.len() as u64,
+                value => self.add(value)?,
+            },
+            Op::Many(docs) => run.get_many(docs)?.into_iter().try_for_each(|value| self.add(value))?,
+            Op::List(query) => {
+                for (doc, value) in run.list(query)? {
+                    self.number = (self.number * 31 + doc.bytes().map(u64::from).sum::<u64>()) % MODULUS;
+                    self.add(Some(value))?;
+                }
+            }
+            Op::Follow(prefix) => self.add(run.get(&id(&format!("{prefix}{}", self.number)))?)?,
+            Op::IfEven(ops) if self.number.is_multiple_of(2) => self.run(ops, run)?,
+            Op::IfEven(_) => {}
+            Op::Set(doc) => run.write(doc.clone(), Some(padded(self.number, self.pad))),
+            Op::Delete(doc) => run.write(doc.clone(), None),
+            Op::Pad(bytes) => self.pad = *bytes,
+            Op::Send(space, program, payload) => {
+                let (program, payload) = (program.clone(), payload.clone());
+                let letter = Letter { program, stream: name("run"), payload, reply_to: None };
+                run.effects.push(Effect::Send { target: space.clone(), letter, delay_ms: 0, key: None });
+            }
+            Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
+            Op::Throw => return Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "thrown")).into()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! The load gate: no run sees a value that is still loading, and no waiter is forgotten.
+
+use tidewell_model::request::{LoadFault, Refusal, Selection};
+use tidewell_model::{ErrorCode, EventErrorCode};
+
+use crate::language::{Op, get, id, increment, list, set};
+use crate::user::SPACE;
+use crate::world::{World, loads_in};
+
+/// A derived value that took a default for a loading document would pass it on as settled.
+#[test]
+fn a_handler_waits_for_a_document_that_it_reaches_only_through_a_derived_value() {
+    let mut world = World::default();
+    world.deploy("p", vec![("view", vec![get("switch"), Op::Follow("slow/")])]);
+    world.put("slow/1", 41);
+    world.settle();
+    world.fault("slow/", LoadFault::Delay(400));
+    let began = world.now;
+    assert_eq!(world.run("p", vec![Op::Add(1), set("switch"), Op::Times(0), get("@p/view")]), 42);
+    world.put("slow/2", 50);
+    world.put("switch", 2);
+    assert_eq!(world.run("p", vec![get("@p/view")]), 52);
+    assert!(world.now >= began + 800);
+    world.finish();
+}
+
+/// Only an answer may release a waiter: not time, nor other loads, nor other programs' events.
+#[test]
+fn a_parked_event_outlasts_any_number_of_unrelated_wake_ups() {
+    let mut world = World::default();
+    world.deploy_plain(&["parked", "busy"]);
+    world.put("slow/doc", 7);
+    world.fault("slow/", LoadFault::Flaky(60_000));
+    let parked = world.post("parked", vec![get("shared"), get("slow/doc")]);
+    for round in 0..500 {
+        world.run("busy", [increment("shared"), increment(&format!("cold/{round}"))].concat());
+        world.run_for(100);
+    }
+    assert!(!world.is_done(&parked));
+    assert_eq!(world.total(|stats| stats.parked_events), 1);
+    assert_eq!(world.result(&parked), 507);
+    world.finish();
+}
+
+/// By the time that its load arrives, the pointer names another cold document.
+#[test]
+fn an_event_finishes_though_each_attempt_starts_one_more_load() {
+    for by_client in [false, true] {
+        let mut world = World::default();
+        world.deploy_plain(&["chaser", "mover"]);
+        world.fault("far/", LoadFault::Delay(120));
+        let chaser = world.post("chaser", vec![get("pointer"), Op::Follow("far/")]);
+        world.run_until("the chase ends", |world| {
+            if by_client {
+                world.put("pointer", world.now);
+            } else {
+                world.post("mover", increment("pointer"));
+            }
+            world.run_for(5);
+            world.is_done(&chaser)
+        });
+        assert!(world.now < 5_000);
+        world.finish();
+    }
+}
+
+/// Counting two waits and one answer would leave it parked for good.
+#[test]
+fn an_event_that_waits_twice_for_one_document_is_released_by_one_load() {
+    let mut world = World::default();
+    world.deploy("p", vec![("same", vec![get("doc")])]);
+    world.deploy_plain(&["q"]);
+    world.settle();
+    world.evict();
+    world.put("doc", 5);
+    world.evict();
+    let loads = world.record(|message| loads_in(message).any(|doc| doc == "doc"));
+    let twice = vec![Op::Many(vec![id("doc"), id("absent"), id("@p/same"), id("doc"), id("absent")])];
+    let events = [world.post("p", twice.clone()), world.post("q", twice)];
+    assert_eq!(events.map(|event| world.result(&event)), [15, 15]);
+    assert_eq!(loads.borrow().iter().flat_map(loads_in).filter(|doc| *doc == "doc").count(), 1);
+    world.finish();
+}
+
+#[test]
+fn a_permanent_load_failure_fails_every_waiter_and_is_not_remembered() {
+    let mut world = World::default();
+    world.deploy(
+        "d",
+        vec![("inner", vec![get("switch"), Op::Follow("bad/")]), ("outer", vec![Op::Try(id("@d/inner"))])],
+    );
+    world.deploy_plain(&["a", "b", "c"]);
+    world.put("bad/1", 10);
+    world.settle();
+    world.fault("bad/", LoadFault::Fail);
+    world.put("switch", 1);
+    let events = [
+        world.post("a", vec![set("trace"), Op::Try(id("bad/1"))]),
+        world.post("b", vec![Op::Try(id("@d/outer"))]),
+        world.post("c", vec![list("bad/")]),
+    ];
+    let behind = world.post("a", vec![Op::Add(3)]);
+    assert_eq!(events.map(|event| world.error(&event)), [EventErrorCode::LoadFailed; 3]);
+    assert_eq!((world.result(&behind), world.read("trace")), (3, None));
+    let read = world.try_read(SPACE, Selection::Ids(vec![id("@d/outer")]));
+    assert!(matches!(read, Err(Refusal::Error(error)) if error.code == ErrorCode::LoadFailed));
+
+    world.take_started();
+    world.run_for(10_000);
+    assert!(world.take_started().len() <= 10, "the derived values spin");
+    world.clear_faults();
+    assert_eq!(world.run("b", vec![get("@d/outer")]), 11);
+    world.finish();
+}
+
+#[test]
+fn a_parked_program_with_a_long_queue_holds_up_no_other_and_stays_in_the_store() {
+    let mut world = World::default();
+    world.deploy_plain(&["parked", "other"]);
+    world.fault("slow/", LoadFault::Flaky(30_000));
+    let first = world.post("parked", vec![get("slow/doc")]);
+    (0..30_000).for_each(|_| drop(world.post("parked", [vec![Op::Times(3)], increment("count")].concat())));
+    for _ in 0..2 {
+        assert_eq!(world.run("other", vec![Op::Add(1)]), 1);
+        assert!(!world.is_done(&first) && world.total(|stats| stats.cache_bytes) < 3 << 20);
+        world.evict();
+    }
+    world.run_for(100);
+    assert_eq!(world.waits().programs[0].1, r#"the load of the document "slow/doc""#);
+    world.settle();
+    assert_eq!(world.value("count"), 30_000);
+    world.finish();
+}

@@ -1,0 +1,17 @@
+//! The executor against the real store core, on a seeded wire and a simulated clock.
+//!
+//! Every test ends in [`world::World::finish`], which replays all commits one at a time and checks each
+//! result, write, derived value, read and effect against that.
+
+mod conflicts;
+mod derived;
+mod handover;
+mod language;
+mod loads;
+mod oracle;
+mod outbox;
+mod random;
+mod reference;
+mod scale;
+mod user;
+mod world;

@@ -1,0 +1,249 @@
+//! Records what the store commits, and replays it: one run at a time, every derived value from scratch.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidewell_model::event::{Event, EventId, Outcome};
+use tidewell_model::feed::FeedItem;
+use tidewell_model::load::Loaded;
+use tidewell_model::outbox::Effect;
+use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
+use tidewell_model::run::Host;
+use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave};
+use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Name, NodeId, Seq};
+
+use crate::language::Library;
+use crate::reference::State;
+use crate::world::CLIENT;
+
+#[derive(Default)]
+pub struct History {
+    /// Every wave that reached the store, and the outcomes of those that committed.
+    pub waves: BTreeMap<(Name, Epoch, u64), Arc<Wave>>,
+    pub outcomes: BTreeMap<EventId, Outcome>,
+    pub loads_may_fail: bool,
+    requests: BTreeMap<u64, (Name, Request)>,
+    reads: BTreeMap<u64, (Name, Selection, Seq)>,
+    spaces: BTreeMap<Name, Log>,
+}
+
+#[derive(Default)]
+struct Log {
+    commits: BTreeMap<Seq, Request>,
+    events: BTreeMap<Seq, Event>,
+    answers: BTreeMap<Seq, Vec<(Selection, Docs)>>,
+}
+
+impl History {
+    pub fn spaces(&self) -> impl Iterator<Item = Name> + '_ {
+        self.spaces.keys().cloned()
+    }
+
+    pub fn note_read(&mut self, call: u64, space: Name, selection: Selection, min_seq: Seq) {
+        self.reads.insert(call, (space, selection, min_seq));
+    }
+
+    pub fn note_request(&mut self, message: &Message) {
+        let Message::Call { id, space, request } = message else { return };
+        match request {
+            Request::Wave(wave) => {
+                let first =
+                    self.waves.entry((space.clone(), wave.epoch, wave.number)).or_insert(wave.clone());
+                assert!(first == wave, "two waves have one name");
+            }
+            Request::Commit(_) | Request::Deploy { .. } | Request::RemoveProgram(_) => {
+                self.spaces.entry(space.clone()).or_default();
+                self.requests.insert(id.number, (space.clone(), request.clone()));
+            }
+            Request::Read(selection) => self.note_read(id.number, space.clone(), selection.clone(), 0),
+            _ => {}
+        }
+    }
+
+    pub fn note_answer(&mut self, to: NodeId, message: &Message) {
+        match message {
+            Message::Feed(feed) => {
+                feed.items.iter().for_each(|item| self.note_item(&feed.space, feed.epoch, item))
+            }
+            Message::Reply { id, result: Ok(response) } => match response {
+                Response::Committed(seq) | Response::Deployed { seq, .. } if to == CLIENT => {
+                    let (space, request) = self.requests.remove(&id.number).unwrap();
+                    self.log(&space).commits.insert(*seq, request);
+                }
+                Response::Docs(docs) => {
+                    let (space, selection, min_seq) = self.reads.remove(&id.number).unwrap();
+                    assert!(docs.seq >= min_seq, "a read went back in time");
+                    self.log(&space).answers.entry(docs.seq).or_default().push((selection, docs.clone()));
+                }
+                Response::Loaded(reply) => {
+                    let pages = reply.loaded.iter().filter_map(|loaded| match loaded {
+                        Loaded::Events(page) => Some(&page.items),
+                        _ => None,
+                    });
+                    pages.flatten().for_each(|event| self.note_event(event));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn log(&mut self, space: &Name) -> &mut Log {
+        self.spaces.entry(space.clone()).or_default()
+    }
+
+    fn note_event(&mut self, event: &Event) {
+        let (EventId::Local { space, .. } | EventId::Effect { target: space, .. }) = &event.id;
+        self.log(space).events.insert(event.seq, event.clone());
+    }
+
+    fn note_item(&mut self, space: &Name, epoch: Epoch, item: &FeedItem) {
+        match item {
+            FeedItem::Event(event) => self.note_event(event),
+            FeedItem::Wave(fate) if fate.verdict == Verdict::Committed => {
+                let wave = self.waves[&(space.clone(), epoch, fate.number)].clone();
+                for handled in &wave.handled {
+                    let event = self.log(space).events[&handled.seq].id.clone();
+                    assert!(self.outcomes.insert(event, handled.outcome.clone()).is_none(), "handled twice");
+                }
+                self.log(space).commits.insert(fate.seq, Request::Wave(wave));
+            }
+            _ => {}
+        }
+    }
+
+    /// The state after all commits so far.
+    pub fn state(&self, space: &Name, library: &Rc<Library>, seed: u64) -> State {
+        self.replay(space, library, &mut Sent::new(), seed)
+    }
+
+    fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> State {
+        let (log, state) = (&self.spaces[space], State::new(space, library));
+        let (stored, versions, last_change, last_handled) = Default::default();
+        let mut replay = Replay { history: self, log, state, stored, versions, last_change, last_handled };
+        replay.run(sent, seed);
+        replay.state
+    }
+
+    pub fn check(&self, library: &Rc<Library>, seed: u64) {
+        let (mut sent, mut arrived) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (space, log) in &self.spaces {
+            self.replay(space, library, &mut sent, seed);
+            for event in log.events.values() {
+                assert!(self.outcomes.contains_key(&event.id), "seed {seed}: {} was lost", event.id);
+                if let EventId::Effect { source, target, .. } = &event.id {
+                    arrived.entry((source.clone(), target.clone())).or_default().push(event.payload.clone());
+                }
+            }
+        }
+        assert!(sent == arrived, "seed {seed}: effects did not arrive once each and in order");
+    }
+}
+
+type Sent = BTreeMap<(Name, Name), Vec<Json>>;
+
+struct Replay<'a> {
+    history: &'a History,
+    log: &'a Log,
+    state: State,
+    stored: BTreeMap<DocId, DerivedValue>,
+    versions: BTreeMap<DocId, Seq>,
+    last_change: Seq,
+    last_handled: BTreeMap<Name, Seq>,
+}
+
+impl Replay<'_> {
+    fn run(&mut self, sent: &mut Sent, seed: u64) {
+        let mut answers = self.log.answers.iter().peekable();
+        for (&seq, request) in
+            self.log.commits.iter().map(|(seq, request)| (seq, Some(request))).chain([(&Seq::MAX, None)])
+        {
+            while let Some((at, answers)) = answers.next_if(|(at, _)| **at < seq) {
+                let place = format!("seed {seed}, read at {at}");
+                answers.iter().for_each(|(selection, docs)| self.check_answer(selection, docs, &place));
+            }
+            let place = format!("seed {seed}, {} at {seq}", self.state.space);
+            match request {
+                Some(Request::Wave(wave)) => self.check_wave(wave, seq, sent, &place),
+                Some(change) => self.apply_change(change, seq),
+                None => assert_eq!(self.stored, self.state.all_derived(), "{place}: the last derived values"),
+            }
+        }
+    }
+
+    fn apply_change(&mut self, change: &Request, seq: Seq) {
+        self.last_change = seq;
+        match change.clone() {
+            Request::Commit(commit) => {
+                self.versions.extend(commit.writes.iter().map(|(id, _)| (id.clone(), seq)));
+                commit.writes.into_iter().for_each(|(id, value)| self.state.write(id, value));
+            }
+            Request::Deploy { program, code: Some(CodeRef::New(code)), config: Some(config), .. } => {
+                self.state.install(program, Some((code, config)));
+            }
+            Request::RemoveProgram(program) => self.state.install(program, None),
+            other => unreachable!("no test sends {other:?}"),
+        }
+    }
+
+    fn check_wave(&mut self, wave: &Wave, seq: Seq, sent: &mut Sent, place: &str) {
+        let mut written = BTreeMap::new();
+        for handled in &wave.handled {
+            let event = &self.log.events[&handled.seq];
+            let earlier = self.last_handled.insert(event.program.clone(), event.seq);
+            assert!(earlier < Some(event.seq), "{place}: events out of order");
+            let code = handled.outcome.as_ref().err().map(|error| error.code);
+            let is_a_limit = code == Some(EventErrorCode::LimitExceeded);
+            if is_a_limit || (self.history.loads_may_fail && code == Some(EventErrorCode::LoadFailed)) {
+                continue;
+            }
+            let Some(output) = self.state.handle(event, &mut written) else {
+                assert_eq!(code, Some(EventErrorCode::NoHandler), "{place}");
+                continue;
+            };
+            assert_eq!((&handled.outcome, &handled.effects), (&output.outcome, &output.effects), "{place}");
+            for effect in output.effects {
+                let Effect::Send { target, letter, .. } = effect else { unreachable!() };
+                sent.entry((self.state.space.clone(), target)).or_default().push(letter.payload);
+            }
+        }
+        let writes = wave.writes.iter().map(|write| (write.id.clone(), write.value.clone()));
+        assert_eq!((written.len(), &written), (wave.writes.len(), &writes.collect()), "{place}: writes");
+        self.versions.extend(written.into_keys().map(|id| (id, seq)));
+        for update in wave.derived.iter().cloned() {
+            match update {
+                DerivedUpdate::Set { id, value: Some(value), .. } => {
+                    self.versions.insert(id.clone(), seq);
+                    self.stored.insert(id, value);
+                }
+                DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
+                DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } => {}
+            }
+        }
+        if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {
+            assert_eq!(self.stored, self.state.all_derived(), "{place}: stored derived values");
+        }
+    }
+
+    fn check_answer(&mut self, selection: &Selection, docs: &Docs, place: &str) {
+        // In the order of their ids, which keeps the recursion shallow in a long chain.
+        self.state.all_derived();
+        let ids = match selection {
+            Selection::Ids(ids) => ids.clone(),
+            Selection::List { range, limit } => {
+                let ids = self.state.ids(&range.prefix).into_iter().filter(|id| range.contains(id));
+                ids.take(if docs.more { docs.docs.len() } else { *limit as usize }).collect()
+            }
+        };
+        assert!(ids.iter().eq(docs.docs.iter().map(|(id, _)| id)), "{place}: ids");
+        for (id, found) in &docs.docs {
+            assert_eq!(
+                found.as_ref().map(|found| found.value.clone()),
+                self.state.get(id).unwrap(),
+                "{place}: {id}"
+            );
+            assert!(found.iter().all(|found| found.version == self.versions[id]), "{place}: version of {id}");
+        }
+    }
+}

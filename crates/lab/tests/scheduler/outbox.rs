@@ -1,0 +1,63 @@
+//! Draining: at least once from here, exactly once at the target.
+
+use tidewell_model::Message;
+use tidewell_model::request::Request;
+
+use crate::language::{Op, increment};
+use crate::user::SPACE;
+use crate::world::{STORE, World};
+
+fn delivers_to(message: &Message, target: &str) -> bool {
+    matches!(message, Message::Call { space, request: Request::Deliver { .. }, .. } if space.as_str() == target)
+}
+
+#[test]
+fn a_resent_wave_puts_no_delivered_row_back() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "away:p"]);
+    let waves = world.record(|message| matches!(message, Message::Call { request: Request::Wave(_), .. }));
+    world.run("p", vec![world.send_op("away:p", increment("got"))]);
+    world.settle();
+    let holder = world.holder();
+    waves.take().into_iter().for_each(|wave| world.deliver(world.nodes[holder].id, STORE, wave));
+    assert_eq!(world.status(SPACE).pending_effects, 0);
+    world.settle();
+    assert_eq!(world.value("away:got"), 1);
+    world.finish();
+}
+
+#[test]
+fn an_unreachable_target_stops_no_other_and_its_rows_stay_in_the_store() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "up:p", "down:p"]);
+    world.filter = Box::new(|message| (!delivers_to(message, "down")).then_some(0));
+    let (to_down, to_up) =
+        (world.send_op("down:p", increment("got")), world.send_op("up:p", increment("got")));
+    for round in 1..=10 {
+        world.run("p", [vec![to_down.clone(); 2_000], vec![to_up.clone()]].concat());
+        world.run_for(30);
+        assert_eq!(world.value("up:got"), round);
+        assert!(world.total(|stats| stats.cache_bytes) < 2 << 20);
+        world.run_for(500);
+    }
+    world.filter = Box::new(|_| Some(0));
+    world.settle();
+    assert_eq!(world.value("down:got"), 20_000);
+    world.finish();
+}
+
+#[test]
+fn two_executors_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "away:p"]);
+    let sends = (0..50).map(|n| world.send_op("away:p", [vec![Op::Add(n)], increment("got")].concat()));
+    world.run("p", sends.collect());
+    let paused = world.holder();
+    let deliveries = world.record(|message| delivers_to(message, "away"));
+    world.nodes[paused].paused_until = world.now + 2_000;
+    world.run_for(2_500);
+    assert_eq!(deliveries.borrow().len(), 2);
+    world.settle();
+    assert_eq!(world.value("away:got"), 50 * 51 / 2);
+    world.finish();
+}

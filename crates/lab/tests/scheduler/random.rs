@@ -1,0 +1,224 @@
+//! Random graphs, handlers, writes, deploys and faults. `SCHEDULER_SEEDS=FROM..TO` runs other seeds.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_executor::Config;
+use tidewell_model::request::{LoadFault, Request, Selection};
+use tidewell_model::run::ListQuery;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, Json};
+
+use crate::language::{Op, id, name};
+use crate::reference::cycle;
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+const PROGRAMS: [&str; 4] = ["p0", "p1", "p2", "p3"];
+const DERIVED: [&str; 3] = ["x", "y", "z"];
+const DOC_PREFIXES: [&str; 2] = ["a/", "b/"];
+const DOCS_EACH: u64 = 5;
+
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("SCHEDULER_SEEDS") else { return usual };
+    let (from, to) = text.split_once("..").expect("FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+struct Dice {
+    rng: ChaCha8Rng,
+    /// The chance that a read is of a derived value, which sets how common cycles are.
+    derived_reads: f64,
+}
+
+impl Dice {
+    fn new(seed: u64) -> Self {
+        let mut dice = Self { rng: ChaCha8Rng::seed_from_u64(!seed), derived_reads: 0.0 };
+        dice.derived_reads = dice.pick(&[0.1, 0.3, 0.5]);
+        dice
+    }
+
+    fn below(&mut self, bound: u64) -> u64 {
+        self.rng.random_range(0..bound)
+    }
+
+    fn pick<T: Copy>(&mut self, items: &[T]) -> T {
+        *items.choose(&mut self.rng).unwrap()
+    }
+
+    fn several<T>(&mut self, most: u64, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..=self.below(most)).map(|_| make(self)).collect()
+    }
+
+    fn doc(&mut self) -> DocId {
+        id(&format!("{}{}", self.pick(&DOC_PREFIXES), self.below(DOCS_EACH)))
+    }
+
+    fn readable(&mut self) -> DocId {
+        if !self.rng.random_bool(self.derived_reads) {
+            return self.doc();
+        }
+        id(&format!("@{}/{}", self.pick(&PROGRAMS), self.pick(&DERIVED)))
+    }
+
+    fn listing(&mut self) -> ListQuery {
+        let near = self.readable();
+        let prefix = &near[..self.pick(&[0, 1, 2, near.len() - 1, near.len() - 1])];
+        let after = (self.below(3) == 0).then(|| near.as_str().into());
+        let limit = (self.below(2) == 0).then(|| self.below(4) as u32);
+        ListQuery { prefix: prefix.into(), after, limit, reverse: self.below(2) == 0 }
+    }
+
+    fn reads(&mut self) -> Vec<Op> {
+        match self.below(20) {
+            0..6 => vec![Op::Get(self.readable())],
+            6..10 => vec![Op::Try(self.readable())],
+            10..12 => vec![Op::Many(self.several(4, Self::readable))],
+            12..14 => vec![Op::List(self.listing())],
+            14..16 => vec![Op::Modulo(DOCS_EACH), Op::Follow(self.pick(&DOC_PREFIXES))],
+            16..18 => vec![Op::IfEven(self.reads())],
+            18 => vec![Op::Spin(self.pick(&[1, 1, 2, 30]))],
+            _ => vec![Op::Modulo(5), Op::IfEven(vec![Op::Throw])],
+        }
+    }
+
+    fn derived(&mut self) -> Vec<(&'static str, Vec<Op>)> {
+        let names: BTreeSet<_> = self.several(5, |dice| dice.pick(&DERIVED)).into_iter().collect();
+        let mut ops =
+            || [self.several(3, Self::reads).concat(), vec![Op::Modulo(self.pick(&[2, 3, 1000]))]].concat();
+        names.into_iter().map(|name| (name, ops())).collect()
+    }
+
+    fn handler(&mut self, world: &World, may_send: bool) -> Vec<Op> {
+        let steps = self.several(6, |dice| match dice.below(10) {
+            0..3 => vec![Op::Times(7), Op::Add(dice.below(3)), Op::Set(dice.doc())],
+            3 => vec![Op::Delete(dice.doc())],
+            4 if may_send => {
+                vec![world.send_op(dice.pick(&["sink", "away:sink"]), dice.handler(world, false))]
+            }
+            _ => dice.reads(),
+        });
+        steps.concat()
+    }
+
+    fn writes(&mut self) -> Vec<(DocId, Option<Json>)> {
+        let docs: BTreeSet<_> = self.several(3, Self::doc).into_iter().collect();
+        docs.into_iter().map(|doc| (doc, (self.below(4) > 0).then(|| Json::of(&self.below(6))))).collect()
+    }
+
+    fn selection(&mut self) -> Selection {
+        if self.below(3) == 0 {
+            return Selection::List {
+                range: IdRange::under(self.pick(&["@", "@p1/"])),
+                limit: self.pick(&[2, 100]),
+            };
+        }
+        let mut ids = self.several(3, Self::readable);
+        ids.push(id(&format!("@{}/x", self.pick(&PROGRAMS))));
+        Selection::Ids(ids)
+    }
+
+    fn setup(&mut self, seed: u64) -> Setup {
+        let executor = Config {
+            memory_budget: self.pick(&[1, 12_000, 1 << 30]),
+            loads_in_flight: self.pick(&[1, 4096]),
+            idle_after: self.pick(&[5, 100, 2_000]),
+            ..Config::new(0, 0)
+        };
+        Setup {
+            seed,
+            executor,
+            room: self.pick(&[1, 2, 256]),
+            steps_per_ms: self.pick(&[1, 3, 50]),
+            max_delay: self.pick(&[1, 3, 12]),
+            loss: self.pick(&[0.0, 0.0, 0.01, 0.1]),
+            short_pages: self.pick(&[0.0, 0.5]),
+        }
+    }
+
+    fn act(&mut self, world: &mut World) {
+        match self.below(100) {
+            0..50 => {
+                let ops = self.handler(world, true);
+                world.try_post(self.pick(&PROGRAMS), ops);
+            }
+            50..78 => drop(world.commit(SPACE, self.writes())),
+            78..92 => drop(world.start_read(SPACE, self.selection())),
+            92..98 => world.deploy(self.pick(&PROGRAMS), self.derived()),
+            _ => drop(world.request(SPACE, Request::RemoveProgram(name(self.pick(&PROGRAMS))))),
+        }
+    }
+
+    fn harm(&mut self, world: &mut World) {
+        let (node, prefix) = (self.below(2) as usize, self.pick(&["a/", "b/1", "@p1/", "@"]));
+        match self.below(12) {
+            0..3 => world.evict(),
+            3 => world.restart_executor(node),
+            4 => world.nodes[node].paused_until = world.now + self.pick(&[50, 2_000]),
+            5 => world.change_leader(),
+            6 => world.fault(prefix, LoadFault::Delay(self.pick(&[10, 200]))),
+            7 => world.fault(prefix, LoadFault::Flaky(100)),
+            8 if self.below(3) == 0 => world.fault(prefix, LoadFault::Fail),
+            _ => world.clear_faults(),
+        }
+    }
+}
+
+#[test]
+fn results_reads_and_derived_values_equal_a_serial_replay_through_faults() {
+    for seed in seeds(0..400) {
+        let mut dice = Dice::new(seed);
+        let mut world = World::new(dice.setup(seed));
+        world.deploy_plain(&["sink", "away:sink"]);
+        PROGRAMS.iter().for_each(|program| world.deploy(program, dice.derived()));
+        let (pause, calm) = (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]));
+        for _ in 0..300 {
+            dice.act(&mut world);
+            if dice.below(calm) == 0 {
+                dice.harm(&mut world);
+            }
+            world.run_for(dice.below(pause + 1));
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn a_derived_value_runs_once_and_only_if_something_that_it_read_has_changed() {
+    let mut recomputed = 0;
+    for seed in seeds(0..100) {
+        let mut dice = Dice::new(seed);
+        let mut world = World::new(Setup { seed, max_delay: 5, ..Setup::default() });
+        PROGRAMS.iter().for_each(|program| world.deploy(program, dice.derived()));
+        for _ in 0..20 {
+            world.settle();
+            if dice.below(3) == 0 {
+                world.evict();
+            }
+            let before = world.history.state(&name(SPACE), &world.library, seed).inputs;
+            world.take_started();
+            let writes = dice.writes();
+            world.commit(SPACE, writes.clone());
+            world.settle();
+            let mut after = world.history.state(&name(SPACE), &world.library, seed);
+            let started = world.take_started();
+            assert_eq!(started.len(), BTreeSet::from_iter(&started).len(), "seed {seed}: {started:?}");
+            recomputed += started.len();
+            for derived in started {
+                let had_cause = before[derived.as_str()].iter().any(|(question, old)| {
+                    let in_cycle =
+                        old.as_ref().map_or(true, |found| found.iter().any(|(_, value)| *value == cycle()));
+                    in_cycle
+                        || after.ask(question) != *old
+                        || writes.iter().any(|(doc, _)| question.covers(doc))
+                });
+                assert!(had_cause, "seed {seed}: {derived} ran for nothing after {writes:?}");
+            }
+        }
+        world.finish();
+    }
+    assert!(recomputed > 0);
+}

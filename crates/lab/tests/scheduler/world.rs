@@ -1,0 +1,316 @@
+//! One store and two executors, a millisecond at a time.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_executor::testing::ScriptedRunner;
+use tidewell_executor::{Config, Executor, Stats};
+use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::feed::Beat;
+use tidewell_model::load::{Load, Loaded, Page};
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, MemoryTables};
+use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_store::{Action, Context, Executors, Output, Shard, serve};
+
+use crate::language::{Library, name};
+use crate::oracle::History;
+
+pub const STORE: NodeId = NodeId(1);
+pub const CLIENT: NodeId = NodeId(2);
+const PATIENCE: Millis = 300_000;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub executor: Config,
+    /// How many runs can exist at once.
+    pub room: usize,
+    pub steps_per_ms: usize,
+    pub max_delay: Millis,
+    /// The chance that a message is lost, and that it is doubled.
+    pub loss: f64,
+    /// The chance that a page, or a batch of answers, is cut short.
+    pub short_pages: f64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        let executor = Config::new(0, 0);
+        Self { seed: 0, executor, room: 256, steps_per_ms: 20, max_delay: 1, loss: 0.0, short_pages: 0.0 }
+    }
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub boot: u64,
+    pub executor: Executor<ScriptedRunner>,
+    pub paused_until: Millis,
+    pub draining: bool,
+}
+
+/// Says how long a message is held back, beyond the wire's delay. `None` drops it.
+pub type Filter = Box<dyn FnMut(&Message) -> Option<Millis>>;
+
+enum Arrival {
+    Message { from: NodeId, to: NodeId, message: Message },
+    Read(Box<tidewell_model::message::ReadJob>),
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub rng: ChaCha8Rng,
+    pub now: Millis,
+    pub library: Rc<Library>,
+    pub history: History,
+    pub nodes: Vec<Node>,
+    pub filter: Filter,
+    /// The answers that the client has had, by the number of its call.
+    pub answers: BTreeMap<u64, Result<Response, Refusal>>,
+    pub calls: u64,
+    tables: MemoryTables,
+    shard: Shard,
+    executors: Executors,
+    wire: BTreeMap<(Millis, u64), Arrival>,
+    sent: u64,
+}
+
+fn route() -> Route {
+    Route {
+        shard: 1,
+        range: HashRange::ALL,
+        generation: 1,
+        replicas: vec![STORE],
+        term: 1,
+        leader: Some(STORE),
+    }
+}
+
+fn clock(now: Millis) -> Now {
+    Now { mono: now, wall: 1_800_000_000_000 + now }
+}
+
+fn open_shard(tables: &MemoryTables, now: Millis) -> Shard {
+    let config = tidewell_store::Config { node: STORE, retention: 86_400_000, cache_bytes: 64 << 20 };
+    Shard::open(config, HashRange::ALL, tables, clock(now)).unwrap()
+}
+
+fn shorten<T>(page: &mut Page<T>) {
+    page.more |= page.items.len() > 1;
+    page.items.truncate(1);
+}
+
+/// The documents that a message asks to load.
+pub fn loads_in(message: &Message) -> impl Iterator<Item = &str> {
+    let loads = match message {
+        Message::Call { request: Request::Load(batch), .. } => &batch.loads[..],
+        _ => &[],
+    };
+    loads.iter().filter_map(|load| if let Load::Doc(id) = load { Some(id.as_str()) } else { None })
+}
+
+impl Default for World {
+    fn default() -> Self {
+        Self::new(Setup::default())
+    }
+}
+
+impl World {
+    pub fn new(setup: Setup) -> Self {
+        let tables = MemoryTables::default();
+        let mut world = Self {
+            rng: ChaCha8Rng::seed_from_u64(setup.seed),
+            setup,
+            now: 0,
+            library: Rc::default(),
+            history: History::default(),
+            nodes: Vec::new(),
+            filter: Box::new(|_| Some(0)),
+            answers: BTreeMap::new(),
+            calls: 0,
+            shard: open_shard(&tables, 0),
+            tables,
+            executors: Executors::new(STORE, "store".into()),
+            wire: BTreeMap::new(),
+            sent: 0,
+        };
+        let mut map = ClusterMap::default();
+        for node in ["one", "two"] {
+            let (machine, address, url) = (node.into(), "".into(), "".into());
+            let info = NodeInfo { name: name(node), role: Role::Executor, machine, zone: None, address, url };
+            let node = world.boot(info.id());
+            world.nodes.push(node);
+            map.nodes.insert(info.id(), info);
+        }
+        world.executors.set_map(&map);
+        world.run_for(50);
+        world
+    }
+
+    fn boot(&mut self, id: NodeId) -> Node {
+        let boot = self.rng.random();
+        let runner = ScriptedRunner::new(self.setup.room, self.library.script(true));
+        let mut executor = Executor::new(Config { boot, ..self.setup.executor.clone() }, runner);
+        executor.learn(&route());
+        Node { id, boot, executor, paused_until: 0, draining: false }
+    }
+
+    pub fn restart_executor(&mut self, index: usize) {
+        self.nodes[index] = self.boot(self.nodes[index].id);
+    }
+
+    pub fn change_leader(&mut self) {
+        let old = std::mem::replace(&mut self.shard, open_shard(&self.tables, self.now));
+        old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
+    }
+
+    pub fn total(&self, stat: impl Fn(Stats) -> u64) -> u64 {
+        self.nodes.iter().map(|node| stat(node.executor.stats())).sum()
+    }
+
+    /// Keeps the messages of a kind that are sent from now on, until the filter is replaced.
+    pub fn record(&mut self, is_wanted: impl Fn(&Message) -> bool + 'static) -> Rc<RefCell<Vec<Message>>> {
+        let record = Rc::new(RefCell::new(Vec::new()));
+        let (kept, mut filter) = (record.clone(), std::mem::replace(&mut self.filter, Box::new(|_| None)));
+        self.filter = Box::new(move |message| {
+            kept.borrow_mut().extend(is_wanted(message).then(|| message.clone()));
+            filter(message)
+        });
+        record
+    }
+
+    pub fn run_for(&mut self, time: Millis) {
+        (0..time).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + PATIENCE;
+        while !done(self) {
+            assert!(self.now < deadline, "seed {}: waited in vain until {what}", self.setup.seed);
+            self.step();
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += 1;
+        self.deliver_due();
+        let ticks = self.now.is_multiple_of(10);
+        if ticks {
+            self.executors
+                .tick(self.now)
+                .into_iter()
+                .for_each(|node| self.send(STORE, node, Message::Probe, 0));
+            self.with_shard(Shard::tick);
+        }
+        for index in 0..self.nodes.len() {
+            let (node, now) = (&mut self.nodes[index], clock(self.now));
+            if node.paused_until > self.now {
+                continue;
+            }
+            if ticks {
+                node.executor.tick(now);
+            }
+            (0..self.setup.steps_per_ms).all(|_| node.executor.work(now));
+            let (from, outgoing) = (node.id, node.executor.flush(now).collect::<Vec<_>>());
+            outgoing.into_iter().for_each(|(to, message)| self.send(from, to, message, 0));
+        }
+    }
+
+    fn deliver_due(&mut self) {
+        while let Some(entry) = self.wire.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            match entry.remove() {
+                Arrival::Message { from, to, message } => self.deliver(from, to, message),
+                Arrival::Read(job) => {
+                    let mut served = serve(*job, &self.tables, clock(self.now));
+                    self.shorten_pages(&mut served.message);
+                    self.send(STORE, served.to, served.message, served.delay);
+                }
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let now = self.now;
+        match (self.nodes.iter_mut().find(|node| node.id == to), message) {
+            (Some(node), message) if node.paused_until > now => {
+                let at = node.paused_until;
+                self.schedule(at, Arrival::Message { from, to, message });
+            }
+            (Some(node), Message::Probe) => {
+                let beat = Beat { boot: node.boot, busy_permille: 0, queue_wait: 0, draining: node.draining };
+                self.send(to, STORE, Message::Beat(beat), 0);
+            }
+            (Some(node), message) => node.executor.receive(clock(now), from, message),
+            (None, Message::Beat(beat)) => self.executors.on_beat(now, from, beat),
+            (None, message) => {
+                self.history.note_request(&message);
+                self.with_shard(|shard, context| shard.handle(context, from, message));
+            }
+        }
+    }
+
+    fn with_shard(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>)) {
+        let (mut out, route) = (Output::default(), route());
+        let (now, executors) = (clock(self.now), &self.executors);
+        act(
+            &mut self.shard,
+            &mut Context { now, txn: &mut self.tables, executors, route: &route, out: &mut out },
+        );
+        for action in out.immediate.into_iter().chain(out.held) {
+            match action {
+                Action::Send(to, message) => self.send(STORE, to, message, 0),
+                Action::Read(job) => {
+                    let at = self.now + self.rng.random_range(0..self.setup.max_delay);
+                    self.schedule(at, Arrival::Read(Box::new(job)));
+                }
+                Action::Http(_) => unreachable!("no program makes a request"),
+            }
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: Message, delay: Millis) {
+        self.history.note_answer(to, &message);
+        if let (CLIENT, Message::Reply { id, result }) = (to, &message) {
+            self.answers.insert(id.number, result.clone());
+            return;
+        }
+        let Some(held) = (self.filter)(&message).filter(|_| !self.rng.random_bool(self.setup.loss)) else {
+            return;
+        };
+        if self.rng.random_bool(self.setup.loss) {
+            let at = self.now + delay + self.rng.random_range(1..=20 * self.setup.max_delay);
+            self.schedule(at, Arrival::Message { from, to, message: message.clone() });
+        }
+        let at = self.now + delay + held + self.rng.random_range(1..=self.setup.max_delay);
+        self.schedule(at, Arrival::Message { from, to, message });
+    }
+
+    fn schedule(&mut self, at: Millis, arrival: Arrival) {
+        self.sent += 1;
+        self.wire.insert((at, self.sent), arrival);
+    }
+
+    fn shorten_pages(&mut self, message: &mut Message) {
+        let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message else { return };
+        if self.rng.random_bool(self.setup.short_pages / 2.0) {
+            reply.loaded.truncate(self.rng.random_range(1..=reply.loaded.len()));
+        }
+        for loaded in reply.loaded.iter_mut().filter(|_| self.rng.random_bool(self.setup.short_pages)) {
+            match loaded {
+                Loaded::Range(page) => shorten(page),
+                Loaded::Programs(page) => shorten(page),
+                Loaded::Graph(page) => shorten(page),
+                Loaded::Changes(page) => shorten(page),
+                Loaded::Events(page) => shorten(page),
+                Loaded::OutboxSpans(page) => shorten(page),
+                Loaded::OutboxRows(page) => shorten(page),
+                Loaded::Doc(_) | Loaded::Code(_) | Loaded::Unreadable | Loaded::Unavailable => {}
+            }
+        }
+    }
+}
