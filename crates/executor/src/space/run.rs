@@ -12,7 +12,7 @@ use super::Space;
 use super::job::Task;
 use super::schedule::Progress;
 use super::view::Lacks;
-use crate::cache::{CellIx, JobId, Status};
+use crate::cache::{CellIx, Edge, JobId, Status};
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::loader::Want;
@@ -40,7 +40,7 @@ impl Space {
         if std::mem::take(&mut job.spoiled) {
             self.begin_attempt(cx, id);
         }
-        if !self.meet_needs(cx, id) {
+        if self.ends_as_needless(id) || !self.meet_needs(cx, id) {
             return Progress::Little;
         }
         let owner = self.jobs[&id].owner(id);
@@ -81,6 +81,18 @@ impl Space {
         }
         let (program, _) = self.names_of(cell);
         self.job(id).attempt.programs.push(program);
+    }
+
+    /// Ends a private evaluation whose value has since been found for everyone. To go on would be wrong
+    /// in a cycle, where it would read the other members' errors as if it were not one of them.
+    fn ends_as_needless(&mut self, id: JobId) -> bool {
+        let Task::Private { owner, cell } = self.jobs[&id].task else { return false };
+        let is_shared = self.view(owner).try_record(&Edge::Cell(cell));
+        if is_shared {
+            let job = self.remove_job(id);
+            self.wake_all(job.waiters);
+        }
+        is_shared
     }
 
     /// Goes through what the job needs up to date. True if it is to run now.
