@@ -46,6 +46,9 @@ impl<E: Engine, T> Replicas<E, T> {
         for (id, (record, stored)) in found {
             groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
         }
+        for child in Vec::from_iter(groups.values().flat_map(|group| group.known_children())) {
+            groups.entry(child).and_modify(|child| child.note_known_birth(&mut context));
+        }
         let (by_first_hash, sources) = (BTreeMap::new(), Sources::new());
         let mut replicas =
             Self { context, engine, disk: log, groups, by_first_hash, sources, last_tick: now, next_beat: 0 };
@@ -356,7 +359,7 @@ impl<E: Engine, T> Replicas<E, T> {
         !self.groups.values().any(|group| group.can_hand_over(&self.context))
     }
 
-    /// The operator's remedy for a lost majority, to be used on one surviving copy. It takes the best log
+    /// The operator's remedy for a lost majority, to be used once, on one surviving copy. It takes the best log
     /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {

@@ -99,6 +99,19 @@ impl<T> Group<T> {
         }
     }
 
+    /// The groups that split off from this one, unless its disk may have been emptied.
+    pub fn known_children(&self) -> impl Iterator<Item = ShardId> {
+        self.record.splits.iter().filter(|_| !self.lost).map(|split| split.child)
+    }
+
+    /// A crash may have kept a split in the engine and not the child's first write to the log. That is no loss.
+    pub fn note_known_birth(&mut self, context: &mut Context<T>) {
+        if self.lost && self.record.has_state() && self.log().last() == Position::BIRTH {
+            self.lost = false;
+            self.touch_log(context);
+        }
+    }
+
     pub fn note_missed_birth(&mut self, context: &mut Context<T>) {
         if self.record == Record::BLANK {
             self.lost = false;

@@ -98,6 +98,27 @@ fn a_follower_that_misses_splits_gets_every_part() {
 }
 
 #[test]
+fn an_old_disk_that_applies_a_split_again_does_not_trust_the_child() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let old = cluster.nodes[1].disk.duplicate();
+    cluster.core(0).split(1, hash(8), 2).unwrap();
+    cluster.check();
+    cluster.isolate(2);
+    cluster.write(12);
+    cluster.restart_with(1, old);
+    cluster.cuts = [(0, 2), (2, 0)].into();
+    cluster.await_that("the split", |cluster| {
+        cluster.status(1, 2).is_some_and(|child| child.applied_index == 1)
+    });
+    cluster.crash(0);
+    cluster.run(10_000);
+    assert_eq!(cluster.leader(2), None);
+    cluster.cuts.clear();
+    cluster.start(0);
+    cluster.check();
+}
+
+#[test]
 fn a_copy_that_was_removed_while_away_deletes_its_rows_when_it_returns() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.write_everywhere();

@@ -6,7 +6,7 @@ use tidewell_model::storage::{Table, View};
 use tidewell_model::{Millis, ShardId};
 use tidewell_replica::{Config, Role};
 
-use crate::cluster::{Cluster, Disk, STEP_MS, Weather, id};
+use crate::cluster::{Cluster, Disk, Node, STEP_MS, Weather, id};
 use crate::history::{SPACES, hash, key};
 
 const STORM_MS: Millis = 60_000;
@@ -20,6 +20,12 @@ pub fn tiny(config: &mut Config) {
     config.quiet_ms = 10_000;
 }
 
+/// Copies then catch up by entries, and so apply old splits and changes of members again.
+fn long_logs(config: &mut Config) {
+    tiny(config);
+    config.flush_bytes = 50_000;
+}
+
 struct Chaos {
     cluster: Cluster,
     backups: Vec<Vec<Disk>>,
@@ -28,14 +34,23 @@ struct Chaos {
     next_group: ShardId,
     /// The chance of an operation in each step.
     load: f64,
+    /// A deposed leader's reads wait behind its writes, so some runs give it only reads.
+    writes_everywhere: bool,
 }
 
 /// Returns how many operations were released.
 pub fn run(seed: u64) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
-    let cluster = Cluster::new(seed, nodes, shards, tiny);
+    let cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
     let backups = cluster.nodes.iter().map(|node| vec![node.disk.duplicate()]).collect();
-    let mut chaos = Chaos { cluster, backups, harmed: None, next_group: shards + 1, load: 0.3 };
+    let mut chaos = Chaos {
+        cluster,
+        backups,
+        harmed: None,
+        next_group: shards + 1,
+        load: 0.3,
+        writes_everywhere: seed.is_multiple_of(2),
+    };
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
         chaos.offer_load();
@@ -57,9 +72,12 @@ impl Chaos {
         let cluster = &mut self.cluster;
         while cluster.rng.random_bool(self.load) {
             let (space, writes) = (cluster.rng.random_range(0..SPACES), cluster.rng.random_bool(0.6));
-            for node in 0..cluster.nodes.len() {
+            let term = |node: &mut Node| Some(node.core.as_mut()?.leader_of(hash(space))?.term());
+            let terms = Vec::from_iter(cluster.nodes.iter_mut().map(term));
+            for (node, term) in terms.iter().enumerate() {
                 if cluster.nodes[node].paused_until <= cluster.now + STEP_MS {
-                    cluster.begin(node, space, writes);
+                    let is_newest = Some(term) == terms.iter().max();
+                    cluster.begin(node, space, writes && (is_newest || self.writes_everywhere));
                 }
             }
         }

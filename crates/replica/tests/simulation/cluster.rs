@@ -61,6 +61,8 @@ pub struct Cluster {
     pub weather: Weather,
     /// From and to.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// While set, envelopes collect here, by sender and receiver, instead of travelling.
+    pub parked: Option<Vec<(usize, usize, Bytes)>>,
     pub history: History,
     pub tune: fn(&mut Config),
     /// Sees every message on its way.
@@ -93,6 +95,7 @@ impl Cluster {
             nodes: (0..nodes).map(|_| Node::default()).collect(),
             weather: Weather::default(),
             cuts: BTreeSet::new(),
+            parked: None,
             history: History::default(),
             tune,
             tamper: None,
@@ -283,6 +286,9 @@ impl Cluster {
     }
 
     fn send(&mut self, from: usize, to: usize, mut bytes: Bytes) {
+        if let Some(parked) = &mut self.parked {
+            return parked.push((from, to, bytes));
+        }
         self.bytes_sent += bytes.len();
         if let Some(tamper) = &mut self.tamper {
             tamper(&mut bytes);

@@ -1,11 +1,12 @@
 //! Restarts, and disks that come back empty, old or damaged.
 
+use bytes::Bytes;
 use tidewell_model::storage::{HashRange, Table, View};
 use tidewell_replica::Role;
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
-use crate::history::{SPACES, key};
+use crate::history::{SPACES, hash, key};
 use crate::serving::usual;
 
 /// Node 1 forgets a write that only it and node 0 had, and node 0 is away.
@@ -31,6 +32,52 @@ fn an_old_disk_and_a_lagging_copy_elect_nobody() {
 #[test]
 fn an_empty_disk_and_a_lagging_copy_elect_nobody() {
     forgetful_and_lagging_copies_must_wait(|_| Disk::default());
+}
+
+/// Takes the parked envelopes of one link.
+fn unpark(cluster: &mut Cluster, link: (usize, usize)) -> Vec<(usize, usize, Bytes)> {
+    cluster.parked.as_mut().unwrap().extract_if(.., |(from, to, _)| (*from, *to) == link).collect()
+}
+
+fn deliver(cluster: &mut Cluster, envelopes: Vec<(usize, usize, Bytes)>) {
+    envelopes.into_iter().for_each(|(from, to, bytes)| cluster.core(to).receive(id(from), bytes));
+}
+
+/// Delivers what is parked on some links, and lets the receivers sync and answer.
+fn pass(cluster: &mut Cluster, links: &[(usize, usize)]) {
+    for &link in links {
+        let envelopes = unpark(cluster, link);
+        deliver(cluster, envelopes);
+    }
+    cluster.run(20);
+}
+
+/// Nodes 0 and 2 stand in one term. Node 1 votes for the first, forgets it, and is asked by the second.
+#[test]
+fn an_old_disk_does_not_vote_twice_in_a_term() {
+    let (to_voter, from_voter) = ([(0, 1), (2, 1)], [(1, 0), (1, 2)]);
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, 1, usual);
+        let old = cluster.nodes[1].disk.duplicate();
+        cluster.isolate(1);
+        cluster.write(0);
+        cluster.isolate(0);
+        cluster.run(5_000);
+        cluster.parked = Some(Vec::new());
+        cluster.run(200);
+        pass(&mut cluster, &to_voter);
+        pass(&mut cluster, &from_voter);
+        pass(&mut cluster, &[(0, 1)]);
+        let late = [unpark(&mut cluster, (1, 0)), unpark(&mut cluster, (2, 1))].concat();
+        cluster.restart_with(1, old);
+        while cluster.role(1, 1) == Some(Role::Recovering) {
+            pass(&mut cluster, &[to_voter, from_voter].concat());
+        }
+        deliver(&mut cluster, late);
+        cluster.run(20);
+        pass(&mut cluster, &[(1, 2)]);
+        assert_ne!([cluster.role(0, 1), cluster.role(2, 1)], [Some(Role::Leader); 2]);
+    }
 }
 
 /// After two of three nodes restart, no group may look healthy and yet serve nothing.
@@ -96,6 +143,20 @@ fn an_old_disk_cannot_revive_a_group_with_a_member_that_forgot_its_removal() {
     cluster.restart_with(0, old);
     cluster.run(10_000);
     assert_eq!((cluster.role(0, 1), cluster.role(1, 1)), (None, None));
+    cluster.check();
+}
+
+#[test]
+fn a_crash_between_a_split_and_its_sync_is_not_taken_for_a_lost_disk() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.core(0).split(1, hash(8), 2).unwrap();
+    cluster.await_that("the split", |cluster| cluster.status(1, 2).is_some());
+    cluster.nodes[1].disk.engine.flush();
+    let without_sync = cluster.nodes[1].disk.duplicate();
+    cluster.crash(1);
+    cluster.write(12);
+    cluster.restart_with(0, Disk::default());
+    cluster.restart_with(1, without_sync);
     cluster.check();
 }
 

@@ -65,8 +65,10 @@ fn a_deposed_leader_releases_no_read() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.isolate(0);
     cluster.nodes[0].paused_until = cluster.now + 5_000;
-    cluster.await_that("a new leader", |cluster| cluster.leader(1) != Some(0));
-    cluster.write(0);
+    cluster.await_that("a new leader", |cluster| cluster.leader(1).is_some_and(|node| node != 0));
+    let successor = cluster.leader(1).unwrap();
+    assert!(cluster.begin(successor, 0, true));
+    cluster.await_that("the write", |cluster| cluster.history.released == 1);
     assert!(cluster.begin(0, 0, false));
     cluster.await_that("the read to be dropped", |cluster| {
         cluster.history.dropped > 0 && cluster.core(0).leader(1).is_none()
