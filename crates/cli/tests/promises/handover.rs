@@ -5,12 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde_json::json;
-use tidewell_lab::chaos::{Links, until};
+use tidewell_lab::chaos::{Links, disturb_loads, end_load_faults, evict, until};
 use tidewell_lab::client::Client;
-use tidewell_lab::local::Role;
+use tidewell_lab::local::{LocalCluster, Role};
 use tokio::time::sleep;
 
 use crate::ledger::Ledger;
+use crate::loads::OUTAGE;
 use crate::with_cluster;
 
 const PAUSE: Duration = Duration::from_secs(2);
@@ -21,9 +22,7 @@ const PAUSE: Duration = Duration::from_secs(2);
 fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
     with_cluster(async |cluster| {
         let links = Links::interpose(cluster).await?;
-        let stores: Vec<_> =
-            cluster.names(Role::Store).iter().map(|name| cluster.node(name).url.clone()).collect();
-        let client = Client::new(&stores, &cluster.token)?;
+        let client = client_of_stores(cluster)?;
         let source = Ledger::install(&client, "source").await?;
         let mut next_item = 0;
         let mut send = async |target: &Ledger| -> Result<usize> {
@@ -73,6 +72,32 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
     });
 }
 
+/// The first executor's second wave is held up. Its successor commits one wave and leaves that event
+/// pending, so the late wave has the next number and a pending event, and only its epoch is wrong.
+#[test]
+fn a_wave_that_arrives_after_its_lease_has_moved_does_not_commit() {
+    with_cluster(async |cluster| {
+        let links = Links::interpose(cluster).await?;
+        let ledger = Ledger::install(&client_of_stores(cluster)?, "fenced").await?;
+        ledger.write(json!({ "cold/a": "a", "b": "b" })).await?;
+        ledger.client.read("fenced", &["@main/pointed", "@other/pointed", "@copy/pointed"]).await?;
+        evict(&ledger.client, "fenced").await?;
+        ledger.outcome(&ledger.post("main", "share", "cold/a".into()).await?).await?;
+        disturb_loads(&ledger.client, "fenced", "cold/", OUTAGE).await?;
+
+        let before = ledger.status().await?;
+        links.cut(&[(before.executor.unwrap(), before.leader)]);
+        ledger.post("main", "share", "cold/a".into()).await?;
+        until("the lease to move", async || Ok(ledger.status().await?.epoch > before.epoch)).await?;
+        ledger.outcome(&ledger.post("other", "share", "b".into()).await?).await?;
+        links.heal();
+        sleep(PAUSE).await;
+        end_load_faults(&ledger.client).await?;
+        assert_eq!(ledger.log("shared").await?, json!(["a", "b", "a"]));
+        Ok(())
+    });
+}
+
 /// The reads wait in the old leader's sockets, and it has heard nothing of its successor when it wakes.
 #[test]
 fn a_replaced_leader_answers_no_read_from_its_old_state() {
@@ -100,6 +125,12 @@ fn a_replaced_leader_answers_no_read_from_its_old_state() {
         assert_eq!(seen?, ["new"; 20]);
         Ok(())
     });
+}
+
+/// Its requests pass through no executor, which may be paused or cut off.
+fn client_of_stores(cluster: &LocalCluster) -> Result<Client> {
+    let stores = cluster.nodes.iter().filter(|node| node.role == Role::Store);
+    Client::new(&stores.map(|node| &node.url).collect::<Vec<_>>(), &cluster.token)
 }
 
 async fn target_with_another_leader(source: &Ledger) -> Result<Ledger> {

@@ -24,6 +24,11 @@ export default program({
     send(ctx, { to, items }: { to: string; items: number[] }) {
       for (const item of items) ctx.send(`${to}/main/_take`, item);
     },
+    /** Notes the value of a document in a log that all programs share. */
+    share(ctx, id: string) {
+      const seen = ctx.get(id);
+      ctx.set("log/shared", [...(ctx.get("log/shared") ?? []), seen]);
+    },
     _take: note,
   },
   derive: {

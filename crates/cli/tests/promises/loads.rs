@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::with_cluster;
 
 /// Longer than any test.
-const OUTAGE: LoadMode = LoadMode::Flaky { ms: 3_600_000 };
+pub const OUTAGE: LoadMode = LoadMode::Flaky { ms: 3_600_000 };
 
 /// Nothing under `cold/` is cached, and the derived value `@main/pointed` has to load `cold/b`.
 async fn cold_ledger(cluster: &LocalCluster, mode: LoadMode) -> Result<Ledger> {
