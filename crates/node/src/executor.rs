@@ -26,6 +26,7 @@ const WORK_SLICE: Duration = Duration::from_micros(1_000);
 /// How often a thread leaves its vitals, and how long an idle one sleeps.
 const VITALS_INTERVAL: Duration = Duration::from_millis(100);
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 enum Input {
     Message(NodeId, Message),
     Map(Arc<ClusterMap>),

@@ -188,3 +188,57 @@ fn latency_of<'a>(stage: &'a mut Stage, op: &Op) -> &'a mut Latency {
         Kind::Write => &mut stage.write,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::Arc;
+
+    use http_body_util::{BodyExt, Full};
+    use hyper::body::{Bytes, Incoming};
+    use hyper::server::conn::http1;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use parking_lot::Mutex;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::bench::Plan;
+    use crate::bench::workload::{Cold, Shape};
+    use crate::client::Client;
+
+    /// Answers each key's first request with `status`, and its later ones as done.
+    async fn refuse_once(listener: TcpListener, status: u16) {
+        let keys = Arc::new(Mutex::new(HashSet::new()));
+        while let Ok((stream, _)) = listener.accept().await {
+            let keys = keys.clone();
+            let answer = move |request: hyper::Request<Incoming>| {
+                let is_first = keys.lock().insert(request.headers()["idempotency-key"].clone());
+                async move {
+                    drop(request.into_body().collect().await);
+                    let done = Bytes::from(r#"{"seq":1,"commitSeq":2,"result":{"count":1,"digest":1}}"#);
+                    hyper::Response::builder()
+                        .status(if is_first { status } else { 200 })
+                        .body(Full::new(done))
+                }
+            };
+            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service_fn(answer)));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_refusal_is_a_miss_and_is_resolved_under_its_key() {
+        for (status, repeated_at_once) in [(429, 0), (503, 20)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let client =
+                Client::new(&[format!("http://{}", listener.local_addr().unwrap())], "token").unwrap();
+            tokio::spawn(refuse_once(listener, status));
+            let run = Run::new(Arc::new(Cold::new(&Shape::scaled(0.001))), client, 1);
+            let plan =
+                Plan { rate: 80.0, duration: Duration::from_millis(250), even: true, ..Plan::default() };
+            let stage = run.stage(plan).await.unwrap();
+            assert_eq!((stage.commit.misses, stage.commit.count()), (20, 20));
+            assert_eq!((stage.repeated.count(), run.records[0].lock().len()), (repeated_at_once, 20));
+        }
+    }
+}
