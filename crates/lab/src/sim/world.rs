@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::knobs::Knobs;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
     Message(NodeId, Message),
     LinkDown(NodeId),
