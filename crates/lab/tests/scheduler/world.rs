@@ -56,6 +56,7 @@ pub struct Node {
 /// Says how long a message is held back, beyond the wire's delay. `None` drops it.
 pub type Filter = Box<dyn FnMut(&Message) -> Option<Millis>>;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 enum Arrival {
     Message { from: NodeId, to: NodeId, message: Message },
     Read(Box<tidewell_model::message::ReadJob>),
