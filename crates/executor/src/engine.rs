@@ -29,19 +29,21 @@ impl<R: Runner> Engine<R> {
         Self { paused: BTreeMap::new(), runner, next_number: 0 }
     }
 
+    /// The run may have grown since it started, so others may have to go for it.
     pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> RunKey {
+        self.make_room();
+        self.keep(run, work_done)
+    }
+
+    pub fn keep_preempted(&mut self, run: R::Paused) -> RunKey {
+        self.keep(run, PREEMPTED)
+    }
+
+    fn keep(&mut self, run: R::Paused, work_done: u64) -> RunKey {
         self.next_number += 1;
         let key = RunKey { work_done, number: Reverse(self.next_number) };
         self.paused.insert(key, run);
         key
-    }
-
-    pub fn keep_preempted(&mut self, run: R::Paused) -> RunKey {
-        self.keep_blocked(run, PREEMPTED)
-    }
-
-    pub fn holds(&self, key: RunKey) -> bool {
-        self.paused.contains_key(&key)
     }
 
     pub fn take(&mut self, key: RunKey) -> Option<R::Paused> {

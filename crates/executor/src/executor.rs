@@ -9,7 +9,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now}
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
-use crate::space::{Ending, Levels, Query, Space};
+use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
 /// How many cells one round of eviction may look at.
@@ -167,13 +167,13 @@ impl<R: Runner> Executor<R> {
             }
             self.close(id);
         }
-        Some(self.open(name.clone(), epoch, 0))
+        Some(self.open(name.clone(), epoch, Start::default()))
     }
 
-    fn open(&mut self, name: Name, epoch: Epoch, min_seq: u64) -> SpaceId {
+    fn open(&mut self, name: Name, epoch: Epoch, start: Start) -> SpaceId {
         self.next_id += 1;
         let id = self.next_id;
-        let space = Space::new(id, name.clone(), epoch, min_seq, self.cx.now);
+        let space = Space::new(id, name.clone(), epoch, start, self.cx.now);
         let slot = Slot { space, levels: Levels::default(), timer: None, in_line: false, to_flush: false };
         self.ids.insert(name, id);
         self.slots.insert(id, Box::new(slot));
@@ -230,8 +230,8 @@ impl<R: Runner> Executor<R> {
         if let Some(ending) = slot.space.ending() {
             let (name, epoch) = (slot.space.name().clone(), slot.space.epoch());
             self.close(id);
-            if let Ending::Reopen { min_seq } = ending {
-                let id = self.open(name, epoch, min_seq);
+            if let Ending::Reopen(start) = ending {
+                let id = self.open(name, epoch, start);
                 self.account(id);
             }
         }

@@ -188,9 +188,9 @@ impl Cache {
     /// Moves the clock hand until `wanted` bytes are freed or `visits` run out, sparing the spans that
     /// jobs are listing. True if the hand came to the end.
     pub fn evict(&mut self, wanted: usize, visits: &mut usize, held: &SpanSet) -> bool {
-        let goal = self.bytes.saturating_sub(wanted);
+        let before = self.bytes;
         while self.hand < self.cells.len() {
-            if *visits == 0 || self.bytes <= goal {
+            if *visits == 0 || before - self.bytes >= wanted {
                 return false;
             }
             *visits -= 1;

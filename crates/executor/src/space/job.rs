@@ -206,6 +206,7 @@ impl Space {
         let job = self.jobs.get_mut(&id).expect("the job has not ended");
         let attempt = std::mem::take(&mut job.attempt);
         self.dropped_runs.extend(job.paused.take());
+        self.preempted.retain(|other| *other != id);
         job.needs.clear();
         (job.spoiled, job.slices) = (true, 0);
         for edge in &attempt.reads {
@@ -227,6 +228,7 @@ impl Space {
         self.unshield(id);
         let mut job = self.jobs.remove(&id).expect("a job ends once");
         self.dropped_runs.extend(job.paused.take());
+        self.preempted.retain(|other| *other != id);
         for edge in &job.attempt.reads {
             self.cache.unlink(edge, Reader::Job(id));
             if let Edge::Cell(ix) = edge {

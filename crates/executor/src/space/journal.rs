@@ -149,6 +149,9 @@ impl Space {
             self.waves.doom();
         }
         let withdrawn = self.take_dependents(touched);
+        if !withdrawn.is_empty() {
+            self.contention.on_withdrawal(cx.now, self.queue.has_turns());
+        }
         self.undo_writes(&withdrawn);
         self.rerun(cx, withdrawn);
     }

@@ -10,7 +10,7 @@ use tidewell_model::request::{Request, Response};
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{EventError, EventErrorCode, Seq};
 
-use super::{Space, arrival};
+use super::{Ending, Space, Start, arrival};
 use crate::cache::CellIx;
 use crate::context::{Context, Purpose};
 use crate::loader::{Batch, Priority, Waiter, Want};
@@ -161,7 +161,12 @@ impl Space {
                 self.loader.finish(&want);
                 self.outbox.on_rows_failed(target.clone(), cx.now);
             }
-            // Without its own records the space can only wait for a copy that can read them.
+            (Want::Changes { .. }, Loaded::Unreadable) if self.waves.ended_with(snapshot.1) => {
+                tracing::error!(space = %self.name, "no copy can read a change row; recomputing all derived values");
+                let min_seq = self.seq.max(snapshot.0);
+                self.ending = Some(Ending::Reopen(Start { min_seq, changes_lost: true }));
+            }
+            // Without its other records the space can only wait for a copy that can read them.
             (_, Loaded::Unreadable | Loaded::Unavailable) => self.loader.retry(want, cx.now),
             (_, page) => {
                 self.loader.finish(&want);

@@ -58,9 +58,14 @@ const IDLE_UNDER_PRESSURE: Millis = 1_000;
 pub enum Ending {
     LeaseOver,
     /// Its state cannot be trusted. No wave is in flight, so the same epoch may start afresh.
-    Reopen {
-        min_seq: Seq,
-    },
+    Reopen(Start),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Start {
+    pub min_seq: Seq,
+    /// The change rows up to `min_seq` cannot be read, so they may have changed anything.
+    pub changes_lost: bool,
 }
 
 /// A space's part of its executor's stats.
@@ -103,6 +108,8 @@ pub struct Space {
     /// Ready jobs that may write, and those that only read, which go first.
     ready_writers: VecDeque<JobId>,
     ready_readers: VecDeque<JobId>,
+    /// Those of them whose runs used up a time slice.
+    preempted: VecDeque<JobId>,
     dropped_runs: Vec<RunKey>,
     withdrawn_runs: u64,
 
@@ -116,12 +123,12 @@ pub struct Space {
 }
 
 impl Space {
-    pub fn new(id: SpaceId, name: Name, epoch: Epoch, min_seq: Seq, now: Millis) -> Self {
+    pub fn new(id: SpaceId, name: Name, epoch: Epoch, start: Start, now: Millis) -> Self {
         let mut space = Self {
             id,
             name,
             epoch,
-            seq: min_seq,
+            seq: start.min_seq,
             opening: None,
             lag: Default::default(),
             ending: None,
@@ -137,6 +144,7 @@ impl Space {
             last_job: JobId(0),
             ready_writers: Default::default(),
             ready_readers: Default::default(),
+            preempted: Default::default(),
             dropped_runs: Default::default(),
             withdrawn_runs: 0,
             journal: Default::default(),
@@ -147,7 +155,7 @@ impl Space {
             outbox: Default::default(),
             quota: Default::default(),
         };
-        space.start_opening();
+        space.start_opening(start);
         space
     }
 

@@ -12,8 +12,8 @@ use tidewell_model::program::Program;
 use tidewell_model::wave::{GraphNode, WaveFate};
 use tidewell_model::{DocId, Name, Seq};
 
-use super::Space;
 use super::graph::Cause;
+use super::{Space, Start};
 use crate::context::Context;
 use crate::loader::{Priority, Want};
 
@@ -28,6 +28,7 @@ pub struct Opening {
     /// Set once every change row up to this seq has been seen.
     changes_through: Option<Seq>,
     oldest_programs_seq: Option<Seq>,
+    changes_lost: bool,
     changed_docs: BTreeSet<DocId>,
     changed_programs: BTreeSet<Name>,
 }
@@ -41,11 +42,11 @@ impl Opening {
 }
 
 impl Space {
-    pub(super) fn start_opening(&mut self) {
-        self.opening = Some(Box::default());
+    pub(super) fn start_opening(&mut self, start: Start) {
+        self.opening = Some(Box::new(Opening { changes_lost: start.changes_lost, ..Opening::default() }));
         self.load_for_space(Want::Programs { after: None });
         self.load_for_space(Want::Graph { after: None });
-        self.load_for_space(Want::Changes { after: 0 });
+        self.load_for_space(Want::Changes { after: if start.changes_lost { start.min_seq } else { 0 } });
         self.rescan();
     }
 
@@ -121,6 +122,16 @@ impl Space {
         self.spread_stored_marks();
         opening.changed_programs.iter().for_each(|name| self.match_nodes_to(name, true));
         opening.changed_docs.iter().for_each(|id| self.disturb(id, Cause::Client));
+        if opening.changes_lost {
+            self.graph
+                .members
+                .values()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|ix| self.make_dirty(ix));
+            self.waves.send_no_later_than(cx.now);
+        }
         let asked_at = std::mem::replace(&mut self.seq, seq);
         if asked_at < seq {
             // The first pages were asked for with the rest, and mostly come from this very snapshot.

@@ -1,6 +1,5 @@
 //! One step of a job: from its start or its last pause to its next pause or its end.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewell_model::event::{Event, Source};
@@ -37,6 +36,7 @@ impl Space {
         id: JobId,
     ) -> Progress {
         let Some(job) = self.jobs.get_mut(&id) else { return Progress::Little };
+        self.preempted.retain(|other| *other != id);
         if std::mem::take(&mut job.spoiled) {
             self.begin_attempt(cx, id);
         }
@@ -150,7 +150,8 @@ impl Space {
         if !engine.make_room() {
             let is_writer = self.job(id).is_writer();
             self.line_up(id, is_writer, true);
-            return self.resume_any(cx, engine);
+            // Only the end of a preempted run makes room now, and it may be one of this space's.
+            return self.resume_preempted(cx, engine);
         }
         let entry = match &target {
             Target::Handler(event) => Entry::Handler(event),
@@ -202,18 +203,17 @@ impl Space {
         None
     }
 
-    /// With all the room taken by preempted runs, only ending one helps, and it may be this space's.
-    fn resume_any<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
-        let is_paused =
-            |id| self.jobs.get(&id).and_then(|job| job.paused).is_some_and(|key| engine.holds(key));
-        let take_paused = |ready: &mut VecDeque<JobId>| {
-            let at = ready.iter().copied().position(is_paused)?;
-            ready.remove(at)
-        };
-        match take_paused(&mut self.ready_readers).or_else(|| take_paused(&mut self.ready_writers)) {
-            Some(id) => self.step_job(cx, engine, id),
-            None => Progress::Preempted,
-        }
+    /// Gives a slice to the preempted run that has waited longest, wherever it is in line.
+    pub(super) fn resume_preempted<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+    ) -> Progress {
+        let Some(&id) = self.preempted.front() else { return Progress::Preempted };
+        let ready =
+            if self.jobs[&id].is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+        ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
+        self.step_job(cx, engine, id)
     }
 
     fn after_run<R: Runner>(
@@ -236,6 +236,7 @@ impl Space {
                 job.slices += 1;
                 let is_writer = job.is_writer();
                 self.line_up(id, is_writer, true);
+                self.preempted.push_back(id);
                 return Progress::Preempted;
             }
             Step::Blocked(paused) => {

@@ -17,6 +17,8 @@ use crate::queue::Next;
 
 /// How long a finished run waits for more to share its wave, when more are ready to run.
 const LEAST_BATCH: Millis = 2;
+/// The same while direct writes are held, which is what each of them may have to wait.
+const LEAST_BATCH_IN_TURN: Millis = 25;
 /// After this, what is still out of date is marked stale and follows in a later wave.
 const MAX_CLOSING: Millis = 250;
 /// One turn on the thread, where a run costs eight times what bookkeeping does.
@@ -65,6 +67,10 @@ impl Space {
         if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.contention.holds_turn() {
             return self.end_closing(cx);
         }
+        // A preempted run may be waiting for the memory of another, so none may be left standing.
+        if self.preempted.len() > usize::from(!self.journal.is_full()) {
+            return self.resume_preempted(cx, engine);
+        }
         if let Some(job) = self.ready_readers.pop_front() {
             return self.step_job(cx, engine, job);
         }
@@ -89,7 +95,8 @@ impl Space {
         if self.waves.in_flight() || !self.turn_allows_wave() {
             self.pace.closing_since = None;
         } else if self.pace.closing_since.is_none() && self.has_wave_work(cx) {
-            let least = LEAST_BATCH.max(self.pace.last_closing);
+            let least = if self.contention.holds_turn() { LEAST_BATCH_IN_TURN } else { LEAST_BATCH };
+            let least = least.max(self.pace.last_closing);
             if !self.can_run_handler(cx) || self.pace.batch_since.is_some_and(|since| cx.now >= since + least)
             {
                 self.pace.closing_since = Some(cx.now);

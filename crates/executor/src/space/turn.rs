@@ -5,6 +5,9 @@
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
 //! while its job runs, but only so long while it waits, and twice as long after each further loss. So a
 //! slow load holds others up for a bounded time, and the job still gets through in the end.
+//!
+//! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
+//! time takes its turn at once, and fills the wave for longer.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +21,7 @@ use crate::cache::JobId;
 use crate::context::{Context, Purpose, backoff};
 
 const LOSSES_ALLOWED: u32 = 3;
+const CONTENDED_FOR: Millis = 100;
 const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
 
@@ -35,6 +39,7 @@ enum Turn {
 pub struct Contention {
     turn: Turn,
     refusals: u32,
+    contended_until: Millis,
     shields: BTreeSet<(Millis, JobId)>,
 }
 
@@ -56,6 +61,13 @@ impl Contention {
         if self.refusals >= LOSSES_ALLOWED {
             self.want_turn();
         }
+    }
+
+    pub fn on_withdrawal(&mut self, now: Millis, has_backlog: bool) {
+        if has_backlog && now < self.contended_until {
+            self.want_turn();
+        }
+        self.contended_until = now + CONTENDED_FOR;
     }
 
     fn want_turn(&mut self) {

@@ -14,7 +14,7 @@ use tidewell_model::request::Request;
 use tidewell_model::wave::{Verdict, Wave, WaveFate, Write};
 
 use super::footprint::Footprint;
-use super::{Ending, Space};
+use super::{Ending, Space, Start};
 use crate::cache::{CellIx, Ledger};
 use crate::context::{Context, Purpose};
 use crate::size::{KIB, Size};
@@ -76,7 +76,12 @@ impl Waves {
         self.flight.iter_mut().for_each(|flight| flight.doomed = true);
     }
 
-    fn send_no_later_than(&mut self, at: Millis) {
+    /// Whether no wave can commit after a snapshot in which `last` was the last.
+    pub fn ended_with(&self, last: Option<WaveFate>) -> bool {
+        self.flight.is_none() || last.is_some_and(|fate| fate.number == self.last_number)
+    }
+
+    pub fn send_no_later_than(&mut self, at: Millis) {
         self.send_by = Some(self.send_by.map_or(at, |set| set.min(at)));
     }
 }
@@ -193,7 +198,7 @@ impl Space {
             }
             Verdict::Committed | Verdict::Invalid => {
                 tracing::error!(space = %self.name, ?fate, "the store and the executor disagree; reopening the space");
-                self.ending = Some(Ending::Reopen { min_seq: fate.seq });
+                self.ending = Some(Ending::Reopen(Start { min_seq: fate.seq, changes_lost: false }));
             }
         }
     }

@@ -125,3 +125,29 @@ fn handlers_and_a_direct_writer_share_a_hot_document_and_neither_waits_long() {
         world.finish();
     }
 }
+
+/// A run takes a millisecond, so each withdrawn one is a committed one less.
+#[test]
+fn a_space_with_a_backlog_loses_few_runs_to_a_direct_writer() {
+    for every in [10, 1] {
+        let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+        (0..100).for_each(|program| world.deploy(&format!("p{program}"), Vec::new()));
+        let ops = [increment("hot"), vec![Op::Spin(1)]].concat();
+        let events: Vec<_> = (0..2_000).map(|n| world.post(&format!("p{}", n % 100), ops.clone())).collect();
+        let (began, mut longest_write, mut writes) = (world.now, 0, Vec::new());
+        world.run_until("all have committed", |world| {
+            if world.now.is_multiple_of(every) {
+                writes.push((world.now, world.put("hot", 0)));
+            }
+            writes.retain(|(_, call)| !world.answers.contains_key(call));
+            longest_write = longest_write.max(writes.first().map_or(0, |(sent, _)| world.now - sent));
+            world.history.outcomes.len() == events.len()
+        });
+        let (runs, took) = (world.take_started().len(), world.now - began);
+        println!(
+            "a direct write every {every} ms: {runs} runs in {took} ms, longest write {longest_write} ms"
+        );
+        assert!(runs < 2_400 && longest_write < 50);
+        world.finish();
+    }
+}

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tidewell_executor::Config;
 use tidewell_model::feed::FeedItem;
-use tidewell_model::request::{Request, Response};
+use tidewell_model::load::Loaded;
+use tidewell_model::request::{LoadFault, Request, Response};
 use tidewell_model::{EventErrorCode, Message};
 
 use crate::language::{Op, get, increment, name};
@@ -163,7 +164,7 @@ fn a_draining_executor_cannot_take_back_work_that_its_successor_has_recovered() 
 fn an_event_queued_before_an_upgrade_runs_the_new_code_or_fails_and_blocks_nothing() {
     let mut world = counter(Setup::default());
     world.deploy_plain(&["renamed", "removed"]);
-    world.fault("slow", tidewell_model::request::LoadFault::Delay(200));
+    world.fault("slow", LoadFault::Delay(200));
     let [kept, renamed, removed] =
         ["p", "renamed", "removed"].map(|program| world.post(program, vec![get("slow"), get("@p/new")]));
     world.run_for(50);
@@ -175,4 +176,37 @@ fn an_event_queued_before_an_upgrade_runs_the_new_code_or_fails_and_blocks_nothi
     world.deploy_plain(&["renamed"]);
     assert_eq!(world.run("renamed", increment("count")), 2);
     world.finish();
+}
+
+#[test]
+fn an_idle_space_is_given_back_early_when_memory_is_short() {
+    let executor = Config { memory_budget: 100, ..Config::new(0, 0) };
+    let mut world = counter(Setup { executor, ..Setup::default() });
+    world.run_until("the space is given back", |world| world.status(SPACE).executor.is_none());
+    assert!(world.now < world.setup.executor.idle_after / 10);
+    world.finish();
+}
+
+#[test]
+fn an_unreadable_change_row_costs_a_recomputation_and_stops_nothing() {
+    for is_cold in [false, true] {
+        let mut world = counter(Setup::default());
+        world.deploy("d", vec![("copy", vec![get("input")])]);
+        world.settle();
+        world.filter = Box::new(|message| (!matches!(message, Message::Feed(_))).then_some(0));
+        if is_cold {
+            world.evict();
+        }
+        let call = world.put("input", 7);
+        let Ok(Response::Committed(seq)) = world.answer(call) else { panic!() };
+        world.filter = Box::new(move |message| {
+            if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+                let holds_it = |loaded: &&mut Loaded| matches!(loaded, Loaded::Changes(page) if page.items.iter().any(|row| row.seq == seq));
+                reply.loaded.iter_mut().filter(holds_it).for_each(|loaded| *loaded = Loaded::Unreadable);
+            }
+            Some(0)
+        });
+        assert_eq!(world.run("p", vec![get("@d/copy")]), 7);
+        world.finish();
+    }
 }

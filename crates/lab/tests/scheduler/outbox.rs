@@ -1,7 +1,7 @@
 //! Draining: at least once from here, exactly once at the target.
 
-use tidewell_model::Message;
-use tidewell_model::request::Request;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{EventErrorCode, Message, limits};
 
 use crate::language::{Op, increment};
 use crate::user::SPACE;
@@ -59,5 +59,25 @@ fn two_executors_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
     assert_eq!(deliveries.borrow().len(), 2);
     world.settle();
     assert_eq!(world.value("away:got"), 50 * 51 / 2);
+    world.finish();
+}
+
+#[test]
+fn a_run_that_would_overfill_the_outbox_fails_and_one_that_fits_again_does_not() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "away:p"]);
+    world.filter = Box::new(|message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply.outbox_rows += limits::OUTBOX_ROWS - 10;
+        }
+        Some(0)
+    });
+    let send = world.send_op("away:p", increment("got"));
+    let too_many = world.post("p", [increment("sent"), vec![send.clone(); 11]].concat());
+    assert_eq!(world.error(&too_many), EventErrorCode::LimitExceeded);
+    for round in 1..=3 {
+        assert_eq!(world.run("p", [increment("sent"), vec![send.clone(); 10]].concat()), round);
+        world.settle();
+    }
     world.finish();
 }

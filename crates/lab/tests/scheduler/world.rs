@@ -54,7 +54,7 @@ pub struct Node {
 }
 
 /// Says how long a message is held back, beyond the wire's delay. `None` drops it.
-pub type Filter = Box<dyn FnMut(&Message) -> Option<Millis>>;
+pub type Filter = Box<dyn FnMut(&mut Message) -> Option<Millis>>;
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 enum Arrival {
@@ -274,13 +274,14 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, message: Message, delay: Millis) {
+    fn send(&mut self, from: NodeId, to: NodeId, mut message: Message, delay: Millis) {
         self.history.note_answer(to, &message);
         if let (CLIENT, Message::Reply { id, result }) = (to, &message) {
             self.answers.insert(id.number, result.clone());
             return;
         }
-        let Some(held) = (self.filter)(&message).filter(|_| !self.rng.random_bool(self.setup.loss)) else {
+        let Some(held) = (self.filter)(&mut message).filter(|_| !self.rng.random_bool(self.setup.loss))
+        else {
             return;
         };
         if self.rng.random_bool(self.setup.loss) {
