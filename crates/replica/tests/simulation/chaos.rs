@@ -118,7 +118,10 @@ impl Chaos {
                 let spare = nodes.clone().map(id).find(|node| !route.replicas.contains(node)).unwrap();
                 nodes.clone().for_each(|node| _ = cluster.core(node).add_copy(route.shard, spare));
             }
-            nodes.filter(|&node| cluster.scrub(node)).count() == 0
+            let is_damaged = |&node: &usize| {
+                cluster.scrub(node) || cluster.core(node).status().iter().any(|copy| copy.damaged)
+            };
+            nodes.filter(is_damaged).count() == 0
         });
     }
 

@@ -1,6 +1,6 @@
 //! The replica core on a simulated network, disks and clock.
 //!
-//! `SEEDS=0..100000 cargo test --release -p tidewell-replica --test simulation storms` runs more seeds,
+//! `SEEDS=0..100000 cargo test  -p tidewell-replica --test simulation storms` runs more seeds,
 //! and `RUST_LOG=debug` tells the story of one.
 
 mod changes;
@@ -22,7 +22,7 @@ fn storms_lose_nothing_and_heal() {
             .with_ansi(false)
             .init();
     }
-    let range = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let range = std::env::var("SEEDS").unwrap_or("0..300".into());
     let (start, end) = range.split_once("..").expect("SEEDS=start..end");
     let seeds = parking_lot::Mutex::new(start.parse().unwrap()..end.parse().unwrap());
     let (failed, released) = (parking_lot::Mutex::new(Vec::new()), AtomicU64::new(0));

@@ -80,6 +80,25 @@ fn an_old_disk_does_not_vote_twice_in_a_term() {
     }
 }
 
+/// Node 2 has not heard that the first step committed, so it could have won an election with node 1's vote.
+#[test]
+fn a_voter_is_still_asked_between_the_two_steps_of_its_removal() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.parked = Some(Vec::new());
+    cluster.core(0).remove_copy(1, id(2)).unwrap();
+    cluster.run(20);
+    pass(&mut cluster, &[(0, 1), (0, 2)]);
+    pass(&mut cluster, &[(1, 0)]);
+    assert_eq!(voters(&mut cluster), 2);
+    cluster.parked = None;
+    cluster.isolate(2);
+    cluster.restart(1);
+    cluster.run(10_000);
+    assert_eq!(cluster.role(1, 1), Some(Role::Recovering));
+    cluster.cuts.clear();
+    cluster.check();
+}
+
 /// After two of three nodes restart, no group may look healthy and yet serve nothing.
 #[test]
 fn every_group_serves_again_after_two_of_three_nodes_restart() {
