@@ -11,6 +11,7 @@ pub mod ids;
 pub mod json;
 pub mod limits;
 pub mod load;
+pub mod mark;
 pub mod message;
 pub mod outbox;
 pub mod program;

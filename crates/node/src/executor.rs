@@ -10,12 +10,11 @@ use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor, Stats};
 use tidewell_model::cluster::ClusterMap;
 use tidewell_model::run::Runner;
-use tidewell_model::time::TICK;
-use tidewell_model::{BootId, Message, Millis, NodeId};
+use tidewell_model::{BootId, Message, NodeId};
 use tidewell_sandbox::Sandbox;
 
 use crate::clock::Clock;
-use crate::cores::lanes::lane_of;
+use crate::cores::lanes::{Lane, LaneInput, lane_of};
 use crate::cores::vitals::{Vitals, Watchdog};
 use crate::mailbox::Mailbox;
 use crate::stop::Stop;
@@ -23,33 +22,27 @@ use crate::switchboard::Switchboard;
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
-/// How often a thread leaves its vitals, and how long an idle one sleeps.
+/// How often a thread leaves its vitals.
 const VITALS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
-enum Input {
-    Message(NodeId, Message),
-    Map(Arc<ClusterMap>),
-    Unreachable(NodeId),
-}
-
 #[derive(Default)]
-struct Lane {
-    inbox: Mailbox<Input>,
+struct Thread {
+    inbox: Mailbox<LaneInput>,
     readings: Mutex<(Vitals, Stats)>,
 }
 
 pub(crate) struct ExecutorThreads {
     boot: BootId,
     clock: Clock,
-    lanes: Vec<Lane>,
+    lanes: Vec<Thread>,
     watchdog: Mutex<Watchdog>,
     stopping: AtomicBool,
 }
 
 impl ExecutorThreads {
     pub fn new(boot: BootId, clock: Clock, count: usize) -> Arc<Self> {
-        let lanes = std::iter::repeat_with(Lane::default).take(count).collect();
+        let lanes = std::iter::repeat_with(Thread::default).take(count).collect();
         Arc::new(Self { boot, clock, lanes, watchdog: Mutex::default(), stopping: false.into() })
     }
 
@@ -77,7 +70,7 @@ impl ExecutorThreads {
 
     pub fn deliver(&self, switchboard: &Switchboard, from: NodeId, messages: Vec<Message>, bytes: usize) {
         let total = messages.len();
-        let mut by_lane: Vec<Vec<Input>> = self.lanes.iter().map(|_| Vec::new()).collect();
+        let mut by_lane: Vec<Vec<LaneInput>> = self.lanes.iter().map(|_| Vec::new()).collect();
         for message in messages {
             if message == Message::Probe {
                 let draining = self.stopping.load(Ordering::Relaxed);
@@ -85,7 +78,7 @@ impl ExecutorThreads {
                     self.watchdog.lock().beat(self.clock.now().mono, self.boot, &self.vitals(), draining);
                 switchboard.send(from, Message::Beat(beat));
             } else if let Some(lane) = lane_of(&message, self.lanes.len()) {
-                by_lane[lane].push(Input::Message(from, message));
+                by_lane[lane].push(LaneInput::Message(from, message));
             }
         }
         for (lane, inputs) in self.lanes.iter().zip(by_lane).filter(|(_, inputs)| !inputs.is_empty()) {
@@ -95,11 +88,11 @@ impl ExecutorThreads {
     }
 
     pub fn on_map(&self, map: &Arc<ClusterMap>) {
-        self.lanes.iter().for_each(|lane| lane.inbox.put(Input::Map(map.clone())));
+        self.lanes.iter().for_each(|lane| lane.inbox.put(LaneInput::Map(map.clone())));
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
-        self.lanes.iter().for_each(|lane| lane.inbox.offer([Input::Unreachable(node)], 0));
+        self.lanes.iter().for_each(|lane| lane.inbox.offer([LaneInput::Unreachable(node)], 0));
     }
 
     /// Asks the stores to move this executor's leases.
@@ -127,38 +120,22 @@ impl ExecutorThreads {
     }
 }
 
-fn drive(mut core: Executor<impl Runner>, lane: &Lane, switchboard: &Switchboard, clock: Clock) -> ! {
-    let mut batch = Vec::new();
-    let (mut has_work, mut tick_at) = (false, 0);
+fn drive(core: Executor<impl Runner>, thread: &Thread, switchboard: &Switchboard, clock: Clock) -> ! {
+    let (mut lane, mut batch) = (Lane::new(core), Vec::new());
     let (mut measured_since, mut busy) = (Instant::now(), Duration::ZERO);
     loop {
-        let patience = if core.is_idle() { VITALS_INTERVAL } else { TICK };
-        lane.inbox.take(&mut batch, if has_work { Duration::ZERO } else { patience });
-        let woke = Instant::now();
-        let now = clock.now();
-        for input in batch.drain(..) {
-            match input {
-                Input::Message(from, message) => core.receive(now, from, message),
-                Input::Map(map) => map.shards.values().for_each(|route| core.learn(route)),
-                Input::Unreachable(node) => core.on_unreachable(now, node),
-            }
-        }
-        if now.mono >= tick_at {
-            tick_at = now.mono + TICK.as_millis() as Millis;
-            core.tick(now);
-        }
+        thread.inbox.take(&mut batch, lane.patience());
+        let (woke, now) = (Instant::now(), clock.now());
+        lane.take_in(now, batch.drain(..));
         let slice_end = Instant::now() + WORK_SLICE;
-        has_work = core.work(now);
-        while has_work && Instant::now() < slice_end {
-            has_work = core.work(now);
-        }
-        core.flush(clock.now()).for_each(|(to, message)| switchboard.send(to, message));
+        lane.work(now, || Instant::now() < slice_end);
+        lane.core.flush(clock.now()).for_each(|(to, message)| switchboard.send(to, message));
 
         busy += woke.elapsed();
         let measured = measured_since.elapsed();
         if measured >= VITALS_INTERVAL {
-            let stats = core.stats();
-            let mut readings = lane.readings.lock();
+            let stats = lane.core.stats();
+            let mut readings = thread.readings.lock();
             let vitals = readings.0.next(clock.now().mono, busy.div_duration_f32(measured), stats.queue_wait);
             *readings = (vitals, stats);
             (measured_since, busy) = (Instant::now(), Duration::ZERO);

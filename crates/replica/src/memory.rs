@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewell_model::ShardId;
-use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, View};
+use tidewell_model::{ShardId, SpaceHash};
 
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
@@ -51,6 +51,10 @@ impl MemoryLog {
     /// Loses what is not synced.
     pub fn crash(&self) {
         self.0.lock().unsynced.clear();
+    }
+
+    pub fn unsynced_tokens(&self) -> Vec<u64> {
+        self.0.lock().unsynced.iter().map(|batch| batch.token).collect()
     }
 
     /// A separate disk with what a crash would leave now, to roll back to later.
@@ -113,6 +117,8 @@ impl Log for MemoryLog {
 pub struct MemorySnapshot {
     tables: MemoryTables,
     records: Arc<BTreeMap<ShardId, Bytes>>,
+    /// The bytes in [`Table::Data`], by the hash that their keys start with.
+    sizes: Arc<BTreeMap<SpaceHash, u64>>,
     /// Rows that fail every read until they are written or deleted.
     unreadable: Vec<(Table, Bytes)>,
 }
@@ -127,18 +133,27 @@ impl MemorySnapshot {
         if is_unreadable { Err(ReadError("injected".into())) } else { Ok(()) }
     }
 
-    fn delete(&mut self, table: Table, key: Bytes) {
+    fn set(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
         self.unreadable.retain(|row| row.0 != table || row.1 != key);
-        self.tables.delete(table, key);
+        let (hash, key_len) = (key.first_chunk().copied().map(SpaceHash::from_be_bytes), key.len());
+        let size = |value: Option<&Bytes>| value.map_or(0, |value| (key_len + value.len()) as u64);
+        let added = size(value.as_ref());
+        let old = match value {
+            Some(value) => self.tables.0.insert((table, key), value),
+            None => self.tables.0.remove(&(table, key)),
+        };
+        if let Some(hash) = hash.filter(|_| table == Table::Data) {
+            let total = Arc::make_mut(&mut self.sizes).entry(hash).or_default();
+            *total = *total + added - size(old.as_ref());
+        }
     }
 
     fn apply(&mut self, write: EngineWrite<'_>) {
         match write {
             EngineWrite::Put { table, key, value } => {
-                self.unreadable.retain(|row| row.0 != table || row.1 != key);
-                self.tables.put(table, key.to_vec().into(), value.to_vec().into());
+                self.set(table, key.to_vec().into(), Some(value.to_vec().into()));
             }
-            EngineWrite::Delete { table, key } => self.delete(table, key.to_vec().into()),
+            EngineWrite::Delete { table, key } => self.set(table, key.to_vec().into(), None),
             EngineWrite::DeleteRange { table, start, end } => {
                 let from_start =
                     self.tables.0.range((table, Bytes::from(start.to_vec()))..).map(|(row, _)| row);
@@ -147,7 +162,7 @@ impl MemorySnapshot {
                 rows.cloned()
                     .collect::<Vec<_>>()
                     .into_iter()
-                    .for_each(|(table, key)| self.delete(table, key));
+                    .for_each(|(table, key)| self.set(table, key, None));
             }
             EngineWrite::Record { group, record } => {
                 Arc::make_mut(&mut self.records).insert(group, record.to_vec().into());
@@ -176,6 +191,7 @@ impl View for MemorySnapshot {
 struct EngineDisk {
     current: MemorySnapshot,
     flushed: MemorySnapshot,
+    full: bool,
 }
 
 /// An empty one stands for a wiped disk.
@@ -198,7 +214,7 @@ impl MemoryEngine {
     /// A separate disk with what a crash would leave now, to roll back to later.
     pub fn duplicate(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
-        Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed })))
+        Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed, full: false })))
     }
 
     /// Makes every read of a row fail, until it is written or deleted.
@@ -206,6 +222,18 @@ impl MemoryEngine {
         let disk = &mut *self.0.lock();
         disk.flushed.unreadable.push((table, key.clone()));
         disk.current.unreadable.push((table, key));
+    }
+
+    /// Makes every row readable again.
+    pub fn mend(&self) {
+        let disk = &mut *self.0.lock();
+        disk.flushed.unreadable.clear();
+        disk.current.unreadable.clear();
+    }
+
+    /// Makes writes fail, or work again.
+    pub fn fail_writes(&self, failing: bool) {
+        self.0.lock().full = failing;
     }
 }
 
@@ -227,8 +255,11 @@ impl Engine for MemoryEngine {
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
-        let current = &mut self.0.lock().current;
-        batch.iter().for_each(|&write| current.apply(write));
+        let disk = &mut *self.0.lock();
+        if disk.full {
+            return Err(WriteError("injected".into()));
+        }
+        batch.iter().for_each(|&write| disk.current.apply(write));
         Ok(())
     }
 
@@ -237,14 +268,6 @@ impl Engine for MemoryEngine {
     }
 
     fn size(&self, range: HashRange) -> u64 {
-        let (first, end) = (range.first.to_be_bytes(), range.last.checked_add(1).map(u64::to_be_bytes));
-        let scan =
-            Scan { table: Table::Data, start: &first, end: end.as_ref().map(|end| &end[..]), reverse: false };
-        let mut bytes = 0;
-        let _ = self.snapshot().tables.scan(scan, &mut |key, value| {
-            bytes += (key.len() + value.len()) as u64;
-            true
-        });
-        bytes
+        self.0.lock().current.sizes.range(range.first..=range.last).map(|(_, bytes)| bytes).sum()
     }
 }

@@ -25,6 +25,7 @@ pub use self::links::Links;
 pub use self::recorder::Recorder;
 pub use self::run::{Args, run};
 pub use self::trial::{Load, Trial};
+pub use self::workload::burst;
 
 /// A cluster that has healed and still makes no headway for this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::Text;
@@ -100,6 +100,12 @@ async fn drive(clients: Arc<Clients>, seed: u64, rate: u32, stopped: watch::Rece
         }
     }
     requests.join_all().await;
+}
+
+/// Makes many requests to one space at the same moment.
+pub async fn burst(clients: &Clients, space: &str, seed: u64, requests: u32) {
+    let dice = (0..requests).map(|number| Dice::new(clients, seed.wrapping_add(number.into()), 0));
+    join_all(dice.map(|dice| act(clients, space, dice))).await;
 }
 
 async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {

@@ -6,84 +6,94 @@ use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::ClusterMap;
-use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis};
-use tidewell_node::cores::lanes::lane_of;
+use tidewell_node::cores::lanes::{self, Lane, LaneInput, lane_of};
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
+use tidewell_replica::WriteError;
 
 use super::process::{Duty, Port};
 use super::runner::SeededRunner;
 use super::world::Input;
 
+struct Thread {
+    lane: Lane<SeededRunner>,
+    inbox: Vec<LaneInput>,
+    vitals: Vitals,
+}
+
 pub struct SimExecutor {
     port: Arc<Port>,
-    lanes: Vec<Executor<SeededRunner>>,
+    threads: Vec<Thread>,
     watchdog: Watchdog,
-    tick_at: Millis,
 }
 
 impl SimExecutor {
     pub fn new(port: &Arc<Port>) -> Self {
         let knobs = &port.world.knobs;
-        let lane = |lane| {
+        let thread = |lane| {
             let config = Config {
                 memory_budget: knobs.executor_memory,
                 loads_in_flight: knobs.loads_in_flight,
                 idle_after: knobs.idle_after,
                 ..Config::new(port.boot, lane as u16)
             };
-            Executor::new(config, SeededRunner::new(port.world.clone()))
+            let lane = Lane::new(Executor::new(config, SeededRunner::new(port.world.clone())));
+            Thread { lane, inbox: Vec::new(), vitals: Vitals::default() }
         };
         Self {
             port: port.clone(),
-            lanes: (0..knobs.lanes).map(lane).collect(),
+            threads: (0..knobs.lanes).map(thread).collect(),
             watchdog: Watchdog::default(),
-            tick_at: 0,
         }
+    }
+
+    fn tell_all(&mut self, input: impl Fn() -> LaneInput) {
+        self.threads.iter_mut().for_each(|thread| thread.inbox.push(input()));
     }
 }
 
 impl Duty for SimExecutor {
     fn set_map(&mut self, map: &Arc<ClusterMap>) {
-        for lane in &mut self.lanes {
-            map.shards.values().for_each(|route| lane.learn(route));
-        }
+        self.tell_all(|| LaneInput::Map(map.clone()));
     }
 
     fn take_in(&mut self, input: Input) {
-        let now = self.port.now();
         match input {
             Input::Message(from, Message::Probe) => {
-                let vitals =
-                    |lane: &Executor<_>| Vitals::default().next(now.mono, 0.1, lane.stats().queue_wait);
-                let threads: Vec<_> = self.lanes.iter().map(vitals).collect();
-                self.port
-                    .send(from, Message::Beat(self.watchdog.beat(now.mono, self.port.boot, &threads, false)));
+                let vitals: Vec<_> = self.threads.iter().map(|thread| thread.vitals).collect();
+                let stopping = self.port.conditions().stopping;
+                let beat = self.watchdog.beat(self.port.now().mono, self.port.boot, &vitals, stopping);
+                self.port.send(from, Message::Beat(beat));
             }
             Input::Message(from, message) => {
-                if let Some(lane) = lane_of(&message, self.lanes.len()) {
-                    self.lanes[lane].receive(now, from, message);
+                if let Some(lane) = lane_of(&message, self.threads.len()) {
+                    self.threads[lane].inbox.push(LaneInput::Message(from, message));
                 }
             }
-            Input::LinkDown(node) => self.lanes.iter_mut().for_each(|lane| lane.on_unreachable(now, node)),
+            Input::LinkDown(node) => self.tell_all(|| LaneInput::Unreachable(node)),
         }
     }
 
-    fn work(&mut self) -> Millis {
+    fn work(&mut self) -> Result<Millis, WriteError> {
         let (now, world) = (self.port.now(), &self.port.world);
-        if now.mono >= self.tick_at {
-            self.tick_at = now.mono + TICK.as_millis() as Millis;
-            self.lanes.iter_mut().for_each(|lane| lane.tick(now));
+        let mut patience = lanes::IDLE_PATIENCE;
+        for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
+            let mut steps = 1..world.knobs.steps_per_round;
+            thread.lane.take_in(now, thread.inbox.drain(..));
+            thread.lane.work(now, || steps.next().is_some());
+            thread.lane.core.flush(now).for_each(|(to, message)| self.port.send(to, message));
+            thread.vitals = Vitals::default().next(now.mono, 0.1, thread.lane.core.stats().queue_wait);
+            patience = patience.min(thread.lane.patience());
         }
-        let mut has_work = false;
-        for lane in &mut self.lanes {
-            has_work |= (0..world.knobs.steps_per_round).all(|_| lane.work(now));
-            lane.flush(now).for_each(|(to, message)| self.port.send(to, message));
-        }
-        if has_work { world.elapsed() + 1 } else { Millis::MAX }
+        Ok(world.elapsed() + (patience.as_millis() as Millis).max(1))
     }
 
     fn activity(&self) -> Activity {
-        Activity { spaces: self.lanes.iter().map(|lane| lane.stats().spaces).sum(), ..Activity::default() }
+        let spaces = self.threads.iter().map(|thread| thread.lane.core.stats().spaces).sum();
+        Activity { spaces, ..Activity::default() }
+    }
+
+    fn hand_over(&mut self) -> bool {
+        self.activity().spaces == 0
     }
 }

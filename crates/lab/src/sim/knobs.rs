@@ -19,15 +19,24 @@ pub struct Knobs {
     pub rate: u32,
     /// How long faults go on.
     pub length: Millis,
+    /// How long they go on at first, while the cluster is founded and has no clients.
+    pub faults_at_founding: Millis,
+    /// Scales the time from one fault to the next.
+    pub fault_gap_percent: Millis,
     /// Each run leaves some kinds out, because one kind can hide what another would expose.
-    pub faults: Vec<Kind>,
+    pub faults: Vec<(Kind, u32)>,
 
     pub max_link_delay: Millis,
     pub max_sync_delay: Millis,
     pub max_read_delay: Millis,
+    /// Each start of a process gets a monotonic clock that is up to this much too fast or too slow.
+    pub max_drift_percent: u64,
 
     pub flush_bytes: usize,
     pub chunk_bytes: usize,
+    pub pending_bytes: usize,
+    pub snapshot_bytes_per_s: usize,
+    pub quiet_after: Millis,
     pub demote_after: Millis,
     pub shard_cache_bytes: usize,
 
@@ -48,12 +57,18 @@ impl Knobs {
             spaces: one_of(rng, [1, 2, 4, 6]),
             rate: one_of(rng, [5, 20, 20, 50]),
             length: one_of(rng, [5_000, 10_000, 20_000]),
-            faults: Kind::ALL.into_iter().filter(|_| rng.random_ratio(3, 5)).collect(),
+            faults_at_founding: one_of(rng, [0, 0, 0, 2_000]),
+            fault_gap_percent: one_of(rng, [30, 60, 100]),
+            faults: Kind::ALL.iter().copied().filter(|_| rng.random_ratio(3, 5)).collect(),
             max_link_delay: one_of(rng, [1, 3, 10, 40]),
             max_sync_delay: one_of(rng, [1, 5, 30, 100]),
             max_read_delay: one_of(rng, [0, 3, 20, 100]),
+            max_drift_percent: one_of(rng, [0, 0, 5, 30]),
             flush_bytes: one_of(rng, [2 * KIB, 32 * KIB, 256 * MIB]),
             chunk_bytes: one_of(rng, [4 * KIB, 256 * KIB]),
+            pending_bytes: one_of(rng, [8 * KIB, 8 * MIB, 8 * MIB]),
+            snapshot_bytes_per_s: one_of(rng, [512 * KIB, 64 * MIB]),
+            quiet_after: one_of(rng, [2_000, 30_000]),
             demote_after: one_of(rng, [2_000, 8_000]),
             shard_cache_bytes: one_of(rng, [KIB, 64 * MIB]),
             lanes: one_of(rng, [1, 2]),
@@ -64,6 +79,10 @@ impl Knobs {
             preempt_percent: one_of(rng, [0, 0, 5, 30]),
             steps_per_round: one_of(rng, [1, 4, 64]),
         }
+    }
+
+    pub fn has(&self, fault: Kind) -> bool {
+        self.faults.iter().any(|&(kind, _)| kind == fault)
     }
 }
 

@@ -4,19 +4,19 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::task::Poll;
 
 use anyhow::Context;
 use futures_util::task::AtomicWaker;
-use parking_lot::Mutex;
-use tidewell_model::NodeId;
+use parking_lot::{Mutex, MutexGuard};
 use tidewell_model::cluster::{NodeInfo, Role};
+use tidewell_model::{Millis, NodeId};
 use tidewell_node::cores::store_work::StoreReadings;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 
+use super::copies::Copies;
 use super::process::Process;
 use super::store::Disk;
 use super::world::World;
@@ -24,14 +24,35 @@ use crate::client::Connector;
 
 const STREAM_BUFFER: usize = 1 << 16;
 
+/// What is wrong with a machine at the moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub paused: bool,
+    /// The process has been asked to stop.
+    pub stopping: bool,
+    /// One handler thread stands still.
+    pub thread_stalled: bool,
+    pub clock_error_ms: i64,
+    /// Added to all of the disk's work.
+    pub disk_delay: Millis,
+    pub log_is_full: bool,
+}
+
 /// What the process, its clients and the fault injector all reach.
 #[derive(Default)]
 pub struct Hardware {
-    pub clock_error_ms: AtomicI64,
+    pub conditions: Mutex<Conditions>,
     pub readings: Mutex<Option<StoreReadings>>,
+    pub copies: Mutex<Option<Copies>>,
     listener: Mutex<Option<UnboundedSender<DuplexStream>>>,
-    paused: AtomicBool,
     resumed: AtomicWaker,
+}
+
+impl Hardware {
+    pub fn set_paused(&self, paused: bool) {
+        self.conditions.lock().paused = paused;
+        self.resumed.wake();
+    }
 }
 
 pub struct Machine {
@@ -68,6 +89,14 @@ impl Machine {
         stores.chain(executors).map(machine).collect()
     }
 
+    pub fn is_store(&self) -> bool {
+        self.info.role == Role::Store
+    }
+
+    pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
+        self.hardware.conditions.lock()
+    }
+
     pub fn connector(&self) -> Connector {
         let hardware = self.hardware.clone();
         Arc::new(move || {
@@ -95,34 +124,29 @@ impl Machine {
             let mut running = pin!(process.run(inputs, streams));
             poll_fn(|context| {
                 hardware.resumed.register(context.waker());
-                if hardware.paused.load(Ordering::Relaxed) {
-                    Poll::Pending
-                } else {
-                    running.as_mut().poll(context)
-                }
+                if hardware.conditions.lock().paused { Poll::Pending } else { running.as_mut().poll(context) }
             })
             .await;
         }));
     }
 
-    /// Like a loss of power: what was not synced may be gone. A panic of the process surfaces here.
+    /// Like a loss of power: what was not synced may be gone.
     pub async fn kill(&mut self) {
+        self.conditions().stopping = false;
+        self.hardware.set_paused(false);
         let Some(process) = self.process.take() else { return };
         self.world.network().inboxes.remove(&self.info.id());
         process.abort();
-        if let Err(ended) = process.await
-            && ended.is_panic()
-        {
-            std::panic::resume_unwind(ended.into_panic());
-        }
+        let _ = process.await;
         *self.hardware.listener.lock() = None;
         *self.hardware.readings.lock() = None;
-        self.set_paused(false);
+        *self.hardware.copies.lock() = None;
         self.disk.crash(&mut *self.world.rng());
     }
 
-    pub fn set_paused(&self, paused: bool) {
-        self.hardware.paused.store(paused, Ordering::Relaxed);
-        self.hardware.resumed.wake();
+    /// Also for a process that has ended by itself.
+    pub async fn restart(&mut self) {
+        self.kill().await;
+        self.start();
     }
 }

@@ -3,6 +3,9 @@
 //! The gateway, cores, Raft and sandbox are the production code. The clients and the checker are those
 //! of `chaos`, talking HTTP over streams in memory. Only a node's threads and sockets are replaced.
 
+mod audit;
+mod batch;
+mod copies;
 mod executor;
 mod faults;
 mod knobs;
@@ -10,21 +13,22 @@ mod machine;
 mod process;
 mod runner;
 mod store;
+mod summary;
+mod trap;
 mod trial;
 mod world;
 
-use std::collections::BTreeMap;
 use std::io::{IsTerminal, stdout};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use indicatif::{ParallelProgressIterator, ProgressBar};
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
+pub use self::batch::Batch;
+pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed};
-
-/// More would only repeat the first.
-const FAILURES_SHOWN: usize = 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -36,41 +40,52 @@ pub struct Args {
     seeds: u32,
     /// How many to run at once [default: one for each core]
     #[arg(long)]
-    threads: Option<usize>,
-    /// Shows what happens: `info` for faults and elections, `trace` for every message
+    threads: Option<NonZeroUsize>,
+    /// A seed that runs for longer than this is reported as hung, and the others go on
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Starts no more seeds once one has failed
+    #[arg(long)]
+    fail_fast: bool,
+    /// Shows what happens: `info` for faults and elections, `debug` for marks, `trace` for every message
     #[arg(long, value_name = "FILTER", default_value = "off")]
     log: String,
+    /// Prints the summary as JSON
+    #[arg(long, conflicts_with = "log")]
+    json: bool,
+    /// Runs nothing, and adds up summaries that `--json` printed
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["seed", "seeds"])]
+    sum: Vec<PathBuf>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    let summary = if args.sum.is_empty() { simulate(args)? } else { add_up(&args.sum)? };
+    if args.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        println!("{summary}");
+    }
+    ensure!(summary.failed.is_empty(), "these seeds failed: {:?}", Vec::from_iter(summary.failed.keys()));
+    Ok(())
+}
+
+fn simulate(args: &Args) -> Result<Summary> {
     tracing_subscriber::fmt()
         .with_ansi(stdout().is_terminal())
         .without_time()
         .with_env_filter(EnvFilter::try_new(&args.log)?)
         .init();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build()?;
-    let seeds = (0..args.seeds).into_par_iter().progress_with(ProgressBar::new(args.seeds.into()));
-    let run = |offset| (args.seed + u64::from(offset), run_seed(args.seed + u64::from(offset)));
-    let outcomes: Vec<_> = pool.install(|| seeds.map(run).collect());
+    let end = args.seed.checked_add(args.seeds.into()).context("the last seed is too large")?;
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }
+        .run((args.seed..end).collect(), run_seed))
+}
 
-    let (mut counts, mut simulated, mut failed) = (BTreeMap::<String, u64>::new(), 0, Vec::new());
-    for (seed, outcome) in outcomes {
-        match outcome {
-            Ok(passed) => {
-                simulated += passed.simulated;
-                passed.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
-            }
-            Err(error) => {
-                if failed.len() < FAILURES_SHOWN {
-                    println!("seed {seed} FAILED: {error:#}");
-                }
-                failed.push(seed);
-            }
-        }
+fn add_up(files: &[PathBuf]) -> Result<Summary> {
+    let mut sum = Summary::default();
+    for file in files {
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+        sum.merge(read().with_context(|| format!("reading {}", file.display()))?);
     }
-    counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
-    let passed = args.seeds as usize - failed.len();
-    println!("{passed} seeds passed, in {:.1} simulated hours", simulated as f64 / 3.6e6);
-    ensure!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
-    Ok(())
+    Ok(sum)
 }

@@ -1,9 +1,9 @@
 //! One start of a simulated node: the real gateway, member and cores, driven as a real node drives them.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use futures_util::future::{BoxFuture, join};
+use futures_util::future::{BoxFuture, select};
 use futures_util::stream;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -12,20 +12,23 @@ use tidewell_control::{Activity, Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, CompileError, FIRST_LANE, Gateway, TokenKey};
 use tidewell_model::cluster::{ClusterMap, ClusterMessage, ClusterStatus, NodeInfo, Role};
 use tidewell_model::program::Code;
-use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, NodeId, Now};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout_at;
 
 use super::executor::SimExecutor;
-use super::machine::Hardware;
+use super::machine::{Conditions, Hardware};
 use super::runner;
 use super::store::{Disk, SimStore};
 use super::world::{Input, World};
 
 /// The wall clock's reading when a run begins.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+/// How long a process that has been asked to stop tries to hand its work over.
+const HANDOVER: Millis = 1_500;
 
 pub fn token_key() -> TokenKey {
     TokenKey::from_cluster_secret(b"the secret of a simulated cluster")
@@ -36,8 +39,10 @@ pub trait Duty {
     fn set_map(&mut self, map: &Arc<ClusterMap>);
     fn take_in(&mut self, input: Input);
     /// Works on what has been taken in, and says when it next wants to, at the latest.
-    fn work(&mut self) -> Millis;
+    fn work(&mut self) -> Result<Millis, WriteError>;
     fn activity(&self) -> Activity;
+    /// Passes its work on to other nodes. True once none is left.
+    fn hand_over(&mut self) -> bool;
 }
 
 /// A process's way to the world.
@@ -47,17 +52,35 @@ pub struct Port {
     pub me: NodeId,
     pub boot: BootId,
     started: Millis,
+    /// The speed of the monotonic clock.
+    pace_percent: u64,
     map: Mutex<Arc<ClusterMap>>,
 }
 
+impl Port {
+    pub fn conditions(&self) -> Conditions {
+        *self.hardware.conditions.lock()
+    }
+}
+
 impl Backend for Port {
+    /// A process that has run into a trap sends nothing more in that round.
     fn send(&self, to: NodeId, message: Message) {
+        if self.conditions().paused {
+            return;
+        }
+        if self.world.springs_trap(self.me, |trap| trap.springs_on_message(&message)) {
+            self.hardware.set_paused(true);
+        }
         self.world.send(self.me, to, message);
     }
 
     fn now(&self) -> Now {
-        let (elapsed, error) = (self.world.elapsed(), self.hardware.clock_error_ms.load(Ordering::Relaxed));
-        Now { mono: elapsed - self.started, wall: (EPOCH_MS + elapsed).saturating_add_signed(error) }
+        let elapsed = self.world.elapsed();
+        Now {
+            mono: (elapsed - self.started) * self.pace_percent / 100,
+            wall: (EPOCH_MS + elapsed).saturating_add_signed(self.conditions().clock_error_ms),
+        }
     }
 
     fn map(&self) -> Arc<ClusterMap> {
@@ -84,6 +107,7 @@ impl Backend for Port {
 }
 
 pub struct Process {
+    name: Name,
     port: Arc<Port>,
     gateway: Arc<Gateway>,
     member: Member,
@@ -100,8 +124,10 @@ impl Process {
         seeds: &[NodeId],
     ) -> Self {
         let (me, boot, started) = (info.id(), world.rng().random(), world.elapsed());
+        let drift = world.knobs.max_drift_percent;
+        let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
-        let port = Arc::new(Port { world, hardware, me, boot, started, map: Mutex::default() });
+        let port = Arc::new(Port { world, hardware, me, boot, started, pace_percent, map: Mutex::default() });
         let config = tidewell_gateway::Config { boot, token_key: token_key(), allow_faults: true };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
         let mut member = Member::new(info.clone(), seeds.len(), disk.map.lock().clone());
@@ -110,26 +136,48 @@ impl Process {
             Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
             Role::Executor => (None, Box::new(SimExecutor::new(&port))),
         };
-        Self { port, gateway, member, saved_map, duty }
+        Self { name: info.name.clone(), port, gateway, member, saved_map, duty }
     }
 
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
         let serving =
             self.gateway.clone().serve_streams(stream::poll_fn(move |context| streams.poll_recv(context)));
-        join(serving, self.drive(inputs)).await;
+        select(pin!(serving), pin!(self.drive(inputs))).await;
     }
 
+    /// Ends when the process does.
     async fn drive(mut self, mut inputs: UnboundedReceiver<Input>) {
         let world = self.port.world.clone();
-        let mut batch = Vec::new();
+        let (mut batch, mut stop_at) = (Vec::new(), None);
         loop {
-            let _span = tracing::info_span!("node", id = ?self.port.me, at = world.elapsed()).entered();
+            let span = tracing::info_span!("node", id = %self.name, at = world.elapsed()).entered();
             batch.drain(..).for_each(|input| self.take_in(input));
             self.member.tick(self.port.now().mono, || self.duty.activity());
             self.member.take_actions().into_iter().for_each(|action| self.act(action));
-            let wake_at = self.duty.work().min(world.elapsed() + TICK.as_millis() as Millis);
-            drop(_span);
+            if self.port.conditions().stopping
+                && (self.duty.hand_over()
+                    || world.elapsed() >= *stop_at.get_or_insert(world.elapsed() + HANDOVER))
+            {
+                return tracing::info!("stopped");
+            }
+            let worked = self.duty.work();
+            self.note_marks();
+            let Ok(wake_at) = worked else { return tracing::info!("a write failed") };
+            drop(span);
             let _ = timeout_at(world.instant(wake_at), inputs.recv_many(&mut batch, usize::MAX)).await;
+            if self.port.conditions().paused {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn note_marks(&self) {
+        for mark in mark::take_trail() {
+            tracing::debug!(%mark);
+            self.port.world.network().marks.insert(mark);
+            if self.port.world.springs_trap(self.port.me, |trap| trap.springs_on_mark(mark)) {
+                self.port.hardware.set_paused(true);
+            }
         }
     }
 

@@ -5,20 +5,24 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use tidewell_control::{Activity, Atlas};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::{ClusterMap, NodeInfo};
 use tidewell_model::message::ReadJob;
+use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_node::cores::store_host::{Config, StoreHost};
-use tidewell_replica::Engine;
-use tidewell_replica::memory::{MemoryEngine, MemoryLog};
+use tidewell_node::cores::store_work::Work;
+use tidewell_replica::WriteError;
+use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
 
+use super::copies::Copies;
 use super::process::{Duty, Port};
 use super::world::Input;
 
 const READINGS_INTERVAL: Millis = 200;
-const RETENTION: Millis = 24 * 3_600_000;
+pub const RETENTION: Millis = 24 * 3_600_000;
 
 /// Clones are handles to the same disk.
 #[derive(Clone, Default)]
@@ -31,8 +35,8 @@ pub struct Disk {
 impl Disk {
     pub fn crash(&self, rng: &mut impl Rng) {
         // The system may have written out what nobody had asked it to yet.
-        if rng.random_ratio(1, 4) {
-            self.log.sync(u64::MAX);
+        if let Some(&token) = self.log.unsynced_tokens().choose(rng).filter(|_| rng.random()) {
+            self.log.sync(token);
         }
         if rng.random_ratio(1, 4) {
             self.engine.flush();
@@ -52,8 +56,11 @@ impl Disk {
 
 enum DiskWork {
     SyncLog(u64),
-    FlushEngine,
-    Read(Arc<<MemoryEngine as Engine>::Snapshot>, Box<ReadJob>),
+    /// Makes durable what was written meanwhile too, unless the engine did its work at the start.
+    FlushEngine {
+        is_done: bool,
+    },
+    Read(Arc<MemorySnapshot>, Box<ReadJob>),
     Send(NodeId, Box<Message>),
 }
 
@@ -65,7 +72,8 @@ pub struct SimStore {
     under_way: BTreeMap<(Millis, u64), DiskWork>,
     begun: u64,
     last_sync_at: Millis,
-    readings_at: Millis,
+    /// `None` until there is a map.
+    readings_at: Option<Millis>,
 }
 
 impl SimStore {
@@ -76,6 +84,9 @@ impl SimStore {
             replica: tidewell_replica::Config {
                 flush_bytes: knobs.flush_bytes,
                 chunk_bytes: knobs.chunk_bytes,
+                pending_bytes: knobs.pending_bytes,
+                snapshot_bytes_per_s: knobs.snapshot_bytes_per_s,
+                quiet_ms: knobs.quiet_after,
                 demote_ms: knobs.demote_after,
                 ..tidewell_replica::Config::new(port.me, port.boot, port.world.rng().random())
             },
@@ -88,7 +99,7 @@ impl SimStore {
         let host = StoreHost::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), port.now());
         let host = host.expect("the simulated disk opens");
         let (port, disk) = (port.clone(), disk.clone());
-        Self { port, disk, host, under_way: BTreeMap::new(), begun: 0, last_sync_at: 0, readings_at: 0 }
+        Self { port, disk, host, under_way: BTreeMap::new(), begun: 0, last_sync_at: 0, readings_at: None }
     }
 
     fn begin(&mut self, done_at: Millis, work: DiskWork) {
@@ -96,14 +107,24 @@ impl SimStore {
         self.under_way.insert((done_at, self.begun), work);
     }
 
-    fn finish(&mut self, work: DiskWork) {
+    /// When the disk is done with work that takes up to `most` while it is healthy.
+    fn disk_time(&self, most: Millis) -> Millis {
+        self.port.world.within(most) + self.port.conditions().disk_delay
+    }
+
+    fn finish(&mut self, work: DiskWork) -> Result<(), WriteError> {
         match work {
+            DiskWork::SyncLog(_) if self.port.conditions().log_is_full => {
+                return Err(WriteError("injected".into()));
+            }
             DiskWork::SyncLog(token) => {
                 self.disk.log.sync(token);
                 self.host.replicas().log_synced(token);
             }
-            DiskWork::FlushEngine => {
-                self.disk.engine.flush();
+            DiskWork::FlushEngine { is_done } => {
+                if !is_done {
+                    self.disk.engine.flush();
+                }
                 self.host.replicas().engine_flushed();
             }
             DiskWork::Read(snapshot, job) => {
@@ -115,11 +136,49 @@ impl SimStore {
             }
             DiskWork::Send(to, message) => self.port.send(to, *message),
         }
+        Ok(())
+    }
+
+    fn start(&mut self, work: Work<MemorySnapshot>) {
+        let world = self.port.world.clone();
+        work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
+        for batch in work.log {
+            self.last_sync_at = self.last_sync_at.max(1 + self.disk_time(world.knobs.max_sync_delay));
+            self.begin(self.last_sync_at, DiskWork::SyncLog(batch.token));
+            self.disk.log.write(batch);
+        }
+        // A real engine also flushes when nobody asks.
+        let flushes_now = world.rng().random_ratio(1, if work.flush_engine { 2 } else { 2_000 });
+        if flushes_now {
+            self.disk.engine.flush();
+        }
+        if work.flush_engine {
+            let done_at = 1 + self.disk_time(10 * world.knobs.max_sync_delay);
+            self.begin(done_at, DiskWork::FlushEngine { is_done: flushes_now });
+        }
+        for (snapshot, jobs) in work.reads {
+            let snapshot = Arc::new(snapshot);
+            for job in jobs {
+                self.begin(
+                    self.disk_time(world.knobs.max_read_delay),
+                    DiskWork::Read(snapshot.clone(), job.into()),
+                );
+            }
+        }
+    }
+
+    fn publish_readings(&mut self) {
+        let hardware = &self.port.hardware;
+        *hardware.readings.lock() = Some(self.host.readings());
+        let replicas = self.host.replicas();
+        *hardware.copies.lock() =
+            Some(Copies { node: self.port.me, groups: replicas.status(), rows: replicas.snapshot() });
     }
 }
 
 impl Duty for SimStore {
     fn set_map(&mut self, map: &Arc<ClusterMap>) {
+        self.readings_at.get_or_insert(0);
         self.host.set_map(map.clone());
     }
 
@@ -130,35 +189,26 @@ impl Duty for SimStore {
         }
     }
 
-    fn work(&mut self) -> Millis {
-        let world = self.port.world.clone();
-        let (now, knobs) = (world.elapsed(), &world.knobs);
+    fn work(&mut self) -> Result<Millis, WriteError> {
+        let now = self.port.world.elapsed();
         self.host.set_time(self.port.now());
         while let Some(first) = self.under_way.first_entry().filter(|first| first.key().0 <= now) {
             let work = first.remove();
-            self.finish(work);
+            self.finish(work)?;
         }
-        let work = self.host.flush().expect("the simulated disk takes every write");
-        work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
-        for batch in work.log {
-            self.last_sync_at = self.last_sync_at.max(1 + world.within(knobs.max_sync_delay));
-            self.begin(self.last_sync_at, DiskWork::SyncLog(batch.token));
-            self.disk.log.write(batch);
+        let work = self.host.flush()?;
+        self.start(work);
+        if self.readings_at.is_some_and(|at| at <= now) {
+            self.readings_at = Some(now + READINGS_INTERVAL);
+            self.publish_readings();
         }
-        if work.flush_engine {
-            self.begin(1 + world.within(10 * knobs.max_sync_delay), DiskWork::FlushEngine);
-        }
-        for (snapshot, jobs) in work.reads {
-            let snapshot = Arc::new(snapshot);
-            for job in jobs {
-                self.begin(world.within(knobs.max_read_delay), DiskWork::Read(snapshot.clone(), job.into()));
-            }
-        }
-        if now >= self.readings_at {
-            self.readings_at = now + READINGS_INTERVAL;
-            *self.port.hardware.readings.lock() = Some(self.host.readings());
-        }
-        self.under_way.first_key_value().map_or(Millis::MAX, |(&(done_at, _), _)| done_at)
+        let tick_at = now + TICK.as_millis() as Millis;
+        Ok(self.under_way.first_key_value().map_or(tick_at, |(&(done_at, _), _)| done_at.min(tick_at)))
+    }
+
+    fn hand_over(&mut self) -> bool {
+        self.host.replicas().hand_over_all();
+        self.activity().led.is_empty()
     }
 
     fn activity(&self) -> Activity {

@@ -1,12 +1,18 @@
 //! One seed's run, from founding a cluster to the checker's verdict.
 
-use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{self, AssertUnwindSafe};
+use std::pin::pin;
+use std::sync::Once;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use tidewell_gateway::Claims;
 use tidewell_model::Millis;
+use tidewell_model::mark::{self, Mark};
 use tokio::task::LocalSet;
+use tokio::time::timeout;
 
 use super::faults::{Injector, Kind};
 use super::machine::Machine;
@@ -16,25 +22,60 @@ use crate::chaos::{Load, Recorder, Trial};
 use crate::check::{Violation, check};
 use crate::client::Client;
 
+/// Longer than any clock is wrong by.
+const TOKEN_LIFE_S: u64 = 30 * 86_400;
+
+thread_local! {
+    /// While this thread runs a seed: the panics in any of its tasks.
+    static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+}
+
 /// A run that kept every promise.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Passed {
     pub simulated: Millis,
     /// A hash of every message and its time.
     pub fingerprint: u64,
     /// How many faults of each kind were done, and how many of each thing checked.
     pub counts: BTreeMap<String, u64>,
+    pub marks: BTreeSet<&'static Mark>,
 }
 
 pub fn run_seed(seed: u64) -> Result<Passed> {
     // With its clock paused, the runtime jumps to the next timer whenever every task waits.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
-    let outcome = catch_unwind(AssertUnwindSafe(|| LocalSet::new().block_on(&runtime, simulate(seed))));
-    outcome.unwrap_or_else(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(anyhow!("a panic: {}", text.unwrap_or("?")))
-    })
+    collect_panics();
+    mark::take_trail();
+    let run = async {
+        let mut run = pin!(simulate(seed));
+        while PANICS.with_borrow(|panics| panics.iter().all(Vec::is_empty)) {
+            if let Ok(outcome) = timeout(Duration::from_millis(100), &mut run).await {
+                return Some(outcome);
+            }
+        }
+        None
+    };
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| LocalSet::new().block_on(&runtime, run)));
+    match PANICS.take().unwrap_or_default().first() {
+        Some(panic) => Err(anyhow!("{panic}")),
+        None => outcome.ok().flatten().expect("only a panic ends a run early"),
+    }
+}
+
+/// The runtime would swallow a task's panic, which stops a real node.
+fn collect_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let print = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            let collected =
+                PANICS.with_borrow_mut(|panics| panics.as_mut().map(|all| all.push(panic.to_string())));
+            if collected.is_none() || tracing::enabled!(tracing::Level::ERROR) {
+                print(panic);
+            }
+        }));
+    });
+    PANICS.set(Some(Vec::new()));
 }
 
 async fn simulate(seed: u64) -> Result<Passed> {
@@ -43,28 +84,28 @@ async fn simulate(seed: u64) -> Result<Passed> {
     tokio::task::spawn_local(world.clone().carry_packets());
     let mut machines = Machine::all(&world);
     machines.iter_mut().for_each(Machine::start);
-    let token = token_key().sign(&Claims::admin(EPOCH_MS / 1_000 + 86_400));
+    let token = token_key().sign(&Claims::admin(EPOCH_MS / 1_000 + TOKEN_LIFE_S));
     let client = Client::through(machines.iter().map(Machine::connector).collect(), &token)?;
+
     let mut injector = Injector::new(&world, machines);
-
-    let history = async {
-        injector.heal().await?;
-        let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
-        let trial = Trial::start(client.clone(), load, Recorder::in_memory()).await?;
-        injector.play(&client, &trial.clients).await?;
-        trial.finish().await
-    }
-    .await;
-    for machine in &mut injector.machines {
-        machine.kill().await;
+    injector.play(world.knobs.faults_at_founding).await?;
+    let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
+    let trial = Trial::start(client, load, Recorder::in_memory()).await?;
+    injector.clients = Some(trial.clients.clone());
+    injector.play(world.knobs.length).await?;
+    if world.knobs.has(Kind::ClockJump) {
+        injector.outrun_wrong_clocks();
     }
 
-    let mut verdict = check(&history?);
-    if world.knobs.faults.contains(&Kind::ClockJump) {
+    let mut verdict = check(&trial.finish().await?);
+    if world.knobs.has(Kind::ClockJump) {
         // A delay is measured on wall clocks, and is only as exact as they are.
         verdict.violations.remove(&Violation::EffectEarly);
     }
+    let checked = verdict.into_result()?.checked;
+    injector.demand_equal_copies().await?;
     let mut counts = injector.done;
-    counts.extend(verdict.into_result()?.checked.into_iter().map(|(what, count)| (what.to_owned(), count)));
-    Ok(Passed { simulated: world.elapsed(), fingerprint: world.network().fingerprint, counts })
+    counts.extend(checked.into_iter().map(|(what, count)| (what.to_owned(), count)));
+    let (simulated, network) = (world.elapsed(), world.network());
+    Ok(Passed { simulated, fingerprint: network.fingerprint, counts, marks: network.marks.clone() })
 }

@@ -7,13 +7,16 @@ use std::time::Duration;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_model::mark::Mark;
 use tidewell_model::{Message, Millis, NodeId, wire};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::audit::Audit;
 use super::knobs::Knobs;
+use super::trap::Trap;
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
@@ -37,6 +40,7 @@ struct Packet {
     bytes: Vec<u8>,
 }
 
+#[derive(Default)]
 pub struct Network {
     /// Of the processes that run.
     pub inboxes: BTreeMap<NodeId, UnboundedSender<Input>>,
@@ -49,6 +53,11 @@ pub struct Network {
     sent: u64,
     /// A hash of all that was sent, and when. Equal seeds must give equal ones.
     pub fingerprint: u64,
+    pub audit: Audit,
+    pub marks: BTreeSet<&'static Mark>,
+    pub trap: Option<Trap>,
+    /// Nodes that stand still in a trap, until the injector strikes.
+    pub trapped: Vec<NodeId>,
 }
 
 pub struct World {
@@ -56,25 +65,18 @@ pub struct World {
     started: Instant,
     state: Mutex<(ChaCha8Rng, Network)>,
     packet_sent: Notify,
+    pub trap_sprung: Notify,
 }
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let network = Network {
-            inboxes: BTreeMap::new(),
-            cuts: BTreeSet::new(),
-            weather: Weather::default(),
-            under_way: BTreeMap::new(),
-            last_arrival: BTreeMap::new(),
-            sent: 0,
-            fingerprint: 0,
-        };
         let knobs = Knobs::draw(&mut rng);
         Arc::new(Self {
             knobs,
             started: Instant::now(),
-            state: Mutex::new((rng, network)),
+            state: Mutex::new((rng, Network::default())),
+            trap_sprung: Notify::new(),
             packet_sent: Notify::new(),
         })
     }
@@ -100,10 +102,20 @@ impl World {
         self.elapsed() + self.rng().random_range(0..=max)
     }
 
+    pub fn springs_trap(&self, node: NodeId, springs: impl FnOnce(&mut Trap) -> bool) -> bool {
+        let mut network = self.network();
+        let Some(trap) = network.trap.take_if(springs) else { return false };
+        tracing::info!(?trap, ?node, "sprung");
+        network.trapped.push(node);
+        self.trap_sprung.notify_one();
+        true
+    }
+
     pub fn send(&self, from: NodeId, to: NodeId, message: Message) {
         let now = self.elapsed();
         tracing::trace!(now, ?from, ?to, ?message);
         let (rng, network) = &mut *self.state.lock();
+        network.audit.read(from, to, &message);
         if from == to {
             return network.deliver(to, Input::Message(from, message));
         }
@@ -118,6 +130,10 @@ impl World {
         } else {
             1 + usize::from(may_double && rng.random_ratio(weather.doubled, 1_000))
         };
+        // A real message is lost with its connection, which the sender may or may not notice soon.
+        if (copies == 0 || network.cuts.contains(&(from, to))) && rng.random_ratio(1, 20) {
+            network.deliver(from, Input::LinkDown(to));
+        }
         for bytes in std::iter::repeat_n(bytes, copies) {
             let last = network.last_arrival.entry((from, to)).or_default();
             *last = (*last).max(now + rng.random_range(1..=self.knobs.max_link_delay));
@@ -154,7 +170,7 @@ impl Network {
             if self.cuts.contains(&(from, to)) {
                 continue;
             }
-            if !self.inboxes.contains_key(&to) {
+            if self.inboxes.get(&to).is_none_or(UnboundedSender::is_closed) {
                 self.deliver(from, Input::LinkDown(to));
             }
             for message in wire::decode(&bytes) {

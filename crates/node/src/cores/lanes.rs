@@ -1,6 +1,66 @@
-//! Which of an executor's threads a message is for.
+//! An executor's handler threads: which of them a message is for, and what each does in a round.
 
-use tidewell_model::Message;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_executor::Executor;
+use tidewell_model::cluster::ClusterMap;
+use tidewell_model::run::Runner;
+use tidewell_model::time::TICK;
+use tidewell_model::{Message, Millis, NodeId, Now};
+
+/// How long a thread with no spaces sleeps.
+pub const IDLE_PATIENCE: Duration = Duration::from_millis(100);
+
+pub enum LaneInput {
+    Message(NodeId, Message),
+    Map(Arc<ClusterMap>),
+    Unreachable(NodeId),
+}
+
+/// A round takes in all inputs, works for a while, and flushes the core.
+pub struct Lane<R: Runner> {
+    pub core: Executor<R>,
+    tick_at: Millis,
+    has_work: bool,
+}
+
+impl<R: Runner> Lane<R> {
+    pub fn new(core: Executor<R>) -> Self {
+        Self { core, tick_at: 0, has_work: false }
+    }
+
+    pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput>) {
+        for input in inputs {
+            match input {
+                LaneInput::Message(from, message) => self.core.receive(now, from, message),
+                LaneInput::Map(map) => map.shards.values().for_each(|route| self.core.learn(route)),
+                LaneInput::Unreachable(node) => self.core.on_unreachable(now, node),
+            }
+        }
+        if now.mono >= self.tick_at {
+            self.tick_at = now.mono + TICK.as_millis() as Millis;
+            self.core.tick(now);
+        }
+    }
+
+    /// Takes one step, and more for as long as `may_go_on`.
+    pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut() -> bool) {
+        self.has_work = self.core.work(now);
+        while self.has_work && may_go_on() {
+            self.has_work = self.core.work(now);
+        }
+    }
+
+    /// How long the next round may wait for an input.
+    pub fn patience(&self) -> Duration {
+        match (self.has_work, self.core.is_idle()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => IDLE_PATIENCE,
+            (false, false) => TICK,
+        }
+    }
+}
 
 pub fn lane_of(message: &Message, lanes: usize) -> Option<usize> {
     let space = match message {
