@@ -55,3 +55,49 @@ and a wrong claim can only cause an alarm.
 - **Two drainers are forced, not hoped for.** A pause alone rarely catches an executor with rows in flight.
   The test keeps the target's answers from the first executor, sees that the target has the rows while the
   source still lists them, pauses that executor, and sees its successor empty the same outbox.
+
+## What it found
+
+No broken promise so far. The first full cluster passed every test at the first attempt, and so did the
+first long runs, all in the dev profile on a heavily loaded machine:
+
+| Run | Minutes | Handler runs checked |
+|---|---|---|
+| All faults, with the `tidewell` benchmark beside it at 500 events/s (100 rounds of faults) | 12 | 148,526 |
+| All faults, two spaces, 1,000 requests/s, 32 MiB for each node | 3 | 155,058 |
+| All faults, five stores and three executors | 7 | 96,321 |
+| Corruption, roll-backs, full disks and the death of all nodes, 16 MiB for each node | 7 | 224,746 |
+| Through `--url`, while one store's tmpfs was really filled | 0.7 | 36,197 |
+
+The first of these left 345,082 records, 115 MB, which `check` read and judged in 3.7 s with 250 MB.
+
+## Whether it can find anything
+
+A check that has never failed proves little, so bugs were put into the system on purpose, one at a time.
+The random runs were `chaos --seed 1 --spaces 4 --duration 30s`, with only the faults named.
+
+| Bug | Faults or test | Found as |
+|---|---|---|
+| Waves' reads are not checked | `evict` | 254 `WrongRunRead`, 9 `WrongRelease` |
+| Only their ranges are not checked | `evict` | 85 `WrongRunRead` |
+| Only their programs are not checked | `evict` | 21 `WrongRelease` |
+| A miss reads as absent | `evict` | 1,447 `WrongRunRead`, 661 `WrongRead` |
+| The target ignores its mark | `kill,pause` | 167 `EffectDoubled`; the test with two drainers fails too |
+| Answers and feeds leave before their commit | `kill,partition` | 21 `EventLost`, 13 `CommitLost`, 41 `RealTimeOrder` |
+| A restarted copy votes without recovering | the old-disk test | **Missed at first**; now 88 `EventLost`, 33 `CommitLost` |
+| A leader answers reads unconfirmed | the cut-off-leader test | **Missed**; a new test gets the old value |
+| Waves' epochs are not checked | `pause,partition` | Never as a wrong answer: four runs of five stalled, and one passed. A new test loses a write |
+
+Acknowledging before fsync was not tried, because `kill -9` cannot show it.
+
+The last three were wrong guesses about what a fault under load brings about:
+
+- After a roll-back all three stores started together, and the test relied on the two bad copies winning the
+  election. Now the good copy stays down until they have had time to elect each other.
+- Under load a cut-off leader soon has a write that cannot commit, and reads queue behind it. Stale reads need
+  a quiet shard, so the new test has no load.
+- A late wave must also carry the next number and name events that are still pending. The new test arranges
+  both. Three of the stalled seeds were run again without the bug, and drained.
+
+**Load can hide a bug as well as show it.** Random runs cover the broad ground, and each narrow safety argument
+needs a test that is built to defeat it and has been seen to fail.

@@ -164,15 +164,13 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    /// Records each node's memory and the size of its data folder.
+    /// Records each node's memory and the sizes of its folders.
     pub fn sample(&self) {
         for node in &self.cluster.nodes {
             let Some(resident_bytes) = node.resident_bytes() else { continue };
-            let entry = Entry::Sample {
-                node: node.name.as_str().into(),
-                resident_bytes,
-                data_bytes: node.data_bytes(),
-            };
+            let mut bytes = node.data_bytes();
+            bytes.insert("memory".into(), resident_bytes);
+            let entry = Entry::Sample { node: node.name.as_str().into(), bytes };
             self.clients.recorder.record("", self.clients.recorder.now(), entry);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use serde_json::from_value;
 use tidewell_model::Text;
@@ -37,7 +37,7 @@ pub async fn read_out(clients: &Clients) -> Result<()> {
         clients.recorder.record("", now, Entry::Complete);
         return Ok(());
     }
-    anyhow::bail!("the spaces keep changing, though no client is at work")
+    bail!("the spaces keep changing, though no client is at work")
 }
 
 async fn for_each_space<T>(
@@ -51,20 +51,23 @@ async fn statuses(clients: &Clients) -> Result<Vec<SpaceStatus>> {
     for_each_space(clients, async |clients, space| clients.client.status(space).await).await
 }
 
+fn is_empty(status: &SpaceStatus) -> bool {
+    status.pending_events + status.pending_effects == 0
+}
+
 /// Work passes from space to space, so all must be empty twice, with no seq moving in between.
 async fn is_drained(clients: &Clients) -> Result<bool> {
     let (first, second) = (statuses(clients).await?, statuses(clients).await?);
-    let is_empty = |status: &SpaceStatus| status.pending_events + status.pending_effects == 0;
     Ok(first.iter().zip(&second).all(|(a, b)| is_empty(a) && is_empty(b) && a.seq == b.seq))
 }
 
 async fn drain(clients: &Clients) -> Result<()> {
-    let drained = until("the spaces to drain", async || is_drained(clients).await).await;
-    if drained.is_err() {
-        let statuses: Vec<_> = clients.spaces.iter().zip(statuses(clients).await?).collect();
-        return drained.context(format!("{statuses:#?}"));
-    }
-    drained
+    let Err(error) = until("the spaces to drain", async || is_drained(clients).await).await else {
+        return Ok(());
+    };
+    let statuses = clients.spaces.iter().zip(statuses(clients).await?);
+    let stuck: Vec<_> = statuses.filter(|(_, status)| !is_empty(status)).collect();
+    bail!("{error:#}; work is left in {stuck:?}")
 }
 
 /// Delayed sends do not count as pending, so this waits for one that is due after all others.

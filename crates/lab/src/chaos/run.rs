@@ -141,19 +141,20 @@ fn start_beside(words: &[String], cluster: &LocalCluster) -> Result<Option<Child
     Ok(Some(command.env("TIDEWELL_TOKEN", &cluster.token).kill_on_drop(true).spawn()?))
 }
 
-/// Shows whether each node's memory and data level off.
+/// Shows whether each node's memory and folders level off.
 fn print_samples(history: &[Record]) {
-    let mut nodes: BTreeMap<&str, Vec<(u64, u64)>> = BTreeMap::new();
+    let is_sample = |record: &&Record| matches!(record.entry, Entry::Sample { .. });
+    let end = history.iter().rfind(is_sample).map_or(0, |record| record.sent) + 1;
+    let mut peaks: BTreeMap<(&str, &str), [u64; PERIODS]> = BTreeMap::new();
     for record in history {
-        if let Entry::Sample { node, resident_bytes, data_bytes } = &record.entry {
-            nodes.entry(node).or_default().push((resident_bytes / MIB, data_bytes / MIB));
+        let Entry::Sample { node, bytes } = &record.entry else { continue };
+        let period = (record.sent * PERIODS as u64 / end) as usize;
+        for (what, bytes) in bytes {
+            let peak = &mut peaks.entry((what, node)).or_default()[period];
+            *peak = (bytes / MIB).max(*peak);
         }
     }
-    for (node, samples) in nodes {
-        let peaks = samples.chunks(samples.len().div_ceil(PERIODS)).map(|period| {
-            period.iter().fold((0, 0), |peak, sample| (sample.0.max(peak.0), sample.1.max(peak.1)))
-        });
-        let (memory, data): (Vec<_>, Vec<_>) = peaks.unzip();
-        println!("{node}: peak MiB in successive periods: memory {memory:?}, data {data:?}");
+    for ((what, node), peaks) in peaks {
+        println!("{what} of {node}, peak MiB in successive periods: {peaks:?}");
     }
 }

@@ -62,10 +62,10 @@ pub enum Entry {
     LoadsFailed,
     /// Any fault, for people to read.
     Fault(String),
+    /// The bytes of a node's `memory`, and of each of its folders.
     Sample {
         node: Text,
-        resident_bytes: u64,
-        data_bytes: u64,
+        bytes: BTreeMap<String, u64>,
     },
 
     /// From the read-out: a run's receipt, and its version, which is the seq of its wave.

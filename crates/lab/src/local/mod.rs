@@ -7,6 +7,7 @@ pub mod folder;
 mod ports;
 mod process;
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -69,8 +70,12 @@ impl Node {
         process::resident_bytes(self.pid?)
     }
 
-    pub fn data_bytes(&self) -> u64 {
-        folder::files(&self.data).iter().map(|(_, bytes)| bytes).sum()
+    /// The size of each folder in its data folder.
+    pub fn data_bytes(&self) -> BTreeMap<String, u64> {
+        let entries = fs::read_dir(&self.data).into_iter().flatten().flatten();
+        let size = |path: &Path| folder::files(path).iter().map(|(_, bytes)| bytes).sum();
+        let folders = entries.filter(|entry| entry.path().is_dir());
+        folders.map(|entry| (entry.file_name().to_string_lossy().into_owned(), size(&entry.path()))).collect()
     }
 }
 
