@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
-use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now};
+use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now, mark};
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
@@ -165,6 +165,7 @@ impl<R: Runner> Executor<R> {
             if epoch <= held {
                 return (epoch == held).then_some(id);
             }
+            mark!("a holder is granted its own space anew");
             self.close(id);
         }
         Some(self.open(name.clone(), epoch, Start::default()))

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::load::Page;
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
-use tidewell_model::{HashMap, Millis, Name, Seq};
+use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::context::backoff;
 use crate::loader::Want;
@@ -49,6 +49,7 @@ impl Target {
 
     fn move_to(&mut self, delivered: u64) {
         if delivered < self.delivered {
+            mark!("a target's mark is behind the drainer's");
             self.drop_rows();
         }
         while let Some(row) = self.rows.pop_front_if(|row| row.number <= delivered) {
@@ -134,6 +135,7 @@ impl Outbox {
             self.edit(&span.target, |target| target.last = target.last.max(span.last));
         }
         if seq < self.gap_through {
+            mark!("the outbox is listed from before a gap");
             return Some(Want::OutboxSpans { after: None });
         }
         let after = page.items.last().filter(|_| page.more)?.target.clone();
@@ -154,6 +156,7 @@ impl Outbox {
 
     /// The rows cannot be loaded now. Other targets' loads must not wait for that.
     pub fn on_rows_failed(&mut self, name: Name, now: Millis) {
+        mark!("outbox rows cannot be loaded");
         self.loading -= 1;
         self.back_off(name, now);
     }
@@ -164,6 +167,7 @@ impl Outbox {
         let mark = mark.unwrap_or(before);
         self.edit(&name, |target| target.move_to(mark));
         if mark <= before {
+            mark!("a delivery gets nowhere");
             self.back_off(name, now);
             return 0;
         }

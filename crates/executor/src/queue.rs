@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewell_model::event::Event;
 use tidewell_model::load::Page;
-use tidewell_model::{HashMap, Millis, Name, Seq};
+use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::cache::JobId;
 use crate::loader::Want;
@@ -117,6 +117,7 @@ impl Queue {
             }
         }
         if self.known_through < tail.after {
+            mark!("the backlog is listed from before a gap");
             self.tail = Some(tail);
             return Some(Want::Backlog { after: self.known_through });
         }
@@ -177,6 +178,7 @@ impl Queue {
             let first = head.seq;
             let last = line.waiting[(line.waiting.len() - 1).min(FETCH_AHEAD)].seq;
             let limit = (last - first + 1).min(FETCH_LIMIT) as u32;
+            mark!("an event that was not kept is fetched");
             return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));
         };
         let waited = now.saturating_sub(head.arrived.max(line.parked_until));

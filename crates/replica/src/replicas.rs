@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, ReadError};
-use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use crate::context::{Context, Offspring};
 use crate::group::Group;
@@ -209,6 +209,7 @@ impl<E: Engine, T> Replicas<E, T> {
             Some((group.record().clone(), self.engine.snapshot()))
         };
         if let Err(unreadable) = self.sources.serve(&mut self.context, open) {
+            mark!("a snapshot's source cannot read a row");
             self.report_corrupt(unreadable);
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tidewell_model::feed::{Change, Feed, FeedItem};
 use tidewell_model::load::{LoadReply, Page};
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{Millis, Seq};
+use tidewell_model::{Millis, Seq, mark};
 
 use super::graph::Cause;
 use super::{Space, arrival};
@@ -152,12 +152,15 @@ impl Space {
             if let Some(fate) = last.filter(|fate| fate.seq <= through) {
                 let at =
                     items.partition_point(|item| matches!(item, FeedItem::Change(c) if c.seq < fate.seq));
+                mark!("a repair tells a wave's fate");
                 items.insert(at, FeedItem::Wave(fate));
             }
             self.apply_feed(cx, through, items);
+            mark!("a gap in the feed is repaired");
             self.rescan();
         }
         if page.more {
+            mark!("a repair takes several pages");
             self.repair();
         }
         self.catch_up(cx);

@@ -11,7 +11,7 @@ use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
 use tidewell_model::run::RunOutput;
 use tidewell_model::wave::Handled;
-use tidewell_model::{HashSet, Json, Seq};
+use tidewell_model::{HashSet, Json, Seq, mark};
 
 use super::Space;
 use super::footprint::{Footprint, Touched};
@@ -146,6 +146,7 @@ impl Space {
         let is_touched = |run: &Run| run.footprint.is_touched(&touched);
         if self.journal.sent.iter().any(is_touched) {
             self.journal.unsend();
+            mark!("a change dooms the wave in flight");
             self.waves.doom();
         }
         let withdrawn = self.take_dependents(touched);
@@ -189,6 +190,7 @@ impl Space {
             }
         }
         if uncovered.keys().any(|ix| self.cache[*ix].writers > 0) {
+            mark!("a withdrawal uncovers another run's write");
             for (ix, value) in self.journal.sent.iter().chain(&self.journal.open).flat_map(|run| &run.writes)
             {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
@@ -202,6 +204,7 @@ impl Space {
         self.withdrawn_runs += withdrawn.len() as u64;
         for run in withdrawn.iter().rev() {
             if let Some(later) = self.queue.job_of(&run.event.program) {
+                mark!("a withdrawal stops its program's later run");
                 let job = self.remove_job(later);
                 let Task::Handle(event) = job.task else { unreachable!("a line's job is a handler's") };
                 self.queue.put_back(event, cx.now);

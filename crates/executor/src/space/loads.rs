@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Versioned};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{EventError, EventErrorCode, Seq};
+use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use super::{Ending, Space, Start, arrival};
 use crate::cache::CellIx;
@@ -47,6 +47,7 @@ impl Space {
                 if retries { self.loader.next_retry(cx.now, has_room) } else { self.loader.next(has_room) };
             let Some(want) = next else { break };
             if self.is_moot(&want) {
+                mark!("a load has lost all its waiters");
                 self.settle(&want, 0);
                 continue;
             }
@@ -99,6 +100,7 @@ impl Space {
         };
         for want in batch.wants.split_off(reply.loaded.len().min(batch.wants.len())) {
             self.on_landed(&want, batch.min_seq);
+            mark!("a reply leaves some of its loads out");
             self.loader.requeue(want);
         }
         self.quota.on_count(reply.outbox_rows, batch.effects_committed);
@@ -225,6 +227,7 @@ impl Space {
     }
 
     fn fail_load(&mut self, cx: &mut Context, want: &Want) {
+        mark!("a load fails for good");
         let what = self.describe_load(want);
         let error = EventError::new(EventErrorCode::LoadFailed, format!("no copy can read {what}"));
         for waiter in self.end_load(want) {

@@ -10,7 +10,7 @@ use tidewell_model::feed::Change;
 use tidewell_model::load::Page;
 use tidewell_model::program::Program;
 use tidewell_model::wave::{GraphNode, WaveFate};
-use tidewell_model::{DocId, Name, Seq};
+use tidewell_model::{DocId, Name, Seq, mark};
 
 use super::graph::Cause;
 use super::{Space, Start};
@@ -111,6 +111,7 @@ impl Space {
             return;
         };
         if seq < opening.programs_seq {
+            mark!("programs are listed from after the change rows");
             opening.changes_through = None;
             return self.load_for_space(Want::Changes { after: seq });
         }
@@ -134,6 +135,7 @@ impl Space {
         }
         let asked_at = std::mem::replace(&mut self.seq, seq);
         if asked_at < seq {
+            mark!("a space opens at a later seq than it asked at");
             // The first pages were asked for with the rest, and mostly come from this very snapshot.
             self.queue.on_gap(seq);
             self.outbox.on_gap(seq);

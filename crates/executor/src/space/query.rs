@@ -8,7 +8,7 @@ use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Response, Selection};
 use tidewell_model::run::Host;
-use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq};
+use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq, mark};
 
 use super::Space;
 use super::footprint::{Footprint, Touched};
@@ -146,12 +146,14 @@ impl Space {
             let is_postponed =
                 |id: &DocId| self.cache.find(id).is_some_and(|ix| self.cache[ix].ledger.value_changed);
             if docs.docs.iter().any(|(id, _)| is_postponed(id)) {
+                mark!("a read waits for a value that did not fit in the wave");
                 self.park_query(id);
                 continue;
             }
             let job = self.jobs.get_mut(&id).expect("the job has not ended");
             let footprint = Footprint::of(&mut job.attempt, &mut self.cache);
             let (query, losses) = self.take_query(id);
+            mark!("a read rides with a wave");
             self.queries.riding.push(Riding { query, docs, footprint, losses });
         }
     }
@@ -174,6 +176,7 @@ impl Space {
             |riding: &mut Riding| touched.is_none_or(|touched| riding.footprint.is_touched(touched));
         for riding in self.queries.riding.extract_if(.., is_void).collect::<Vec<_>>() {
             riding.footprint.release(&mut self.cache);
+            mark!("a riding read is withdrawn");
             self.spawn(
                 Task::Answer(riding.query),
                 Losses { count: riding.losses.count + 1, to_clients: true },
@@ -199,6 +202,7 @@ impl Space {
         });
         let riding = self.queries.riding.iter().map(|riding| &*riding.query);
         for query in self.queries.early.iter().chain(started).chain(riding) {
+            mark!("a lease ends under a read");
             cx.reply(query.asker, query.call, Err(Refusal::Elsewhere(None)));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
-use tidewell_model::{EventError, EventErrorCode, Name};
+use tidewell_model::{EventError, EventErrorCode, Name, mark};
 
 use super::Space;
 use super::job::Task;
@@ -89,6 +89,7 @@ impl Space {
         let Task::Private { owner, cell } = self.jobs[&id].task else { return false };
         let is_shared = self.view(owner).try_record(&Edge::Cell(cell));
         if is_shared {
+            mark!("a private evaluation becomes needless");
             let job = self.remove_job(id);
             self.wake_all(job.waiters);
         }
@@ -148,6 +149,7 @@ impl Space {
         };
         let Some(code) = self.prepare(cx, id, &program) else { return Progress::Little };
         if !engine.make_room() {
+            mark!("there is no room to start a run");
             let is_writer = self.job(id).is_writer();
             self.line_up(id, is_writer, true);
             // Only the end of a preempted run makes room now, and it may be one of this space's.

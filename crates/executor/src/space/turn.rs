@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{Millis, Seq};
+use tidewell_model::{Millis, Seq, mark};
 
 use super::Space;
 use super::graph::{Cause, downstream};
@@ -96,6 +96,7 @@ impl Space {
     pub(super) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let losses = self.job(id).losses;
         let Some(beyond) = losses.count.checked_sub(LOSSES_ALLOWED) else { return };
+        mark!("a job that keeps losing is shielded");
         self.shield(id, now + backoff(FIRST_SHIELD, MAX_SHIELD, beyond));
         if losses.to_clients {
             self.contention.want_turn();
@@ -152,6 +153,7 @@ impl Space {
         });
         if first != id {
             self.spoil(id);
+            mark!("a handler is put off for a starved job");
             self.wait_for_job(id, first);
         }
         first != id
@@ -160,6 +162,7 @@ impl Space {
     /// Not while a wave is in flight, which might end the turn as it begins.
     pub(super) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
         if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
+            mark!("a turn is asked for");
             self.contention.turn = Turn::Asked;
             cx.stats.turns_taken += 1;
             self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
@@ -177,6 +180,7 @@ impl Space {
     /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.
     pub(super) fn notice_lapsed_turn(&mut self, change: Seq) {
         if matches!(self.contention.turn, Turn::Held(seq) if seq < change) {
+            mark!("a change comes during a turn");
             self.contention.turn = Turn::Unwanted;
         }
     }

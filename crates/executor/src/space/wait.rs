@@ -8,7 +8,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{EventError, EventErrorCode};
+use tidewell_model::{EventError, EventErrorCode, mark};
 
 use super::Space;
 use super::job::{Losses, Task, Wait};
@@ -87,11 +87,13 @@ impl Space {
                 _ if job.spoiled => self.wake(id, false),
                 Task::Derive(cell) => {
                     waiters.append(&mut self.remove_job(id).waiters);
+                    mark!("a derived value is stuck on a failed load");
                     self.mark_stuck(cell, cx.now);
                 }
                 _ => {
                     // The derived value's reads are lost with its job, so the failure rests on everything.
                     if matches!(job.wait, Wait::Job(_)) {
+                        mark!("a load failure reaches a run through a derived value");
                         let everything =
                             ["", "@"].map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix))));
                         job.attempt.reads.extend(everything);
@@ -140,6 +142,7 @@ impl Space {
         if let Some(&job) = self.job(owner).attempt.overlay.get_or_insert_default().jobs.get(&cell) {
             return job;
         }
+        mark!("a derived value is evaluated over a run's own writes");
         let job = self.spawn(Task::Private { owner, cell }, Losses::default(), true);
         let (program, _) = self.names_of(cell);
         let attempt = &mut self.job(owner).attempt;
@@ -179,6 +182,7 @@ impl Space {
     }
 
     fn break_ring(&mut self, id: JobId) {
+        mark!("derived values wait for each other in a ring");
         let ring =
             std::iter::successors(Some(id), |&member| self.awaited_by(member).filter(|&next| next != id));
         let ring: Vec<_> = ring.collect();

@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewell_model::Millis;
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
 use tidewell_model::wave::{Verdict, Wave, WaveFate, Write};
+use tidewell_model::{Millis, mark};
 
 use super::footprint::Footprint;
 use super::{Ending, Space, Start};
@@ -186,6 +186,7 @@ impl Space {
                 self.contention.on_committed();
             }
             Verdict::Conflict | Verdict::TooLarge => {
+                mark!("a wave is refused");
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
@@ -193,6 +194,7 @@ impl Space {
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 self.contention.on_refused();
                 if fate.verdict == Verdict::TooLarge {
+                    mark!("a wave is too large");
                     self.keep_first_runs(cx, flight.wave.handled.len() / 2);
                 }
             }

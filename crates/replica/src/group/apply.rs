@@ -1,9 +1,9 @@
 //! Applying committed entries to the engine.
 
 use raft::{ProgressState, StateRole};
-use tidewell_model::ShardId;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::HashRange;
+use tidewell_model::{ShardId, mark};
 
 use super::Group;
 use super::birth::set_members;
@@ -55,11 +55,13 @@ impl<T> Group<T> {
     }
 
     fn apply_reshape(&mut self, context: &mut Context<T>, Reshape { layout, child }: Reshape) {
+        mark!("a new layout is applied");
         let old = std::mem::replace(&mut self.record.layout, layout);
         if let Some(child) = child {
             self.split_off(context, child, old.range);
         }
         if self.raft.state != StateRole::Follower && !self.record.layout.is_voter(context.me()) {
+            mark!("a leader or candidate stops being a voter");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
         set_members(&mut self.raft, &old, &self.record.layout);
@@ -78,6 +80,7 @@ impl<T> Group<T> {
         if kept.last >= whole.last || [self.id, CONTROL_GROUP].contains(&child) {
             return;
         }
+        mark!("a split is applied");
         let at = self.record.applied;
         if self.record.splits.len() >= SPLITS_KEPT {
             self.record.splits.remove(0);
@@ -103,6 +106,7 @@ impl<T> Group<T> {
             if self.raft.state != StateRole::Follower {
                 self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             }
+            mark!("a copy takes another's word for a commit");
             self.raft.raft_log.commit_to(committed.index);
             self.collect(context);
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
+use tidewell_model::{ShardId, mark};
 
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
 use crate::context::{Birth, Context};
@@ -50,6 +50,7 @@ impl<T> Group<T> {
             None => (LogState { lost: true, ..LogState::default() }, 0),
         };
         if group.record.applied.index < state.base.index {
+            mark!("the state is older than the log's start");
             group.record.applied = state.base;
             if group.record.has_state() {
                 tracing::error!(group = id, "the state is older than the log allows, and will be replaced");
@@ -65,9 +66,13 @@ impl<T> Group<T> {
                 group.raft.raft_log.commit_to(committed);
                 group.checkpoints.push_back(group.record.applied);
             }
-            Ok(None) => group.restart_log(context),
+            Ok(None) => {
+                mark!("the log does not reach the state");
+                group.restart_log(context);
+            }
             Err(error) => {
                 tracing::error!(group = id, %error, "the log is damaged, and will be fetched again");
+                mark!("the log cannot be read at a start");
                 group.lost = true;
                 group.restart_log(context);
             }

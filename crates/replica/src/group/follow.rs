@@ -3,7 +3,7 @@
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::Group;
 use crate::context::Context;
@@ -69,9 +69,11 @@ impl<T> Group<T> {
             RaftMessage::Append(append) if is_current && self.contradicts_commit(append) => return,
             RaftMessage::Append(_) if self.is_swamped(context) => return,
             RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
+                mark!("a follower is behind the leader's oldest entry");
                 return self.fall_behind(context, from);
             }
             RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
+                mark!("a follower has less than it acknowledged");
                 return self.fall_behind(context, from);
             }
             RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),

@@ -7,7 +7,7 @@
 //! Rows are deleted for two reasons only: a checked chunk of a newer state has arrived, or a committed
 //! layout proves removal. Either way, only rows in a range that the group itself claims.
 
-use tidewell_model::NodeId;
+use tidewell_model::{NodeId, mark};
 
 use super::recover::{Goal, Recovery, Step};
 use super::{Group, Phase};
@@ -83,6 +83,7 @@ impl<T> Group<T> {
             rows.is_valid() && rows.all(|row| territory.contains(row.table, row.key))
         });
         if is_taken || !is_same_state || !is_inside || !self.can_install(&chunk.record) {
+            mark!("a snapshot's chunk is refused");
             return self.retry_recovery(context);
         }
         let Pull { nonce, mut rehearsal, from } = chunk.pull;
@@ -92,6 +93,7 @@ impl<T> Group<T> {
             }
             context.engine.rows(chunk.rows);
             if chunk.next.is_none() {
+                mark!("a snapshot's last chunk has come");
                 self.end_install(context);
                 return self.rewrite(
                     context,
@@ -100,6 +102,7 @@ impl<T> Group<T> {
                 );
             }
         }
+        mark!("a snapshot takes more than one chunk");
         rehearsal &= chunk.next.is_some();
         let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal };
         self.set_step(
@@ -114,9 +117,11 @@ impl<T> Group<T> {
             self.learn_commit(context, split.at);
         }
         if self.has_backlog() {
+            mark!("a snapshot waits for a split to be applied");
             return false;
         }
         tracing::info!(group = self.id, index = theirs.applied.index, "installing a snapshot");
+        mark!("a copy drops its rows for a snapshot");
         self.note_missed_splits(context, theirs);
         self.clear_claim(context);
         context.engine.clear(Territory::of(self.id, theirs.layout.range));
@@ -149,6 +154,7 @@ impl<T> Group<T> {
 
     pub(super) fn on_pull_ended(&mut self, context: &mut Context<T>, nonce: u64) {
         if self.recovery().is_some_and(|it| it.nonce == nonce && matches!(it.step, Step::Installing(..))) {
+            mark!("a source gives up on a snapshot");
             self.retry_recovery(context);
         }
     }
@@ -161,6 +167,7 @@ impl<T> Group<T> {
             return;
         }
         tracing::info!(group = self.id, generation = tombstone.layout.generation, "removing this copy");
+        mark!("a copy is removed");
         self.note_missed_splits(context, &tombstone);
         self.clear_claim(context);
         self.rewrite(context, tombstone, Then::Sleep);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, StateRole};
 use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
@@ -120,6 +120,7 @@ impl<T> Group<T> {
         }
         if leads && self.leadership.is_none() {
             tracing::debug!(group = self.id, term, "elected");
+            mark!("a leader is elected");
             let leadership = self.leadership.insert(Leadership {
                 term,
                 serving: None,
@@ -197,6 +198,7 @@ impl<T> Group<T> {
             match &leadership.handover {
                 Some(Handover { to, .. }) if self.raft.lead_transferee.is_none() => {
                     let transfer = raft_codec::local(MessageType::MsgTransferLeader, raft_id(*to));
+                    mark!("a leader asks its successor to take over");
                     self.step(context, transfer);
                 }
                 Some(_) => {}
@@ -264,6 +266,7 @@ impl<T> Group<T> {
             let why =
                 if heard < leadership.disk_moved_at { "no quorum answers" } else { "the disk is stuck" };
             tracing::warn!(group = self.id, why, "stepping down");
+            mark!("a leader steps down for want of a quorum");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect(context);
         }
@@ -290,6 +293,7 @@ impl<T> Group<T> {
         let mut reachable =
             leadership.followers.iter().filter(|follower| !context.peers.is_silent(follower.node));
         if reachable.all(|follower| follower.round >= quiet_round) {
+            mark!("a group goes quiet");
             self.quiet_until = Some(context.now + context.jittered(context.config.quiet_ms));
         } else {
             self.send_heartbeats(context, Beat::Quiet);

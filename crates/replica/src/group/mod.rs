@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use raft::{Raft, StateRole};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use self::follow::Election;
 pub(crate) use self::lead::Leadership;
@@ -195,6 +195,7 @@ impl<T> Group<T> {
     pub fn report_corrupt(&mut self, context: &mut Context<T>) {
         if self.record.contents == Contents::Whole && !self.is_rewriting() {
             tracing::error!(group = self.id, "this copy is damaged and will be replaced");
+            mark!("a copy is found damaged");
             self.record.contents = Contents::Damaged;
             context.engine.record(self.id, &self.record);
             self.wake(context);

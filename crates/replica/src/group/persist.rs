@@ -4,7 +4,7 @@
 //! Every other waits only for the term, so a leader's appends travel while it syncs them itself.
 
 use raft::{Raft, eraftpb};
-use tidewell_model::NodeId;
+use tidewell_model::{NodeId, mark};
 
 use super::Group;
 use crate::context::Context;
@@ -130,6 +130,7 @@ impl<T> Group<T> {
             base = base.max(self.checkpoints.pop_front().unwrap_or_default());
         }
         if base > self.log().base() {
+            mark!("the log is cut");
             self.raft.mut_store().cut(base);
             context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
             self.touch_log(context);

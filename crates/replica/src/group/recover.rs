@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::install::{Install, Rewrite};
 use super::{Election, Group, Phase};
@@ -92,6 +92,7 @@ impl<T> Group<T> {
 
     /// Gives the attempt up, and begins the next after a pause.
     pub(super) fn retry_recovery(&mut self, context: &mut Context<T>) {
+        mark!("a recovery starts over");
         self.start_recovery(context);
         let pause = context.jittered(2 * context.config.heartbeat_ms);
         if let Some(recovery) = self.recovery() {
@@ -128,6 +129,7 @@ impl<T> Group<T> {
     pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {
         context.note_rumour(self.id, answer.rumour.generation, &answer.rumour.members);
         if self.is_active() && self.is_removed_by(context, &answer.record.layout) {
+            mark!("an active copy learns that it was removed");
             self.start_recovery(context);
             return self.ask_too(context, from);
         }
@@ -184,10 +186,14 @@ impl<T> Group<T> {
             Step::Rewriting(_) | Step::Finishing => {}
             _ if context.now < recovery.stalls_at.min(recovery.resend_at) => {}
             Step::Installing(..) | Step::Fetching { .. } if context.now >= recovery.stalls_at => {
+                mark!("a recovery's source has stalled");
                 self.retry_recovery(context);
             }
             // If it is a member, its leader will wake it again.
-            Step::Probing if is_blank && context.now >= recovery.stalls_at => self.phase = Phase::Dormant,
+            Step::Probing if is_blank && context.now >= recovery.stalls_at => {
+                mark!("a blank copy gets no answer and goes dormant");
+                self.phase = Phase::Dormant
+            }
             _ => self.mark_dirty(context),
         }
     }
@@ -267,6 +273,7 @@ impl<T> Group<T> {
             }
         };
         if is_complete && survey.last_generation > 0 {
+            mark!("a recovering copy has all its answers");
             self.spend_vote(context, survey.term.max(Position::BIRTH.term));
             self.pursue_best_log(context);
         }
@@ -312,6 +319,7 @@ impl<T> Group<T> {
         let install =
             source.map(|(&node, answer)| Install::new(node, recovery.nonce, &self.record, &answer.record));
         if wants_repair {
+            mark!("a damaged copy looks for a sound one");
             self.repair_at = context.now + context.config.quiet_ms;
         }
         match install {
@@ -323,6 +331,7 @@ impl<T> Group<T> {
 
     pub(super) fn fetch_up_to(&mut self, context: &mut Context<T>, goal: Goal, after: u64) {
         if self.log().last() < goal.last {
+            mark!("a recovering copy fetches entries");
             return self.set_step(context, Step::Fetching { goal, after });
         }
         self.lost = false;
@@ -344,6 +353,7 @@ impl<T> Group<T> {
         self.spend_vote(context, term);
         let committed = self.raft.raft_log.committed;
         if append.prev.index < committed {
+            mark!("a fetch is overtaken by what has committed");
             return self.fetch_up_to(context, goal, committed);
         }
         let entries: Vec<_> = append.entries.into_iter().map(Entry::into_raft).collect();
@@ -363,6 +373,7 @@ impl<T> Group<T> {
             return self.take_over(context);
         }
         tracing::debug!(group = self.id, last = ?self.log().last(), members = ?self.record.layout.members, "recovered");
+        mark!("a copy has recovered");
         self.activate(context);
         // The first voter stands first, which spreads a new cluster's leaders as its founders chose.
         let rank = self.record.layout.voters().position(|voter| voter == context.me());

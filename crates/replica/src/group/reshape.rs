@@ -5,7 +5,7 @@
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{NodeId, ShardId, SpaceHash};
+use tidewell_model::{NodeId, ShardId, SpaceHash, mark};
 
 use super::Group;
 use super::lead::{Follower, Handover};
@@ -129,6 +129,7 @@ impl<T> Group<T> {
         if let Some(leadership) = &mut self.leadership
             && leadership.handover.take_if(|handover| context.now >= handover.until).is_some()
         {
+            mark!("a handover times out");
             self.raft.abort_leader_transfer();
             self.mark_dirty(context);
         }
@@ -201,6 +202,7 @@ impl<T> Group<T> {
 
     fn set_standing(&mut self, context: &mut Context<T>, node: NodeId, standing: Option<Standing>) {
         tracing::info!(group = self.id, ?node, ?standing, "changing a member");
+        mark!("a member's standing is to change");
         self.propose_layout(context, self.record.layout.with(node, standing), None);
     }
 

@@ -6,7 +6,7 @@
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::outbox::{Letter, OutboxRow, Parcel};
-use tidewell_model::{EventError, EventErrorCode, Json, Name, limits};
+use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
 use super::Edit;
 use crate::format::rows::MARKS;
@@ -19,11 +19,15 @@ impl Edit<'_> {
             Some(mark) => mark,
             None => self.stored.get(&MARKS, source)?.unwrap_or(0),
         };
+        if rows.first().is_some_and(|row| row.number <= old_mark) {
+            mark!("an effect is delivered again");
+        }
         let mut mark = old_mark;
         for row in rows.into_iter().skip_while(|row| row.number <= old_mark) {
             let must_wait = matches!(row.parcel, Parcel::Letter { .. })
                 && self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS;
             if row.number != mark + 1 || must_wait {
+                mark!("an effect comes ahead of its turn");
                 break;
             }
             mark += 1;
@@ -42,6 +46,7 @@ impl Edit<'_> {
         match parcel {
             Parcel::Letter { sender, attempt, letter } => {
                 if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
+                    mark!("an effect bounces");
                     let bounce = Parcel::Bounce { number, sender, attempt, letter, reason };
                     return self.send(source, hops.saturating_add(1), bounce).map(drop);
                 }

@@ -7,7 +7,7 @@
 //! There is no index by age. A space is swept whole once its oldest row is a quarter past the
 //! retention, which reads five rows for each that it deletes and costs the hot path nothing.
 
-use tidewell_model::Millis;
+use tidewell_model::{Millis, mark};
 
 use super::Edit;
 use crate::format::rows::{KEYS, RECEIPTS};
@@ -54,6 +54,7 @@ impl Edit<'_> {
             sweep.keys_done = self.sweep_family(&KEYS, &mut sweep, budget)?;
         }
         if sweep.keys_done && self.sweep_family(&RECEIPTS, &mut sweep, budget)? {
+            mark!("a space's keys and outcomes have been swept");
             self.header.oldest_stamp = sweep.oldest;
             return Ok(None);
         }

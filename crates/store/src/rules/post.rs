@@ -1,7 +1,7 @@
 //! Accepting a client's event.
 
 use tidewell_model::event::{EventId, EventStatus, Source};
-use tidewell_model::{ErrorCode, Json, Name, Text, limits};
+use tidewell_model::{ErrorCode, Json, Name, Text, limits, mark};
 
 use super::idempotency::Claim;
 use super::{Edit, find_event};
@@ -19,6 +19,7 @@ impl Edit<'_> {
     pub fn post(&mut self, Post { program, stream, payload, user, key }: Post) -> Result<EventStatus> {
         let claim = key.as_ref().map(|key| Claim::new(&user, key, &("post", &program, &stream, &payload)));
         if let Some(seq) = self.earlier_answer(claim.as_ref())? {
+            mark!("a post is repeated under its key");
             let id = EventId::Local { space: self.space().clone(), seq };
             let status = find_event(self.stored, &id, None)?;
             return Ok(status.unwrap_or(EventStatus { id, seq, finished: None }));

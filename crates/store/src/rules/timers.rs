@@ -2,7 +2,7 @@
 //! once; and the header says when the next is due, so a new leader finds those that are overdue.
 
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Name, Text, UnixMs};
+use tidewell_model::{Name, Text, UnixMs, mark};
 
 use super::Edit;
 use crate::format::rows::{TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
@@ -102,6 +102,7 @@ impl Edit<'_> {
             row => row?.is_some_and(|row| row.since < set_at),
         };
         if program_lives {
+            mark!("a timer fires");
             self.send(&target, hops, Parcel::Letter { sender, attempt: 1, letter })?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use tidewell_model::event::Event;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
-use tidewell_model::{Name, Seq, limits};
+use tidewell_model::{Name, Seq, limits, mark};
 
 use super::Edit;
 use super::queue::{is_stand_in, malformed_row_error};
@@ -23,6 +23,7 @@ impl Edit<'_> {
         let last_number = self.header.last_wave.map_or(0, |fate| fate.number);
         if wave.number <= last_number {
             // The feed with its fate may have been lost, which another feed makes plain.
+            mark!("a wave comes again after its verdict");
             self.repeat_feed = true;
             return Ok(None);
         }
@@ -51,6 +52,7 @@ impl Edit<'_> {
             return Ok(Err(Verdict::Invalid));
         }
         if self.conflicts(wave.seen, &wave.reads)? {
+            mark!("a wave conflicts with a direct write");
             return Ok(Err(Verdict::Conflict));
         }
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
@@ -100,6 +102,7 @@ impl Edit<'_> {
                 Ok(())
             }
             DerivedUpdate::Mark { id, stale } => {
+                mark!("a wave only sets a stale mark");
                 let node = absent_if_malformed(self.get(&GRAPH, id))?;
                 // Without its inputs it can only be stale.
                 let stale = *stale || node.is_none();

@@ -6,7 +6,7 @@ use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page};
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::request::Response;
 use tidewell_model::wave::{GraphNode, IdRange};
-use tidewell_model::{DocId, Json, Name, Seq};
+use tidewell_model::{DocId, Json, Name, Seq, mark};
 
 use super::faults::{Faults, Injected};
 use super::pages::{PAGE_BYTES, id_in};
@@ -27,6 +27,7 @@ impl Snapshot<'_> {
             return Ok(None);
         }
         if !header.is_leased_at(batch.epoch) {
+            mark!("a load comes from a former holder");
             return Ok(Some(Response::Superseded));
         }
         let faults = Faults::of(self)?;

@@ -12,7 +12,7 @@ mod pages;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{ReadError, View};
-use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
 use crate::format::{Header, Reader, SpacePrefix};
@@ -65,6 +65,7 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
                     // Only the first load has failed here, so only it may be judged by the others.
                     batch.loads.truncate(1);
                 }
+                mark!("a read is passed to another copy");
                 let message = Message::Reread(Box::new(job));
                 return Served { to, message, delay: 0, read_error: notes.read_error };
             }
@@ -80,6 +81,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
     let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
     let snapshot = Snapshot { rows, header: rows.header()?, now, is_last_copy: job.other_copies.is_empty() };
     if snapshot.header.seq < job.min_seq {
+        mark!("a copy is too far behind to answer a read");
         return Ok(None);
     }
     match &job.request {

@@ -4,7 +4,7 @@ use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Epoch, ErrorCode, Millis, Name, Seq, Text};
+use tidewell_model::{Epoch, ErrorCode, Millis, Name, Seq, Text, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
@@ -42,6 +42,7 @@ impl Shard {
             | Request::RemoveProgram(_)
                 if self.turns.is_taken(call.space) =>
             {
+                mark!("a direct write waits for a turn");
                 self.turns.enqueue(call.space, call.asker, request).map(|()| None)
             }
             Request::Commit(commit) => {
@@ -140,6 +141,7 @@ impl Shard {
         }
         self.run(call, |edit| {
             edit.ensure_holder();
+            mark!("a read needs an executor");
             let message = "derived values are out of date, and no executor is available to compute them";
             let holder =
                 edit.header.holder().ok_or_else(|| Problem::refused(ErrorCode::Unavailable, message))?;
@@ -191,7 +193,10 @@ impl Shard {
             }
             judged => judged?,
         };
-        let Some(verdict) = judged else { return Ok(Some(Response::Superseded)) };
+        let Some(verdict) = judged else {
+            mark!("a wave comes from a former holder");
+            return Ok(Some(Response::Superseded));
+        };
         if verdict == Some(Verdict::Committed)
             && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)
         {
@@ -219,9 +224,11 @@ impl Shard {
             return Ok(Some(Response::Superseded));
         }
         if !self.edit(call.context, call.space, |edit| edit.release(seen))? {
+            mark!("work arrives as a lease is given back");
             return Ok(Some(Response::Done));
         }
         self.end_turn(call.context, call.space);
+        mark!("an idle lease is given back");
         Ok(Some(Response::Released))
     }
 

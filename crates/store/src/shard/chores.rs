@@ -1,6 +1,6 @@
 //! What a leader does unasked. Each chore looks only at what is due, and does a bounded amount of it.
 
-use tidewell_model::{Millis, Name};
+use tidewell_model::{Millis, Name, mark};
 
 use super::leases::Due;
 use super::{Shard, report};
@@ -24,6 +24,7 @@ impl Shard {
         self.meter.tick(now);
         self.waiters.time_out(now, &mut context.out.held);
         for space in self.turns.lapse(now) {
+            mark!("a turn lapses");
             self.end_turn(context, &space);
         }
         self.check_holders(context);
@@ -66,9 +67,11 @@ impl Shard {
             return;
         }
         for space in moving {
+            mark!("a lease is taken from a holder that is gone");
             self.move_lease(context, &space);
         }
         for space in self.leases.homeless(GRANTS_PER_TICK) {
+            mark!("a space that found no executor gets one");
             // Every edit grants a lease if there is work.
             self.chore(context, &space, |_| Ok(()));
         }
@@ -78,6 +81,7 @@ impl Shard {
         let now = context.now.mono;
         while let Some((space, due)) = self.leases.next_due(now) {
             if due == Due::Move && context.executors.can_grant(now) {
+                mark!("a lease is taken from a holder that does not answer for it");
                 self.move_lease(context, &space);
             } else {
                 self.chore(context, &space, |edit| {

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
-use tidewell_model::{Message, Millis, Name, NodeId, Now};
+use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
 
 use self::agenda::Agenda;
 use self::leases::Leases;
@@ -137,6 +137,7 @@ impl Shard {
             return Ok(());
         }
         let departing = HashRange { first: range.last + 1, last: self.range.last };
+        mark!("a shard gives up spaces");
         self.range = range;
         for (space, header) in headers_in(context.txn, departing)? {
             self.track(&space, &header, &Header::default(), context.now.mono);
@@ -267,6 +268,7 @@ fn redirect(context: &mut Context<'_>, asker: Asker) {
 fn report(context: &mut Context<'_>, space: &Name, problem: Problem) -> Refusal {
     match problem {
         Problem::Disk(error) => {
+            mark!("a rule cannot read a row");
             context.out.read_errors.push(error);
             Refusal::Elsewhere(None)
         }

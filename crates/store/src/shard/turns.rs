@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewell_model::message::CallId;
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Millis, Name, Seq};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, mark};
 
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
@@ -67,6 +67,7 @@ impl Turns {
         let doublings = match self.past.get(space) {
             // A late copy of the request for the last turn: no wave would come to end this one.
             Some((_, Ending::Used(wave))) if (CallId { number: 0, ..*wave }..*wave).contains(&call) => {
+                mark!("a late copy asks for a turn that has been used");
                 return seq;
             }
             Some((_, Ending::Lapsed { doublings })) => MAX_DOUBLINGS.min(doublings + 1),
