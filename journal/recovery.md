@@ -78,6 +78,8 @@ a report to the control group. The control group has no route in the map, and so
 Two more failures, in 20,000 seeds, were the test's. It stopped adding a third copy once no row was unreadable,
 although a copy in a group of two was still marked damaged. It now waits for both.
 
+With those fixed, the fresh seeds 20,000 to 44,999 all pass, and release 38.8 million operations.
+
 ## Does it catch bugs?
 
 Each of these was put in on purpose, run against seeds 0 to 999 and the scripted tests, and taken out.
