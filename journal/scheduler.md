@@ -100,3 +100,8 @@ The case of one event to a wave has not been profiled.
 `crates/lab/tests/scheduler` runs two executors against the real store core on a seeded wire. After every
 test, all commits are replayed one run at a time with derived values evaluated from scratch, and every
 result, write, stored value, read and effect must match.
+
+Six bugs were put in on purpose, to see whether the tests notice. The random test caught a placeholder on a
+miss, a load reply applied ahead of the feed, a read set without the inputs of derived values, dependants
+left unwithdrawn, and eviction during a range's load, each within 32 seeds. Stopping at an equal cycle error
+survived its 400 seeds, and now has a test of its own.

@@ -91,3 +91,17 @@ fn a_wave_carries_neither_unchanged_edges_nor_the_inputs_of_a_large_graph() {
     assert!(wave.reads.docs.len() + wave.reads.ranges.len() < 10);
     world.finish();
 }
+
+/// All that `left` reads holds the same error before and after, yet it can now catch it.
+#[test]
+fn a_value_that_a_cycle_moves_away_from_runs_again() {
+    let mut world = World::default();
+    let middle = vec![get("switch"), Op::IfEven(vec![get("@p/left")]), get("@p/right")];
+    let side = vec![Op::Try(id("@p/middle"))];
+    world.deploy("p", vec![("left", side.clone()), ("middle", middle), ("right", side)]);
+    assert_eq!(world.read("@p/left"), Some(cycle()));
+    world.put("switch", 1);
+    assert!(world.read("@p/left").unwrap().is_ok());
+    assert_eq!(world.read("@p/right"), Some(cycle()));
+    world.finish();
+}
