@@ -86,7 +86,7 @@ The random runs were `chaos --seed 1 --spaces 4 --duration 30s`, with only the f
 | Answers and feeds leave before their commit | `kill,partition` | 21 `EventLost`, 13 `CommitLost`, 41 `RealTimeOrder` |
 | A restarted copy votes without recovering | the old-disk test | **Missed at first**; now 88 `EventLost`, 33 `CommitLost` |
 | A leader answers reads unconfirmed | the cut-off-leader test | **Missed**; a new test gets the old value |
-| Waves' epochs are not checked | `pause,partition` | Never as a wrong answer: four runs of five stalled, and one passed. A new test loses a write |
+| Waves' epochs are not checked | `pause,partition`, seeds 1 to 4, up to 60 s | Never as a wrong answer: four runs of five stalled, and one passed. A new test loses a write |
 
 Acknowledging before fsync was not tried, because `kill -9` cannot show it.
 
