@@ -58,6 +58,8 @@ struct Peer {
     beat: Option<Beat>,
     heard_at: Millis,
     previous_boot: Option<BootId>,
+    /// It counts as draining until then, whatever its other beats say.
+    draining_until: Millis,
     /// Since when it has been probed without a break.
     probed_since: Option<Millis>,
     /// A shard has asked about it since the last round of probes.
@@ -159,10 +161,14 @@ impl Executors {
         if peer.previous_boot == Some(beat.boot) && now < peer.heard_at + SILENCE {
             return;
         }
-        match peer.beat {
-            Some(last) if last.boot == beat.boot => beat.draining |= last.draining,
-            last => peer.previous_boot = last.map(|last| last.boot),
+        if let Some(last) = peer.beat.filter(|last| last.boot != beat.boot) {
+            (peer.previous_boot, peer.draining_until) = (Some(last.boot), 0);
         }
+        // A drain for a thread that stood still ends when the thread goes on.
+        if beat.draining {
+            peer.draining_until = now + SILENCE;
+        }
+        beat.draining = now < peer.draining_until;
         peer.beat = Some(beat);
         peer.heard_at = now;
     }

@@ -116,6 +116,18 @@ fn a_draining_executor_never_takes_work_back() {
     assert_eq!((lease(world).0, held_by(world, &spaces, 0)), (Some(executor(1)), 0));
 }
 
+/// A thread that stood still made its executor drain, and the store remembered that for good.
+#[test]
+fn an_executor_that_has_stopped_draining_gets_leases_again() {
+    let world = &mut working();
+    beat(world, 0).draining = true;
+    world.pass(500);
+    beat(world, 0).draining = false;
+    world.beats.remove(&executor(1));
+    world.pass(3_000);
+    assert_eq!(lease(world), (Some(executor(0)), 3));
+}
+
 #[test]
 fn a_paused_store_or_a_new_leader_allows_a_full_timeout() {
     for interrupt in [|world: &mut World| world.jump(5_000), World::reopen] {
