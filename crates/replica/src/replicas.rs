@@ -150,7 +150,9 @@ impl<E: Engine, T> Replicas<E, T> {
     /// Reports the end of the flush that [`Output::flush_engine`] asked for.
     pub fn engine_flushed(&mut self) {
         self.context.engine.end_flush();
-        self.groups.values_mut().for_each(|group| group.on_flushed(&mut self.context));
+        for group in self.groups.values_mut() {
+            group.on_flushed(&mut self.context, |range| self.engine.size(range));
+        }
     }
 
     pub fn needs_flush(&self) -> bool {

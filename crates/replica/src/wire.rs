@@ -37,6 +37,8 @@ pub(crate) enum Message {
     PullEnded {
         nonce: u64,
     },
+    /// The sender is pulling a snapshot from another copy, and will then fetch entries from this one.
+    KeepLog,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

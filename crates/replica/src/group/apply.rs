@@ -32,6 +32,7 @@ impl<T> Group<T> {
             }
         }
         if self.record.applied != applied_before {
+            self.applied_bytes += bytes as u64;
             context.engine.record(self.id, &self.record);
             self.raft.commit_apply(self.record.applied.index);
             self.evict(context);

@@ -29,6 +29,7 @@ impl<T> Group<T> {
 
             written: Default::default(),
             checkpoints: VecDeque::new(),
+            applied_bytes: 0,
             log_needed_until: 0,
             repair_at: 0,
             dirty: false,
@@ -64,7 +65,7 @@ impl<T> Group<T> {
                 let committed = state.commit.min(log.last().index);
                 group.rebuild_raft(context, log);
                 group.raft.raft_log.commit_to(committed);
-                group.checkpoints.push_back(group.record.applied);
+                group.add_checkpoint();
             }
             Ok(None) => {
                 mark!("the log does not reach the state");

@@ -26,7 +26,7 @@ use self::recover::Recovery;
 use crate::Role;
 use crate::context::Context;
 use crate::group_log::GroupLog;
-use crate::layout::{Contents, Position, Record, Standing, node_id};
+use crate::layout::{Contents, Record, Standing, node_id};
 use crate::peers::PeerChange;
 use crate::wire::Message;
 
@@ -57,7 +57,9 @@ pub(crate) struct Group<T> {
 
     written: persist::Written,
     /// What was applied when each of the last few flushes of the engine began, oldest first.
-    checkpoints: VecDeque<Position>,
+    checkpoints: VecDeque<persist::Checkpoint>,
+    /// Since the process started.
+    applied_bytes: u64,
     /// Another copy is catching up from this one until then.
     log_needed_until: Millis,
     /// A damaged copy does not try to replace itself again before then.
@@ -130,6 +132,7 @@ impl<T> Group<T> {
             Message::Fetch { nonce, after } => self.on_fetch(context, from, nonce, after),
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
+            Message::KeepLog => self.keep_log(context),
             Message::Pull(_) | Message::Chunk(_) => {}
         }
     }

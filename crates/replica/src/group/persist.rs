@@ -4,6 +4,7 @@
 //! Every other waits only for the term, so a leader's appends travel while it syncs them itself.
 
 use raft::{Raft, eraftpb};
+use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, mark};
 
 use super::Group;
@@ -15,8 +16,14 @@ use crate::{Entry, LogWrite, raft_codec};
 
 /// How many flushes' worth of log is kept for a member that lags...
 const FLUSHES_KEPT_FOR_LAG: usize = 8;
-/// ...and for one that is busy catching up from this copy.
+/// ...and for one that is catching up. It gets more while that is less than a new snapshot would be.
 const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Checkpoint {
+    applied: Position,
+    applied_bytes: u64,
+}
 
 /// What has been handed to the log, by the tokens of its batches.
 #[derive(Default)]
@@ -111,23 +118,36 @@ impl<T> Group<T> {
 
     pub fn on_flush_begun(&mut self) {
         if self.record.has_state() {
-            self.checkpoints.push_back(self.record.applied);
+            self.add_checkpoint();
+        }
+    }
+
+    /// An idle group adds no more than it takes to have its whole log cut.
+    pub(super) fn add_checkpoint(&mut self) {
+        let checkpoint = Checkpoint { applied: self.record.applied, applied_bytes: self.applied_bytes };
+        if self.checkpoints.iter().nth_back(FLUSHES_KEPT_FOR_TRANSFER) != Some(&checkpoint) {
+            self.checkpoints.push_back(checkpoint);
         }
     }
 
     /// Cuts the log, but keeps what was applied since the flush before, for a copy that is a little behind.
-    pub fn on_flushed(&mut self, context: &mut Context<T>) {
+    pub fn on_flushed(&mut self, context: &mut Context<T>, size_of: impl FnOnce(HashRange) -> u64) {
         if !self.is_active() {
             self.mark_dirty(context);
         }
         let is_in_use = context.now < self.log_needed_until;
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
         let unneeded = if is_in_use { 0 } else { self.index_held_by_all() };
+        let bytes_kept = self.claim().filter(|_| is_in_use).map(size_of);
         let mut base = self.log().base();
-        while self.checkpoints.len() > 1
-            && (self.checkpoints.len() > most_kept || self.checkpoints[0].index <= unneeded)
-        {
-            base = base.max(self.checkpoints.pop_front().unwrap_or_default());
+        while self.checkpoints.len() > 1 {
+            let oldest = self.checkpoints[0];
+            let is_small = bytes_kept.is_some_and(|most| self.applied_bytes - oldest.applied_bytes <= most);
+            if oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small) {
+                break;
+            }
+            base = base.max(oldest.applied);
+            self.checkpoints.pop_front();
         }
         if base > self.log().base() {
             mark!("the log is cut");

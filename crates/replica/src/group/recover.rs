@@ -228,8 +228,11 @@ impl<T> Group<T> {
                 nodes.into_iter().for_each(|node| self.send_probe(context, node, Some(nonce)));
                 wait = context.config.heartbeat_ms;
             }
-            Step::Installing(_, install) => {
-                self.send(context, install.source, Message::Pull(install.pull.clone()))
+            Step::Installing(goal, install) => {
+                self.send(context, install.source, Message::Pull(install.pull.clone()));
+                if goal.source != install.source {
+                    self.send(context, goal.source, Message::KeepLog);
+                }
             }
             Step::Fetching { goal, after } => {
                 self.send(context, goal.source, Message::Fetch { nonce, after: *after })

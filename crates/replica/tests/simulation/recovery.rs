@@ -295,3 +295,23 @@ fn snapshots_are_throttled_and_finish_under_load() {
     assert!((size / 10..size / 4).contains(&took_ms), "{size} bytes in {took_ms} ms");
     cluster.check();
 }
+
+/// A copy that finds the log cut when its snapshot ends needs another, and so on for ever.
+#[test]
+fn the_log_is_kept_for_a_snapshot_that_outlasts_many_flushes() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(seed, 3, 1, |config| {
+            tiny(config);
+            (config.snapshot_bytes_per_s, config.flush_bytes) = (20_000, 100);
+        });
+        (0..100).for_each(|_| cluster.write_everywhere());
+        let wiped = (cluster.leader(1).unwrap() + 1) % 3;
+        cluster.restart_with(wiped, Disk::default());
+        cluster.run(100);
+        cluster.await_that("the copy to catch up under load", |cluster| {
+            cluster.offer_write(0);
+            cluster.is_whole()
+        });
+        cluster.check();
+    }
+}
