@@ -55,6 +55,19 @@ fn cold_answers_rightly() {
     assert_eq!(report.stages[1].commit.count(), 24, "two events for each of 12 programs");
 }
 
+#[test]
+fn every_fault_is_done_and_measured() {
+    let found = |fault: &str, name: &str| {
+        let report = bench(&format!("hot --scale 0.02 --rate 100 --fault {fault}"), &[]);
+        let findings = &report.stages.last().unwrap().findings;
+        findings.iter().find(|finding| finding.name == name).unwrap().value.unwrap()
+    };
+    assert!(found("machine", "moves of a lease") >= 1.0);
+    assert!(found("pause", "longest wait") > 0.0);
+    assert!(found("overload", "of peak") > 0.0);
+    assert_eq!(found("loads", "waiters"), 160.0);
+}
+
 fn start() -> (LocalCluster, Client, Arc<Counter>) {
     let cluster = LocalCluster::start(Options { binary: Some(BINARY.into()), ..Options::default() }).unwrap();
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();

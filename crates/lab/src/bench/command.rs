@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 use super::cores::Cores;
+use super::trouble::{Fault, Runaway, beside_runaways};
 use super::workload::{Cold, Counter, Hot, Shape, Tidewell};
 use super::{Plan, Report, Run, Stage, Workload};
 use crate::client::{Client, Limits, Method, Request};
@@ -47,12 +48,18 @@ pub struct Args {
     /// Prints each second's throughput and latency too
     #[arg(long, global = true)]
     timeline: bool,
+    /// Measures what this costs at the last rate
+    #[arg(long, global = true)]
+    fault: Option<Fault>,
+    /// Measures what each of these kinds of program costs at the last rate, in other spaces
+    #[arg(long, value_delimiter = ',', global = true, conflicts_with = "fault")]
+    runaways: Vec<Runaway>,
     /// The generator's cores [default: all but the servers']
     #[arg(long, global = true)]
     generator_cores: Option<Cores>,
 
     /// A node of a running cluster; may be repeated [default: start a cluster]
-    #[arg(long, value_delimiter = ',', global = true, conflicts_with_all = ["dir", "server_cores", "binary", "stores", "executors"])]
+    #[arg(long, value_delimiter = ',', global = true, conflicts_with_all = ["dir", "server_cores", "binary", "memory", "stores", "executors"])]
     url: Vec<String>,
     /// That cluster's admin token
     #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true, global = true)]
@@ -66,6 +73,9 @@ pub struct Args {
     /// The `tidewell` to start [default: the one beside this program]
     #[arg(long, global = true)]
     binary: Option<PathBuf>,
+    /// Each started node's budget for caches and buffers, as in 512MiB
+    #[arg(long, global = true)]
+    memory: Option<String>,
     /// Store nodes to start
     #[arg(long, default_value_t = 3, global = true)]
     stores: usize,
@@ -139,14 +149,19 @@ pub fn run(args: &Args) -> Result<()> {
 impl Args {
     /// Blocks, and leaves the calling thread on the generator's cores.
     pub fn measure(&self) -> Result<Report> {
+        let has_trouble = self.fault.is_some() || !self.runaways.is_empty();
+        ensure!(
+            !(has_trouble && matches!(self.workload, Choice::Cold { .. })),
+            "`cold` takes neither --fault nor --runaways"
+        );
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("{}, seed {seed}", self.workload.name());
         let cores = Cores::for_generator(self.generator_cores.as_ref(), self.server_cores.as_ref())?;
         let connections = make_room_for_connections()?;
-        let cluster = self.url.is_empty().then(|| self.start_cluster()).transpose()?;
-        let (urls, token, nodes) = match &cluster {
-            Some(cluster) => (cluster.urls(), &cluster.token, cluster.nodes.clone()),
-            None => (self.url.clone(), self.token.as_ref().context("--url needs --token")?, Vec::new()),
+        let mut cluster = self.url.is_empty().then(|| self.start_cluster()).transpose()?;
+        let (urls, token) = match &cluster {
+            Some(cluster) => (cluster.urls(), &cluster.token),
+            None => (self.url.clone(), self.token.as_ref().context("--url needs --token")?),
         };
         let limits = Limits { connections_per_node: (connections / urls.len()).max(1), ..Limits::default() };
         let client = Client::with_limits(&urls, token, limits)?;
@@ -155,7 +170,7 @@ impl Args {
         let threads = cores.count().min(GENERATOR_THREADS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-        let report = runtime.block_on(self.drive(client, seed, &nodes, threads, connections));
+        let report = runtime.block_on(self.drive(client, seed, cluster.as_mut(), threads, connections));
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
@@ -163,13 +178,14 @@ impl Args {
     }
 
     fn start_cluster(&self) -> Result<LocalCluster> {
-        let evicts = matches!(self.workload, Choice::Cold { .. });
+        let injects = matches!(self.workload, Choice::Cold { .. }) || self.fault == Some(Fault::Loads);
+        let memory = self.memory.iter().map(|size| format!("--memory={size}"));
         LocalCluster::start(local::Options {
             binary: self.binary.clone(),
             dir: self.dir.clone(),
             stores: self.stores,
             executors: self.executors,
-            flags: evicts.then(|| "--allow-faults".to_owned()).into_iter().collect(),
+            flags: memory.chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
         })
     }
@@ -178,10 +194,11 @@ impl Args {
         &self,
         client: Client,
         seed: u64,
-        nodes: &[Node],
+        cluster: Option<&mut LocalCluster>,
         generator_cores: usize,
         connections: usize,
     ) -> Result<Report> {
+        let plans = self.plans(cluster.as_ref().map_or(&[], |cluster| &cluster.nodes));
         let mut service = None;
         let workload: Arc<dyn Workload> = match self.workload {
             Choice::Tidewell | Choice::Cold { .. } => {
@@ -202,16 +219,13 @@ impl Args {
             cold.prepare().await?;
             size = cold.workload.size();
             let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
-            for plan in self.plans(nodes) {
+            for plan in plans {
                 stages.extend(cold_stages(&run, &cold, plan, events).await?);
                 run.settle().await?;
             }
             cold.check().await?;
         } else {
-            for plan in self.plans(nodes) {
-                stages.push(run.stage(plan).await?);
-                run.settle().await?;
-            }
+            stages = self.stages(&run, plans, cluster).await?;
         }
         run.check().await?;
 
@@ -226,6 +240,25 @@ impl Args {
             uncached_share: service.map(|service| service.uncached_share()),
             stages,
         })
+    }
+
+    async fn stages(
+        &self,
+        run: &Arc<Run>,
+        mut plans: Vec<Plan>,
+        cluster: Option<&mut LocalCluster>,
+    ) -> Result<Vec<Stage>> {
+        let last = plans.pop().expect("there is always a rate");
+        let mut stages = Vec::new();
+        for plan in plans {
+            stages.push(run.stage(plan).await?);
+            run.settle().await?;
+        }
+        stages.extend(match self.fault {
+            Some(fault) => fault.measure(run, last, cluster, self.shape.scale).await?,
+            None => beside_runaways(run, last, &self.runaways).await?,
+        });
+        Ok(stages)
     }
 
     fn plans(&self, nodes: &[Node]) -> Vec<Plan> {

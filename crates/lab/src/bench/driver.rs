@@ -35,6 +35,8 @@ pub struct Plan {
     pub duration: Duration,
     /// Evenly spaced, so that their number is exact. Otherwise they arrive as a Poisson process.
     pub even: bool,
+    /// Keeps every event's wait.
+    pub traced: bool,
     /// Ends the stage early.
     pub stop: Arc<AtomicBool>,
     /// The processes whose CPU time and memory are measured.
@@ -187,6 +189,7 @@ impl Flight {
     }
 
     fn tick(&self) {
+        let resident_bytes = self.plan.nodes.iter().filter_map(Node::resident_bytes).sum();
         let mut tally = self.tally.lock();
         let mut answered = std::mem::take(&mut tally.second);
         let missed = std::mem::take(&mut answered.misses);
@@ -198,6 +201,7 @@ impl Flight {
             p99_ms: answered.quantile(0.99),
             max_ms: answered.quantile(1.0),
             backlog: tally.unanswered + tally.probed,
+            resident_bytes,
         };
         tally.stage.timeline.push(second);
     }

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use tidewell_model::Seq;
 
 use super::driver::Flight;
+use super::stage::Passage;
 use super::workload::{Chain, Kind, Op, Record};
 use super::{Latency, Run, Stage};
 use crate::client::{Method, Request, Response};
@@ -155,12 +156,21 @@ impl Flight {
         self.missed(&op, due);
         let mut tally = self.tally.lock();
         tally.unanswered -= u64::from(op.kind == Kind::Event);
+        tally.stage.refused += u64::from(op.kind == Kind::Event && self.is_measured(due));
+        self.trace(&mut tally.stage, &op, due, None);
         tally.refused.push(op);
+    }
+
+    fn trace(&self, stage: &mut Stage, op: &Op, due: Instant, wait: Option<Duration>) {
+        if self.plan.traced && op.kind == Kind::Event && self.is_measured(due) {
+            stage.passages.push(Passage { space: op.space, due, wait });
+        }
     }
 
     fn answered(&self, op: &Op, due: Instant, repeated: bool) {
         let wait = due.elapsed();
         let tally = &mut *self.tally.lock();
+        self.trace(&mut tally.stage, op, due, Some(wait));
         if op.kind == Kind::Event {
             tally.unanswered -= 1;
             tally.second.record(wait);

@@ -13,6 +13,7 @@ mod progress;
 mod report;
 mod setup;
 mod stage;
+mod trouble;
 mod verify;
 pub mod workload;
 
@@ -27,6 +28,7 @@ pub use driver::Plan;
 pub use latency::Latency;
 pub use report::Report;
 pub use stage::{Second, Stage};
+pub use trouble::{Finding, Runaway};
 pub use workload::Workload;
 
 use crate::client::Client;

@@ -83,6 +83,7 @@ impl Report {
         for (name, latency) in latencies.into_iter().filter(|(_, latency)| latency.count() > 0) {
             row(f, name, latency)?;
         }
+        stage.findings.iter().try_for_each(|finding| row(f, finding.name, finding))?;
         row(f, "all answered", format_args!("after {:.3} s", stage.drained_seconds))?;
         let lag = stage.lag.quantile(0.99).unwrap_or(0.0);
         let warning =

@@ -1,10 +1,12 @@
 //! What is measured at one rate.
 
+use std::time::{Duration, Instant};
+
 use serde::{Deserialize, Serialize};
 
-use super::Latency;
+use super::{Finding, Latency};
 
-const COMMIT_P99_MS: f64 = 50.0;
+pub(super) const COMMIT_P99_MS: f64 = 50.0;
 const EFFECT_P99_MS: f64 = 100.0;
 /// A backlog that grows by less than this share of the rate is noise.
 const STEADY_GROWTH: f64 = 0.01;
@@ -41,6 +43,22 @@ pub struct Stage {
     pub nodes: Vec<NodeUsage>,
     /// From the window's start until the last answer.
     pub timeline: Vec<Second>,
+
+    /// The events among the misses that got 429.
+    pub refused: u64,
+    /// Every event of the window, if the plan is traced.
+    #[serde(skip)]
+    pub passages: Vec<Passage>,
+    #[serde(skip_deserializing)]
+    pub findings: Vec<Finding>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Passage {
+    pub space: u32,
+    pub due: Instant,
+    /// Repeats included. `None` if it was refused.
+    pub wait: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +83,8 @@ pub struct Second {
     pub max_ms: Option<f64>,
     /// At its end: events due but not answered, plus those whose effects wait, going by the sample.
     pub backlog: u64,
+    /// Of all nodes together.
+    pub resident_bytes: u64,
 }
 
 impl Stage {
@@ -72,16 +92,21 @@ impl Stage {
         self.completed as f64 / self.seconds
     }
 
-    /// In events a second: the backlog's median in the window's last third against that in its first.
+    /// In events a second.
     pub fn backlog_growth(&self) -> f64 {
+        self.growth(|second| second.backlog)
+    }
+
+    /// For each second: a level's median in the window's last third against that in its first.
+    pub fn growth(&self, level: fn(&Second) -> u64) -> f64 {
         let window = &self.timeline[..self.timeline.len().min(self.seconds as usize)];
         let third = window.len() / 3;
         if third == 0 {
             return 0.0;
         }
         let median = |seconds: &[Second]| {
-            let mut backlogs: Vec<_> = seconds.iter().map(|second| second.backlog).collect();
-            *backlogs.select_nth_unstable(third / 2).1 as f64
+            let mut levels: Vec<_> = seconds.iter().map(level).collect();
+            *levels.select_nth_unstable(third / 2).1 as f64
         };
         let distance = window.len() - third;
         (median(&window[distance..]) - median(&window[..third])) / distance as f64

@@ -23,21 +23,18 @@ impl Run {
         // After the first pass every effect has been accepted, and after the second, handled.
         for _ in 0..2 {
             let spaces = 0..self.workload.spaces().count;
-            self.for_each(
-                spaces,
-                STATUSES_AT_ONCE,
-                |run, space| async move { run.settle_space(space).await },
-            )
+            self.for_each(spaces, STATUSES_AT_ONCE, |run, space| async move {
+                run.settle_space(&run.space_name(space)).await
+            })
             .await?;
         }
         Ok(())
     }
 
-    async fn settle_space(&self, space: u32) -> Result<()> {
-        let name = self.space_name(space);
+    pub(super) async fn settle_space(&self, name: &str) -> Result<()> {
         let (mut least, mut since) = (u64::MAX, Instant::now());
         loop {
-            let status = self.client.status(&name).await?;
+            let status = self.client.status(name).await?;
             match status.pending_events + status.pending_effects {
                 0 => return Ok(()),
                 pending if pending < least => (least, since) = (pending, Instant::now()),

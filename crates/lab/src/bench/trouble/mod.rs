@@ -1,0 +1,98 @@
+//! What faults, overload and runaway programs cost a workload.
+
+mod outage;
+mod overload;
+mod runaways;
+mod waiters;
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use self::outage::Outage;
+pub use self::runaways::{Runaway, beside_runaways};
+use super::{Plan, Run, Stage};
+use crate::local::LocalCluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// Kills a store and an executor
+    Machine,
+    /// Stops an executor for 2 s
+    Pause,
+    /// Follows the rate with twice the rate
+    Overload,
+    /// Makes the documents unreadable that thousands of events wait for
+    Loads,
+}
+
+impl Fault {
+    pub async fn measure(
+        self,
+        run: &Arc<Run>,
+        plan: Plan,
+        cluster: Option<&mut LocalCluster>,
+        scale: f64,
+    ) -> Result<Vec<Stage>> {
+        let cluster = cluster.context("this fault needs a cluster that the benchmark has started");
+        Ok(match self {
+            Self::Machine => vec![Outage::Death.measure(run, plan, cluster?).await?],
+            Self::Pause => vec![Outage::Pause.measure(run, plan, cluster?).await?],
+            Self::Overload => overload::measure(run, plan).await?.into(),
+            Self::Loads => vec![waiters::measure(run, plan, scale).await?],
+        })
+    }
+}
+
+/// A figure that a fault is judged by.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    pub name: &'static str,
+    /// `None` if it never came about.
+    pub value: Option<f64>,
+    pub unit: &'static str,
+    pub target: Option<Target>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Target {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+impl Finding {
+    fn new(name: &'static str, value: impl Into<Option<f64>>, unit: &'static str) -> Self {
+        Self { name, value: value.into(), unit, target: None }
+    }
+
+    fn count(name: &'static str, count: u64) -> Self {
+        Self::new(name, count as f64, "")
+    }
+
+    fn at_most(self, limit: f64) -> Self {
+        Self { target: Some(Target::AtMost(limit)), ..self }
+    }
+
+    fn at_least(self, limit: f64) -> Self {
+        Self { target: Some(Target::AtLeast(limit)), ..self }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let unit = self.unit;
+        match self.value {
+            Some(value) => write!(f, "{}{unit}", (100.0 * value).round() / 100.0)?,
+            None => write!(f, "never")?,
+        }
+        let (bound, limit, is_met) = match self.target {
+            None => return Ok(()),
+            Some(Target::AtMost(limit)) => ("most", limit, self.value.is_some_and(|value| value <= limit)),
+            Some(Target::AtLeast(limit)) => ("least", limit, self.value.is_some_and(|value| value >= limit)),
+        };
+        write!(f, " (at {bound} {limit}{unit}: {})", if is_met { "met" } else { "MISSED" })
+    }
+}
