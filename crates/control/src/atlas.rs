@@ -1,13 +1,14 @@
 //! The cluster's map with the version at which each entry last changed, so that any holder can
 //! bring an older copy up to date by sending only the difference.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{ClusterMap, NodeInfo};
+use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
+
+use crate::genesis::GENESIS_VERSION;
 
 /// Leads every stored entry and the saved map.
 const FORMAT: u8 = 1;
@@ -21,18 +22,32 @@ pub(crate) enum Key {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    Node(NodeInfo),
+    Node {
+        info: NodeInfo,
+        draining: bool,
+    },
     Shard(Route),
     Control(Vec<NodeId>),
+    /// Stays for good, so that the node cannot come back with copies that the cluster has forgotten.
+    Retired(NodeId),
 }
 
 impl Entry {
     pub(crate) fn key(&self) -> Key {
         match self {
-            Self::Node(info) => Key::Node(info.id()),
+            Self::Node { info, .. } => Key::Node(info.id()),
+            Self::Retired(node) => Key::Node(*node),
             Self::Shard(route) => Key::Shard(route.shard),
             Self::Control(_) => Key::Control,
         }
+    }
+
+    fn as_node(&self) -> Option<(&NodeInfo, bool)> {
+        if let Self::Node { info, draining } = self { Some((info, *draining)) } else { None }
+    }
+
+    fn as_route(&self) -> Option<&Route> {
+        if let Self::Shard(route) = self { Some(route) } else { None }
     }
 }
 
@@ -51,18 +66,15 @@ pub enum AtlasError {
     Damaged(#[from] postcard::Error),
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Atlas {
-    map: Arc<ClusterMap>,
-    changed_at: BTreeMap<Key, u64>,
-    by_version: BTreeMap<(u64, Key), Entry>,
+    version: u64,
+    entries: BTreeMap<Key, (u64, Entry)>,
+    by_version: BTreeSet<(u64, Key)>,
+    node_count: usize,
 }
 
 impl Atlas {
-    pub fn map(&self) -> &Arc<ClusterMap> {
-        &self.map
-    }
-
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(&self.since(0))
     }
@@ -73,39 +85,110 @@ impl Atlas {
         Ok(atlas)
     }
 
-    pub(crate) fn version(&self) -> u64 {
-        self.map.version
+    /// 0 for a node that has no map yet.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn node(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.get(Key::Node(node))?.as_node().map(|(info, _)| info)
+    }
+
+    /// Each with whether it is draining.
+    pub fn nodes(&self) -> impl Iterator<Item = (&NodeInfo, bool)> + Clone {
+        self.nodes_from(NodeId(0))
+    }
+
+    pub(crate) fn nodes_from(&self, first: NodeId) -> impl Iterator<Item = (&NodeInfo, bool)> + Clone {
+        self.entries.range(Key::Node(first)..Key::Shard(0)).filter_map(|(_, (_, entry))| entry.as_node())
+    }
+
+    pub(crate) fn node_count(&self) -> usize {
+        self.node_count
+    }
+
+    pub(crate) fn is_draining(&self, node: NodeId) -> bool {
+        matches!(self.get(Key::Node(node)), Some(Entry::Node { draining: true, .. }))
+    }
+
+    pub(crate) fn is_retired(&self, node: NodeId) -> bool {
+        matches!(self.get(Key::Node(node)), Some(Entry::Retired(_)))
+    }
+
+    pub(crate) fn route(&self, shard: ShardId) -> Option<&Route> {
+        self.get(Key::Shard(shard))?.as_route()
+    }
+
+    pub fn routes(&self) -> impl Iterator<Item = &Route> {
+        self.entries.range(Key::Shard(0)..).filter_map(|(_, (_, entry))| entry.as_route())
+    }
+
+    /// The control group's members.
+    pub fn control(&self) -> &[NodeId] {
+        match self.get(Key::Control) {
+            Some(Entry::Control(members)) => members,
+            _ => &[],
+        }
+    }
+
+    /// The places where the routes do not meet: a split has been heard of from one side only.
+    pub(crate) fn seams(&self) -> usize {
+        let mut ranges: Vec<_> = self.routes().map(|route| (route.range.first, route.range.last)).collect();
+        ranges.sort_unstable();
+        let next_firsts = ranges.iter().skip(1).map(|&(first, _)| first).chain([0]);
+        ranges.iter().zip(next_firsts).filter(|((_, last), next)| last.wrapping_add(1) != *next).count()
+    }
+
+    fn get(&self, key: Key) -> Option<&Entry> {
+        self.entries.get(&key).map(|(_, entry)| entry)
+    }
+
+    fn newer_than(&self, version: u64) -> impl Iterator<Item = &(u64, Entry)> {
+        let newer = self.by_version.range((version.saturating_add(1), Key::Node(NodeId(0)))..);
+        newer.map(|(_, key)| &self.entries[key])
     }
 
     pub(crate) fn since(&self, since: u64) -> Delta {
-        let newer = self.by_version.range((since.saturating_add(1), Key::Node(NodeId(0)))..);
-        Delta { since, entries: newer.map(|(&(version, _), entry)| (version, entry.clone())).collect() }
+        Delta { since, entries: self.newer_than(since).cloned().collect() }
+    }
+
+    pub(crate) fn news_for(&self, version: u64) -> Option<Delta> {
+        (version < self.version).then(|| self.since(version))
+    }
+
+    pub(crate) fn change_since(&self, version: u64) -> MapChange {
+        let mut change = MapChange { is_genesis: self.version == GENESIS_VERSION, ..MapChange::default() };
+        for (_, entry) in self.newer_than(version) {
+            match entry.clone() {
+                Entry::Node { info, .. } => change.nodes.push(info),
+                Entry::Retired(node) => change.retired.push(node),
+                Entry::Shard(route) => change.routes.push(route),
+                Entry::Control(members) => change.control = Some(members),
+            }
+        }
+        change
     }
 
     /// Takes in a delta, unless it would leave a gap. Says whether the map changed.
     pub(crate) fn apply(&mut self, delta: Delta) -> bool {
-        let known = self.version();
+        let known = self.version;
         if delta.since <= known {
             for (version, entry) in delta.entries.into_iter().filter(|(version, _)| *version > known) {
                 self.insert(version, entry);
             }
         }
-        self.version() > known
+        self.version > known
     }
 
     pub(crate) fn insert(&mut self, version: u64, entry: Entry) {
         let key = entry.key();
-        if let Some(earlier) = self.changed_at.insert(key, version) {
+        self.node_count += usize::from(entry.as_node().is_some());
+        if let Some((earlier, replaced)) = self.entries.insert(key, (version, entry)) {
             self.by_version.remove(&(earlier, key));
+            self.node_count -= usize::from(replaced.as_node().is_some());
         }
-        self.by_version.insert((version, key), entry.clone());
-        let map = Arc::make_mut(&mut self.map);
-        map.version = map.version.max(version);
-        match entry {
-            Entry::Node(info) => drop(map.nodes.insert(info.id(), info)),
-            Entry::Shard(route) => drop(map.shards.insert(route.shard, route)),
-            Entry::Control(members) => map.control = members,
-        }
+        self.by_version.insert((version, key));
+        self.version = self.version.max(version);
     }
 }
 
@@ -138,7 +221,7 @@ mod tests {
 
         assert!(copy.apply(newest.since(1)));
         assert!(!copy.apply(late));
-        assert_eq!(copy.map(), newest.map());
+        assert_eq!(copy, newest);
     }
 
     #[test]

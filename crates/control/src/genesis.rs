@@ -2,23 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::{ClusterMap, NodeInfo};
+use tidewell_model::cluster::NodeInfo;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, SpaceHash};
 
 use crate::atlas::{Atlas, Entry};
+use crate::{COPIES, SHARDS_PER_STORE};
 
+/// The control group has yet to publish anything.
 pub(crate) const GENESIS_VERSION: u64 = 1;
-pub(crate) const COPIES: usize = 3;
-/// Enough that a dead store's leaders spread over the others, and few enough to batch well.
-const SHARDS_PER_STORE: usize = 2;
-
-/// Whether the control group has yet to publish anything. While a founder holds such a map, it
-/// creates its copies of the first groups.
-pub fn is_genesis(map: &ClusterMap) -> bool {
-    map.version == GENESIS_VERSION
-}
 
 pub(crate) fn lay_out(founders: &[NodeInfo]) -> Atlas {
     let mut founders = founders.to_vec();
@@ -42,7 +35,7 @@ pub(crate) fn lay_out(founders: &[NodeInfo]) -> Atlas {
         atlas.insert(GENESIS_VERSION, Entry::Shard(route));
     }
     for info in founders {
-        atlas.insert(GENESIS_VERSION, Entry::Node(info));
+        atlas.insert(GENESIS_VERSION, Entry::Node { info, draining: false });
     }
     atlas
 }

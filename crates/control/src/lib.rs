@@ -2,16 +2,26 @@
 //!
 //! Every node runs a [`Member`], which joins or founds the cluster, reports to the control group and
 //! keeps a copy of the map. The leader of the control group runs the [`Controller`], which owns the
-//! map. Neither does I/O.
+//! map and plans splits, moves and repairs. Every store runs a [`Foreman`], which turns the
+//! controller's orders into steps for the groups that the store leads. None of them does I/O.
 
 mod atlas;
 mod controller;
+mod foreman;
 mod genesis;
 mod member;
+mod pace;
+mod planner;
 mod protocol;
 
 pub use atlas::{Atlas, AtlasError};
 pub use controller::{Controller, redirect};
-pub use genesis::is_genesis;
+pub use foreman::{Foreman, Step};
 pub use member::{Member, MemberAction};
+pub use planner::Policy;
 pub use protocol::{Activity, ShardReport};
+
+/// How many copies a shard has.
+const COPIES: usize = 3;
+/// Enough that a dead store's leaders spread over the others, and few enough to batch well.
+const SHARDS_PER_STORE: usize = 2;

@@ -3,38 +3,65 @@
 //! A store that finds itself among its seeds, with no saved map, founds a cluster only once every
 //! seed has said that it knows of none. So a founder whose disk was lost joins the cluster that the
 //! others still know, and never starts a second one.
+//!
+//! In a large cluster no node sends the map to many others. A seed refers each newcomer to a random
+//! node, and the controller gives each node a relay to fetch changes from.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use tidewell_model::cluster::{ClusterMap, ClusterStatus, NodeInfo, Role};
-use tidewell_model::{Message, Millis, NodeId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
+use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId};
 
 use crate::atlas::{Atlas, Delta};
 use crate::genesis;
-use crate::protocol::{Activity, ToController, ToMember};
+use crate::pace::{SMALL_CLUSTER, report_interval};
+use crate::protocol::{Activity, ShardReport, ToController, ToMember};
 
-/// How long an unanswered greeting or report waits to be sent again, at first and at most.
-const RETRY_MIN: Millis = 100;
-const RETRY_MAX: Millis = 3_000;
+const FETCH_INTERVAL: Millis = 500;
+/// After this many fetches without an answer, the controller is asked for the changes.
+const SILENT_FETCHES: u32 = 6;
+/// Waits for an answer double this many times.
+const MAX_DOUBLINGS: u32 = 3;
+/// After this many reports without an answer, the control group may be on nodes that the map lacks.
+const REPORTS_BEFORE_SEEDS: u32 = 8;
+/// A large map is saved at most this often.
+const SAVE_INTERVAL: Millis = 10_000;
 
 #[derive(Debug)]
 pub enum MemberAction {
     Send(NodeId, Message),
-    /// The map changed. A store saves the atlas before it acts on the map.
-    Map,
-    Status {
-        question: u64,
-        status: ClusterStatus,
+    /// Messages are about to go to this node, which the map may lack.
+    Meet(NodeInfo),
+    /// A store saves the atlas before it goes on to the next action.
+    Save,
+    Map(MapChange),
+    Answer {
+        number: u64,
+        answer: Result<Answer, ApiError>,
     },
+    /// An executor is to give up its leases.
+    Drain,
+    /// This node has left the cluster, and stops.
+    Retired,
     /// This node must stop, for the given reason.
     Stop(String),
+}
+
+/// What of a group the controller should hear without waiting for the next report.
+type Gist = (ShardId, u64, u64, usize, usize);
+
+fn gist(report: &ShardReport) -> Gist {
+    let route = &report.route;
+    (route.shard, route.generation, route.term, report.caught_up.len(), report.lost.len())
 }
 
 #[derive(Debug)]
 pub struct Member {
     info: NodeInfo,
     atlas: Atlas,
+    rng: ChaCha8Rng,
     seed_addresses: usize,
     /// The node at each seed address that has been reached.
     seeds: BTreeMap<usize, NodeId>,
@@ -43,31 +70,51 @@ pub struct Member {
     /// Greetings or reports sent since the last answer.
     unanswered: u32,
     send_at: Millis,
+    /// From then on, a change in the led groups is reported at once.
+    early_at: Millis,
+    reported: Vec<Gist>,
+    relay: Option<NodeId>,
+    unanswered_fetches: u32,
+    fetch_at: Millis,
+    saved_version: u64,
+    save_at: Millis,
     actions: Vec<MemberAction>,
 }
 
 impl Member {
-    pub fn new(info: NodeInfo, seed_addresses: usize, saved: Atlas) -> Self {
-        let actions = if saved.version() > 0 { vec![MemberAction::Map] } else { Vec::new() };
-        Self {
+    pub fn new(info: NodeInfo, seed_addresses: usize, saved: Atlas, random_seed: u64) -> Self {
+        let mut member = Self {
             info,
+            saved_version: saved.version(),
             atlas: saved,
+            rng: ChaCha8Rng::seed_from_u64(random_seed),
             seed_addresses,
             seeds: BTreeMap::new(),
             seeds_without_map: BTreeMap::new(),
             controller: None,
             unanswered: 0,
             send_at: 0,
-            actions,
+            early_at: 0,
+            reported: Vec::new(),
+            relay: None,
+            unanswered_fetches: 0,
+            fetch_at: 0,
+            save_at: 0,
+            actions: Vec::new(),
+        };
+        if member.has_map() {
+            member.announce(0);
         }
+        member
     }
 
     pub fn atlas(&self) -> &Atlas {
         &self.atlas
     }
 
-    pub fn map(&self) -> &Arc<ClusterMap> {
-        self.atlas.map()
+    /// Whether the controller answers. If not, the seeds may be needed.
+    pub fn is_in_touch(&self) -> bool {
+        self.has_map() && self.unanswered < REPORTS_BEFORE_SEEDS / 2
     }
 
     pub fn take_actions(&mut self) -> Vec<MemberAction> {
@@ -77,66 +124,103 @@ impl Member {
     /// Tells which node listens at one of the seed addresses. It may be this one.
     pub fn seed_found(&mut self, address_index: usize, node: NodeId) {
         self.seeds.insert(address_index, node);
-        if self.atlas.version() == 0 {
+        if !self.has_map() {
             self.send(node, ToMember::Hello);
             self.found_if_all_are_new();
         }
     }
 
-    /// Asks the controller for the cluster's status. The question may be lost: ask again.
-    pub fn ask_status(&mut self, question: u64) {
+    /// A node has sent something other than a greeting. It knows the cluster, even if the seeds are down.
+    pub fn contacted_by(&mut self, now: Millis, node: NodeId) {
+        if !self.has_map() && now >= self.fetch_at {
+            self.fetch(now, node);
+        }
+    }
+
+    /// The question or its answer may be lost: ask again.
+    pub fn ask(&mut self, number: u64, question: Question) {
         if let Some(controller) = self.controller {
-            self.send(controller, ToController::AskStatus { question });
+            self.send(controller, ToController::Ask { number, question });
         }
     }
 
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {
-        if now < self.send_at {
-            return;
+        self.save_if_due(now);
+        if let Some(relay) = self.relay.filter(|_| now >= self.fetch_at) {
+            self.fetch(now, relay);
         }
-        self.send_at = now + RETRY_MAX.min(RETRY_MIN << (self.unanswered / 3).min(8));
-        if self.atlas.version() == 0 {
-            self.greet_seeds();
-        } else {
-            if self.controller.is_none() || self.unanswered % 3 == 2 {
-                self.try_another_controller();
+        if !self.has_map() {
+            if now >= self.send_at {
+                self.greet_seeds();
+                self.await_answer(now);
             }
-            self.report(activity());
+        } else if now >= self.send_at {
+            self.report(now, activity());
+        } else if now >= self.early_at && self.unanswered == 0 {
+            self.early_at = now + self.patience();
+            let activity = activity();
+            if activity.led.iter().any(|led| !led.has_order && !self.reported.contains(&gist(led))) {
+                self.report(now, activity);
+            }
         }
-        self.unanswered = self.unanswered.saturating_add(1);
     }
 
     pub fn receive(&mut self, now: Millis, from: NodeId, bytes: &[u8]) {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
         match message {
-            ToMember::Hello => {
-                let map = (self.atlas.version() > 0).then(|| self.atlas.since(0));
-                self.send(from, ToMember::Welcome { info: self.info.clone(), map });
-            }
-            ToMember::Welcome { map: Some(map), .. } => self.learn(map),
-            ToMember::Welcome { info, map: None } => {
+            ToMember::Hello => self.welcome(from),
+            ToMember::NoCluster(info) => {
                 self.seeds_without_map.insert(from, info);
                 self.found_if_all_are_new();
             }
-            ToMember::Heard { news, report_after } => {
-                self.controller = Some(from);
-                self.unanswered = 0;
-                self.send_at = now + report_after;
-                news.into_iter().for_each(|news| self.learn(news));
-            }
-            ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
-            ToMember::AskInstead(leader) => {
-                if self.controller == Some(from) {
-                    match leader {
-                        Some(leader) => self.controller = Some(leader),
-                        None => self.try_another_controller(),
-                    }
+            ToMember::Referral(info) => {
+                self.seeds_without_map.remove(&from);
+                if now >= self.fetch_at {
+                    let node = info.id();
+                    self.actions.push(MemberAction::Meet(info));
+                    self.fetch(now, node);
                 }
             }
-            ToMember::Status { question, status } => {
-                self.actions.push(MemberAction::Status { question, status })
+            ToMember::Fetch { since } => self.send(from, ToMember::News(self.atlas.news_for(since))),
+            ToMember::News(news) => {
+                self.unanswered_fetches = 0;
+                self.learn(news);
             }
+            ToMember::Heard { news, relay, report_after } => {
+                (self.controller, self.unanswered) = (Some(from), 0);
+                self.send_at = now + self.rng.random_range(report_after * 3 / 4..=report_after);
+                self.learn(news);
+                self.set_relay(relay);
+            }
+            ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
+            ToMember::AskInstead(leader) if self.controller == Some(from) => {
+                self.controller = leader.or_else(|| self.next_controller());
+                if leader.is_some() {
+                    self.send_at = self.send_at.min(now + self.rng.random_range(0..self.patience()));
+                }
+            }
+            ToMember::AskInstead(_) => {}
+            ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),
         }
+    }
+
+    fn has_map(&self) -> bool {
+        self.atlas.version() > 0
+    }
+
+    fn is_small(&self) -> bool {
+        self.atlas.node_count() <= SMALL_CLUSTER
+    }
+
+    /// How long a first answer may take.
+    fn patience(&self) -> Millis {
+        report_interval(self.atlas.node_count()) / 4
+    }
+
+    fn await_answer(&mut self, now: Millis) {
+        let wait = self.patience() << self.unanswered.min(MAX_DOUBLINGS);
+        self.send_at = now + self.rng.random_range(wait..=wait * 3 / 2);
+        self.unanswered = self.unanswered.saturating_add(1);
     }
 
     fn greet_seeds(&mut self) {
@@ -145,25 +229,55 @@ impl Member {
         }
     }
 
-    fn report(&mut self, activity: Activity) {
-        let Some(controller) = self.controller else { return };
-        let (info, map_version) = (self.info.clone(), self.atlas.version());
-        self.send(controller, ToController::Report { info, map_version, activity });
+    fn welcome(&mut self, newcomer: NodeId) {
+        let others = self.atlas.nodes_from(NodeId(self.rng.random())).chain(self.atlas.nodes());
+        let answer = match others.map(|(info, _)| info).find(|info| info.id() != newcomer) {
+            _ if !self.has_map() => ToMember::NoCluster(self.info.clone()),
+            Some(other) if !self.is_small() => ToMember::Referral(other.clone()),
+            _ => ToMember::News(self.atlas.news_for(0)),
+        };
+        self.send(newcomer, answer);
     }
 
-    fn try_another_controller(&mut self) {
-        let members = &self.atlas.map().control;
-        let next = members.iter().position(|&member| Some(member) == self.controller).map_or(0, |at| at + 1);
-        self.controller = members.iter().cycle().nth(next).copied();
-        // The control group may have moved to nodes that this map does not know.
-        if self.unanswered % 24 == 23 {
+    fn fetch(&mut self, now: Millis, from: NodeId) {
+        self.fetch_at = now + FETCH_INTERVAL;
+        self.unanswered_fetches = self.unanswered_fetches.saturating_add(1);
+        self.send(from, ToMember::Fetch { since: self.atlas.version() });
+    }
+
+    fn set_relay(&mut self, relay: Option<NodeInfo>) {
+        let node = relay.as_ref().map(NodeInfo::id);
+        if std::mem::replace(&mut self.relay, node) != node {
+            self.unanswered_fetches = 0;
+            self.actions.extend(relay.map(MemberAction::Meet));
+        }
+    }
+
+    fn report(&mut self, now: Millis, activity: Activity) {
+        if self.controller.is_none() || self.unanswered > 0 && self.unanswered.is_multiple_of(2) {
+            self.controller = self.next_controller();
+        }
+        if self.unanswered > 0 && self.unanswered.is_multiple_of(REPORTS_BEFORE_SEEDS) {
             self.greet_seeds();
         }
+        self.await_answer(now);
+        self.early_at = now + self.patience();
+        self.reported = activity.led.iter().filter(|led| !led.has_order).map(gist).collect();
+        let Some(controller) = self.controller else { return };
+        let (info, map_version) = (self.info.clone(), self.atlas.version());
+        let relay_is_silent = self.unanswered_fetches >= SILENT_FETCHES;
+        self.send(controller, ToController::Report { info, map_version, relay_is_silent, activity });
+    }
+
+    fn next_controller(&self) -> Option<NodeId> {
+        let members = self.atlas.control();
+        let next = members.iter().position(|&member| Some(member) == self.controller).map_or(0, |at| at + 1);
+        members.iter().cycle().nth(next).copied()
     }
 
     fn found_if_all_are_new(&mut self) {
         let me = self.info.id();
-        let may_found = self.atlas.version() == 0
+        let may_found = !self.has_map()
             && self.info.role == Role::Store
             && self.seeds.len() == self.seed_addresses
             && self.seeds.values().any(|&seed| seed == me);
@@ -173,18 +287,46 @@ impl Member {
         if may_found {
             let founders: Vec<_> =
                 seeds.into_iter().filter(|seed| seed.role == Role::Store).cloned().collect();
-            self.learn(genesis::lay_out(&founders).since(0));
+            self.learn(genesis::lay_out(&founders).news_for(0));
         }
     }
 
-    fn learn(&mut self, news: Delta) {
-        let had_map = self.atlas.version() > 0;
-        if self.atlas.apply(news) {
-            self.actions.push(MemberAction::Map);
-            if !had_map {
-                (self.unanswered, self.send_at) = (0, 0);
-            }
+    fn learn(&mut self, news: Option<Delta>) {
+        let known = self.atlas.version();
+        if !news.is_some_and(|news| self.atlas.apply(news)) {
+            return;
         }
+        if known == 0 {
+            (self.unanswered, self.send_at) = (0, 0);
+        }
+        // A founder must never forget that it has founded a cluster.
+        if known <= genesis::GENESIS_VERSION || self.is_small() {
+            self.save();
+        }
+        self.announce(known);
+    }
+
+    fn announce(&mut self, since: u64) {
+        let me = self.info.id();
+        if self.atlas.is_retired(me) {
+            return self.actions.push(MemberAction::Retired);
+        }
+        self.actions.push(MemberAction::Map(self.atlas.change_since(since)));
+        if self.info.role == Role::Executor && self.atlas.is_draining(me) {
+            self.actions.push(MemberAction::Drain);
+        }
+    }
+
+    fn save_if_due(&mut self, now: Millis) {
+        if self.saved_version < self.atlas.version() && now >= self.save_at {
+            self.save_at = now + SAVE_INTERVAL;
+            self.save();
+        }
+    }
+
+    fn save(&mut self) {
+        self.saved_version = self.atlas.version();
+        self.actions.push(MemberAction::Save);
     }
 
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {

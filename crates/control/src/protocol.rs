@@ -1,40 +1,86 @@
-//! What members and the controller say to each other.
+//! What members, foremen and the controller say to each other.
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{ClusterMessage, ClusterStatus, NodeInfo};
+use tidewell_model::cluster::{Answer, ClusterMessage, NodeInfo, Question};
 use tidewell_model::routing::Route;
-use tidewell_model::{Message, Millis, NodeId};
+use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
-    /// From a node without a map to each of its seeds.
+    /// From a node without a map to its seeds. A seed with a small map answers with `News`.
     Hello,
-    /// The seed, and its whole map if it has one.
-    Welcome {
-        info: NodeInfo,
-        map: Option<Delta>,
+    /// The seed knows of no cluster.
+    NoCluster(NodeInfo),
+    /// The seed's map is too large to send to every newcomer. This node has it too.
+    Referral(NodeInfo),
+    Fetch {
+        since: u64,
     },
+    News(Option<Delta>),
     /// The controller's answer to a report.
     Heard {
         news: Option<Delta>,
+        /// The node to fetch the map's changes from, if not the controller.
+        relay: Option<NodeInfo>,
         report_after: Millis,
     },
     /// The controller will not have this node.
     Denied(String),
     /// The receiver asked a node that does not lead the control group.
     AskInstead(Option<NodeId>),
-    Status {
-        question: u64,
-        status: ClusterStatus,
+    Answer {
+        number: u64,
+        answer: Result<Answer, ApiError>,
     },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToController {
-    Report { info: NodeInfo, map_version: u64, activity: Activity },
-    AskStatus { question: u64 },
+    Report { info: NodeInfo, map_version: u64, relay_is_silent: bool, activity: Activity },
+    Ask { number: u64, question: Question },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToForeman {
+    Order(ShardId, Order),
+}
+
+/// A state for a group to reach. It may be given any number of times, to any leader of the group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// A shard begins at each of these hashes.
+    Split(Vec<SpaceHash>),
+    Place {
+        members: Vec<NodeId>,
+        leader: NodeId,
+    },
+    Lead(NodeId),
+}
+
+impl Order {
+    pub fn is_fulfilled(&self, route: &Route) -> bool {
+        match self {
+            Self::Split(points) => !points.iter().any(|&at| divides(route, at)),
+            Self::Place { members, leader } => {
+                route.leader == Some(*leader)
+                    && route.replicas.len() == members.len()
+                    && members.iter().all(|member| route.replicas.contains(member))
+            }
+            Self::Lead(leader) => route.leader == Some(*leader),
+        }
+    }
+}
+
+/// A new shard is named by its first hash, which no other shard ever begins at. So its id needs no
+/// counter that could be lost, and a split that is ordered twice is the same split. The lowest ids
+/// belong to the control group and the first shards.
+const FIRST_SPLIT_ID: ShardId = 1 << 20;
+
+/// Whether the shard can be split so that a new one begins at the hash.
+pub(crate) fn divides(route: &Route, at: SpaceHash) -> bool {
+    at >= FIRST_SPLIT_ID && at > route.range.first && at <= route.range.last
 }
 
 /// What a node is doing, as it reports it.
@@ -46,6 +92,8 @@ pub struct Activity {
     pub spaces: u64,
     /// The groups that a store leads, the control group among them.
     pub led: Vec<ShardReport>,
+    /// It is handing its work over, and wants no more.
+    pub stopping: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,20 +101,45 @@ pub struct ShardReport {
     pub route: Route,
     /// The voters that have recovered and follow closely, the leader among them.
     pub caught_up: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// The members that have been silent for long enough to be replaced.
+    pub lost: Vec<NodeId>,
+    /// Its foreman is working on an order.
+    pub has_order: bool,
+    pub bytes: u64,
+    pub spaces: u64,
+    /// Requests a second.
+    pub load: u64,
+    /// Where a split would halve the load, if more than one space has any.
+    pub split_at: Option<SpaceHash>,
 }
 
-fn encode(message: &impl Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(message).expect("messages encode into memory").into()
-}
-
-impl From<ToMember> for Message {
-    fn from(message: ToMember) -> Self {
-        Self::Cluster(ClusterMessage::ToMember(encode(&message)))
+impl ShardReport {
+    /// A group whose members have all caught up, and that holds nothing.
+    pub fn new(route: Route) -> Self {
+        Self {
+            caught_up: route.replicas.clone(),
+            route,
+            learners: Vec::new(),
+            lost: Vec::new(),
+            has_order: false,
+            bytes: 0,
+            spaces: 0,
+            load: 0,
+            split_at: None,
+        }
     }
 }
 
-impl From<ToController> for Message {
-    fn from(message: ToController) -> Self {
-        Self::Cluster(ClusterMessage::ToController(encode(&message)))
-    }
+macro_rules! into_message {
+    ($($name:ident),*) => {$(
+        impl From<$name> for Message {
+            fn from(message: $name) -> Self {
+                let bytes = postcard::to_stdvec(&message).expect("messages encode into memory");
+                Self::Cluster(ClusterMessage::$name(bytes.into()))
+            }
+        }
+    )*};
 }
+
+into_message!(ToMember, ToController, ToForeman);

@@ -1,11 +1,9 @@
 //! What the gateway needs from the node that it runs in.
 
-use std::sync::Arc;
-
 use futures_util::future::BoxFuture;
-use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, Message, NodeId, Now};
+use tidewell_model::{ApiError, Message, Name, NodeId, Now};
 
 pub trait Backend: Send + Sync + 'static {
     /// Called on any thread, and must not block. The message may be lost. `to` may be this node.
@@ -13,11 +11,11 @@ pub trait Backend: Send + Sync + 'static {
 
     fn now(&self) -> Now;
 
-    /// The cached map, for the names of nodes.
-    fn map(&self) -> Arc<ClusterMap>;
+    /// From the cached map.
+    fn name_of(&self, node: NodeId) -> Option<Name>;
 
     /// The gateway stops waiting after some seconds.
-    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>>;
+    fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>>;
 
     /// Why the node should not be sent requests, if it should not. Anyone may read the reason.
     fn readiness(&self) -> Result<(), String>;

@@ -8,7 +8,7 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
-use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::program::Code;
 use tidewell_model::request::{Docs, Holder, Refusal, Request, Response};
@@ -57,11 +57,11 @@ impl Backend for Cluster {
         }
     }
 
-    fn map(&self) -> Arc<ClusterMap> {
-        Arc::default()
+    fn name_of(&self, _: NodeId) -> Option<tidewell_model::Name> {
+        None
     }
 
-    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>> {
+    fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         Box::pin(std::future::pending())
     }
 

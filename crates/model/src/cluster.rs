@@ -1,7 +1,5 @@
 //! Nodes, and the map of shards that the control group keeps and every node caches.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use crate::routing::Route;
@@ -36,14 +34,17 @@ impl NodeInfo {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterMap {
-    /// Rises with every change.
-    pub version: u64,
-    pub nodes: BTreeMap<NodeId, NodeInfo>,
-    pub shards: BTreeMap<ShardId, Route>,
+/// What is new in the map. A node's parts are told only this, so their work follows the changes and
+/// not the size of the cluster. The first that a process sees holds the whole map.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MapChange {
+    pub nodes: Vec<NodeInfo>,
+    pub retired: Vec<NodeId>,
+    pub routes: Vec<Route>,
     /// The control group's members.
-    pub control: Vec<NodeId>,
+    pub control: Option<Vec<NodeId>>,
+    /// This is a new cluster's first map, so its founders create their copies of the first groups.
+    pub is_genesis: bool,
 }
 
 /// The cluster as the control group last heard of it.
@@ -53,16 +54,37 @@ pub struct ClusterStatus {
     pub shards: u64,
     /// Groups without three caught-up copies: shards, and the control group.
     pub under_replicated: u64,
+    /// Groups that are being split or moved, or are about to be.
+    pub changing: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub info: NodeInfo,
     pub up: bool,
+    /// It is being emptied, and will then be retired.
+    pub draining: bool,
     /// The copies of shards that it holds.
     pub shards: u64,
+    /// The shards that it leads.
+    pub leads: u64,
     /// The leases that an executor holds; the spaces in the shards that a store leads.
     pub spaces: u64,
+}
+
+/// What an operator asks of the cluster. Asking again does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    Status,
+    /// Drains the node, and then takes it off the map.
+    Retire(Name),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Status(ClusterStatus),
+    Draining,
+    Retired,
 }
 
 /// Membership and placement, in the control crate's own encoding.
@@ -72,4 +94,6 @@ pub enum ClusterMessage {
     ToMember(bytes::Bytes),
     /// For the leader of the control group.
     ToController(bytes::Bytes),
+    /// For the part of a store that carries out the controller's orders.
+    ToForeman(bytes::Bytes),
 }

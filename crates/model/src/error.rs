@@ -34,6 +34,8 @@ pub enum ErrorCode {
     MethodNotAllowed,
     /// An idempotency key that was used for another request.
     KeyReused,
+    /// The cluster cannot do without the node.
+    NodeNeeded,
     VersionMismatch,
     LimitExceeded,
     /// A derived value holds an error.
@@ -53,7 +55,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused => 409,
+            KeyReused | NodeNeeded => 409,
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,

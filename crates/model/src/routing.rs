@@ -38,6 +38,11 @@ impl Router {
         self.by_first_hash.range(..=hash).next_back().map(|(_, known)| known.target)
     }
 
+    /// The shard that has the hash, or had it before a split.
+    pub fn route(&self, hash: SpaceHash) -> Option<&Route> {
+        self.by_first_hash.range(..=hash).next_back().map(|(_, known)| &known.route)
+    }
+
     /// Takes in a route, unless a newer one is known.
     pub fn learn(&mut self, route: &Route) {
         let Some(&first_copy) = route.replicas.first() else { return };

@@ -73,13 +73,13 @@ impl Transport {
         forgotten.inspect(|peer| peer.forget_address());
     }
 
-    /// Finds out which node listens at `address`. It can be sent to afterwards.
-    pub async fn identify(&self, address: &str) -> Result<PeerId, Error> {
+    /// Finds out which node listens at `address`, and which start of it. It can be sent to afterwards.
+    pub async fn identify(&self, address: &str) -> Result<(PeerId, u64), Error> {
         let session = dial::dial(&self.0, address, None).await?;
-        let id = session.peer.id;
+        let (id, boot) = (session.peer.id, session.peer.boot);
         self.set_address(id, &session.peer.address);
         connection::start(&self.0, session);
-        Ok(id)
+        Ok((id, boot))
     }
 
     pub fn local_address(&self) -> SocketAddr {

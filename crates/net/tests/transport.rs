@@ -189,7 +189,7 @@ async fn a_restart_is_reported_and_the_new_address_learned() {
     two.net.shut_down();
     until(|| one.saw_down(2)).await;
     let two = Node::start(2);
-    assert_eq!(two.net.identify(&one.address()).await.unwrap(), 1);
+    assert_eq!(two.net.identify(&one.address()).await.unwrap().0, 1);
     one.reach(&two, 2).await;
 }
 

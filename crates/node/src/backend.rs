@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use tidewell_gateway::{Backend, CompileError};
-use tidewell_model::cluster::{ClusterMap, ClusterStatus};
+use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Now};
+use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now};
 use tidewell_sandbox::Sandbox;
 
 use crate::clock::Clock;
@@ -28,16 +28,16 @@ impl Backend for NodeBackend {
         self.clock.now()
     }
 
-    fn map(&self) -> Arc<ClusterMap> {
-        self.switchboard.parts().membership.map()
+    fn name_of(&self, node: NodeId) -> Option<Name> {
+        self.switchboard.parts().membership.name_of(node)
     }
 
-    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>> {
-        Box::pin(self.switchboard.parts().membership.status())
+    fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
+        Box::pin(self.switchboard.parts().membership.ask(question))
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if !self.map().nodes.contains_key(&self.me) {
+        if self.name_of(self.me).is_none() {
             return Err("this node has not joined a cluster yet".into());
         }
         match &self.switchboard.parts().duty {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor, Stats};
-use tidewell_model::cluster::ClusterMap;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::run::Runner;
 use tidewell_model::{BootId, Message, NodeId};
 use tidewell_sandbox::Sandbox;
@@ -87,8 +87,8 @@ impl ExecutorThreads {
         }
     }
 
-    pub fn on_map(&self, map: &Arc<ClusterMap>) {
-        self.lanes.iter().for_each(|lane| lane.inbox.put(LaneInput::Map(map.clone())));
+    pub fn on_map(&self, change: &Arc<MapChange>) {
+        self.lanes.iter().for_each(|lane| lane.inbox.put(LaneInput::Map(change.clone())));
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
@@ -105,7 +105,8 @@ impl ExecutorThreads {
     }
 
     pub fn activity(&self) -> Activity {
-        Activity { spaces: self.stats().iter().map(|stats| stats.spaces).sum(), ..Activity::default() }
+        let spaces = self.stats().iter().map(|stats| stats.spaces).sum();
+        Activity { spaces, stopping: self.stopping.load(Ordering::Relaxed), ..Activity::default() }
     }
 
     pub fn readiness(&self) -> Result<(), String> {

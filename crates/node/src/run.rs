@@ -87,7 +87,8 @@ impl Node {
             self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
         let map_file =
             options.data.as_ref().filter(|_| options.role == Role::Store).map(|data| data.join(MAP_FILE));
-        let (membership, membership_task) = Membership::new(self.info.clone(), options.seeds.len(), map_file);
+        let (membership, membership_task) =
+            Membership::new(self.info.clone(), self.boot, options.seeds.len(), map_file);
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport()?;
         switchboard.plug_in(Parts {
@@ -97,13 +98,7 @@ impl Node {
             duty,
         });
 
-        for (index, address) in options.seeds.iter().enumerate() {
-            if *address == self.info.address {
-                membership.seed_found(index, self.info.id()).await;
-            } else {
-                tokio::spawn(membership.clone().find_seed(switchboard.clone(), index, address.clone()));
-            }
-        }
+        membership.find_seeds(switchboard, &self.info, &options.seeds).await;
         let serving = tokio::spawn(gateway.serve(listener));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
@@ -142,6 +137,7 @@ impl Node {
                 retention: self.options.retention.as_millis() as u64,
                 cache_bytes: memory / 16,
             },
+            placement: tidewell_control::Policy::default(),
         };
         store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)
     }
@@ -191,20 +187,12 @@ impl Node {
 }
 
 async fn hand_over(duty: &Duty) {
-    loop {
-        let left = match duty {
-            Duty::Store(inbox) => {
-                inbox.begin_stopping();
-                inbox.activity().led.len() as u64
-            }
-            Duty::Executor(threads) => {
-                threads.begin_stopping();
-                threads.activity().spaces
-            }
-        };
-        if left == 0 {
-            return;
-        }
+    duty.begin_stopping();
+    let left = || match duty {
+        Duty::Store(inbox) => inbox.activity().led.len() as u64,
+        Duty::Executor(threads) => threads.activity().spaces,
+    };
+    while left() > 0 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
+use tidewell_control::Activity;
 use tidewell_gateway::{FIRST_LANE, Gateway};
-use tidewell_model::cluster::{ClusterMap, ClusterMessage};
+use tidewell_model::cluster::{ClusterMessage, MapChange};
 use tidewell_model::{Message, NodeId, wire};
 use tidewell_net::{Handler, PeerId, Transport};
 
@@ -15,6 +16,23 @@ use crate::store::StoreInbox;
 pub(crate) enum Duty {
     Store(Arc<StoreInbox>),
     Executor(Arc<ExecutorThreads>),
+}
+
+impl Duty {
+    pub fn activity(&self) -> Activity {
+        match self {
+            Self::Store(inbox) => inbox.activity(),
+            Self::Executor(threads) => threads.activity(),
+        }
+    }
+
+    /// Begins to hand leaderships or leases over to other nodes.
+    pub fn begin_stopping(&self) {
+        match self {
+            Self::Store(inbox) => inbox.begin_stopping(),
+            Self::Executor(threads) => threads.begin_stopping(),
+        }
+    }
 }
 
 /// The parts of a node send through the switchboard, so they are plugged in after it exists.
@@ -51,13 +69,13 @@ impl Switchboard {
         }
     }
 
-    pub fn publish(&self, map: &Arc<ClusterMap>) {
+    pub fn publish(&self, change: &Arc<MapChange>) {
         let parts = self.parts();
-        map.nodes.iter().for_each(|(node, info)| parts.transport.set_address(node.0, &info.address));
-        map.shards.values().for_each(|route| parts.gateway.learn(route));
+        change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
+        change.routes.iter().for_each(|route| parts.gateway.learn(route));
         match &parts.duty {
-            Duty::Store(inbox) => inbox.on_map(map),
-            Duty::Executor(threads) => threads.on_map(map),
+            Duty::Store(inbox) => inbox.on_map(change),
+            Duty::Executor(threads) => threads.on_map(change),
         }
     }
 
@@ -70,6 +88,9 @@ impl Switchboard {
                 Message::Cluster(ClusterMessage::ToMember(bytes)) => parts.membership.receive(from, bytes),
                 other => for_duty.push(other),
             }
+        }
+        if !for_duty.is_empty() {
+            parts.membership.contacted_by(from);
         }
         match &parts.duty {
             _ if for_duty.is_empty() => {}
@@ -90,6 +111,10 @@ impl Handler for Switchboard {
 
     fn on_link_down(&self, peer: PeerId) {
         let Some(parts) = self.parts.get() else { return };
+        // Whoever last connected under the peer's name has set its address, and may have been a double.
+        if let Some(address) = parts.membership.address_of(NodeId(peer)) {
+            parts.transport.set_address(peer, &address);
+        }
         parts.gateway.on_unreachable(NodeId(peer));
         if let Duty::Executor(threads) = &parts.duty {
             threads.on_unreachable(NodeId(peer));

@@ -15,7 +15,7 @@ use crate::layout::{Contents, Layout, MAX_MEMBERS, Record, Standing, decode_stor
 use crate::peers::PeerChange;
 use crate::sources::Sources;
 use crate::wire::{self, Answer, Message};
-use crate::{Config, Engine, GroupStatus, Leader, Log, Output, Refused, WriteError};
+use crate::{Config, CopyStatus, Engine, GroupStatus, Leader, Log, Output, Refused, WriteError};
 
 /// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`]s, and
 /// calls [`Replicas::flush`] whenever it has nothing else to do. `T` is what those cores hold.
@@ -300,6 +300,11 @@ impl<E: Engine, T> Replicas<E, T> {
     /// The routes of the groups that this node has a copy of.
     pub fn routes(&self) -> impl Iterator<Item = Route> {
         self.groups.values().filter(|group| !group.is_dormant()).filter_map(|group| group.route())
+    }
+
+    /// A group's members, if this node leads it.
+    pub fn copies(&self, group: ShardId) -> Vec<CopyStatus> {
+        self.groups.get(&group).map(|group| group.copies(&self.context)).unwrap_or_default()
     }
 
     pub fn status(&self) -> Vec<GroupStatus> {

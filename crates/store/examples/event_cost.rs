@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
@@ -54,7 +54,7 @@ fn one_executor(store: NodeId) -> Executors {
     let (machine, address, url) = Default::default();
     let info = NodeInfo { name: name("executor"), role: Role::Executor, machine, zone: None, address, url };
     let (node, mut executors) = (info.id(), Executors::new(store, "".into()));
-    executors.set_map(&ClusterMap { nodes: [(node, info)].into(), ..ClusterMap::default() });
+    executors.on_map(&MapChange { nodes: vec![info], ..MapChange::default() });
     executors.tick(0);
     executors.on_beat(0, node, Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false });
     executors

@@ -4,11 +4,11 @@
 //! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, a
 //! few more in an order of its own, and those that hold its leases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use tidewell_model::cluster::{ClusterMap, Role};
+use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::{BootId, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -91,7 +91,7 @@ pub struct Executors {
     machine: Text,
     peers: BTreeMap<NodeId, Peer>,
     /// Own machine first, then by rendezvous hash.
-    preference: Vec<NodeId>,
+    preference: BTreeSet<(bool, u64, NodeId)>,
     candidates: Vec<NodeId>,
     ticked_at: Millis,
     next_round: Millis,
@@ -103,20 +103,24 @@ impl Executors {
         Self { node, machine, peers, preference, candidates, ticked_at: 0, next_round: 0 }
     }
 
-    pub fn set_map(&mut self, map: &ClusterMap) {
-        let mut known = std::mem::take(&mut self.peers);
-        for (&id, info) in map.nodes.iter().filter(|(_, info)| info.role == Role::Executor) {
-            let peer = known.remove(&id).unwrap_or_else(|| {
-                self.next_round = 0;
-                Peer::default()
-            });
-            self.peers.insert(id, Peer { local: info.machine == self.machine, ..peer });
+    pub fn on_map(&mut self, change: &MapChange) {
+        for info in change.nodes.iter().filter(|info| info.role == Role::Executor) {
+            let id = info.id();
+            self.preference.remove(&self.rank(id));
+            self.peers.entry(id).or_default().local = info.machine == self.machine;
+            self.preference.insert(self.rank(id));
+            self.next_round = 0;
         }
-        self.candidates.retain(|id| self.peers.contains_key(id));
-        self.preference = self.peers.keys().copied().collect();
-        self.preference.sort_by_cached_key(|id| {
-            (!self.peers[id].local, xxh3_64_with_seed(&id.0.to_le_bytes(), self.node.0))
-        });
+        for &id in &change.retired {
+            self.preference.remove(&self.rank(id));
+            self.peers.remove(&id);
+            self.candidates.retain(|&candidate| candidate != id);
+        }
+    }
+
+    fn rank(&self, id: NodeId) -> (bool, u64, NodeId) {
+        let is_local = self.peers.get(&id).is_some_and(|peer| peer.local);
+        (!is_local, xxh3_64_with_seed(&id.0.to_le_bytes(), self.node.0), id)
     }
 
     /// Returns the nodes to send a [`tidewell_model::Message::Probe`]. Call it before the shards' ticks.
@@ -141,7 +145,7 @@ impl Executors {
     fn choose_candidates(&mut self, now: Millis) {
         self.candidates.clear();
         let (mut probed, mut hopeful) = (0, 0);
-        for id in &self.preference {
+        for (.., id) in &self.preference {
             let peer = &self.peers[id];
             if !peer.local {
                 if hopeful == REMOTE_CANDIDATES || probed == MAX_REMOTE_PROBES {

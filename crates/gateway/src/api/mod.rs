@@ -1,5 +1,6 @@
 //! The API. A request is routed, its token and rights are checked, and only then is its body read.
 
+mod cluster;
 mod commits;
 mod events;
 mod faults;
@@ -121,7 +122,8 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
         Route::Health => Ok(ok(&json!({ "status": "ok" }))),
         Route::Readiness => status::readiness(gateway),
         Route::Metrics => status::metrics(gateway, &*admit()?),
-        Route::Cluster => Box::pin(status::cluster(gateway, &*admit()?)).await,
+        Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
+        Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
         Route::Space(space, route) => {

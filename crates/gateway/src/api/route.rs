@@ -12,6 +12,7 @@ pub enum Route<'a> {
     Readiness,
     Metrics,
     Cluster,
+    Retire(&'a str),
     InjectFault,
     ClearFaults,
     Space(&'a str, SpaceRoute<'a>),
@@ -47,6 +48,9 @@ impl<'a> Route<'a> {
             let (space, rest) = rest.split_once('/').unwrap_or((rest, ""));
             return SpaceRoute::find(method, rest).map(|route| Self::Space(space, route));
         }
+        if let Some(name) = path.strip_prefix("/v1/cluster/nodes/") {
+            return (method == "DELETE").then_some(Self::Retire(name));
+        }
         Some(match (method, path) {
             ("GET", "/healthz") => Self::Health,
             ("GET", "/readyz") => Self::Readiness,
@@ -67,7 +71,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness => "health",
             Self::Metrics => "metrics",
-            Self::Cluster => "cluster",
+            Self::Cluster | Self::Retire(_) => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
             Self::Space(_, route) => route.label(),
         }

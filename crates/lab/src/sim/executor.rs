@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor};
 use tidewell_gateway::Backend;
-use tidewell_model::cluster::ClusterMap;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::{Message, Millis};
 use tidewell_node::cores::lanes::{self, Lane, LaneInput, lane_of};
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
@@ -53,8 +53,9 @@ impl SimExecutor {
 }
 
 impl Duty for SimExecutor {
-    fn set_map(&mut self, map: &Arc<ClusterMap>) {
-        self.tell_all(|| LaneInput::Map(map.clone()));
+    fn on_map(&mut self, change: &MapChange) {
+        let change = Arc::new(change.clone());
+        self.tell_all(|| LaneInput::Map(change.clone()));
     }
 
     fn take_in(&mut self, input: Input) {

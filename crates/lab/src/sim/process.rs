@@ -10,9 +10,9 @@ use prometheus_client::registry::Registry;
 use rand::Rng;
 use tidewell_control::{Activity, Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, CompileError, FIRST_LANE, Gateway, TokenKey};
-use tidewell_model::cluster::{ClusterMap, ClusterMessage, ClusterStatus, NodeInfo, Role};
+use tidewell_model::cluster::{Answer, ClusterMessage, MapChange, NodeInfo, Question, Role};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now, mark};
 use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -36,7 +36,7 @@ pub fn token_key() -> TokenKey {
 
 /// The part of a process that does its role's job.
 pub trait Duty {
-    fn set_map(&mut self, map: &Arc<ClusterMap>);
+    fn on_map(&mut self, change: &MapChange);
     fn take_in(&mut self, input: Input);
     /// Works on what has been taken in, and says when it next wants to, at the latest.
     fn work(&mut self) -> Result<Millis, WriteError>;
@@ -54,7 +54,7 @@ pub struct Port {
     started: Millis,
     /// The speed of the monotonic clock.
     pace_percent: u64,
-    map: Mutex<Arc<ClusterMap>>,
+    names: Mutex<HashMap<NodeId, Name>>,
 }
 
 impl Port {
@@ -83,11 +83,11 @@ impl Backend for Port {
         }
     }
 
-    fn map(&self) -> Arc<ClusterMap> {
-        self.map.lock().clone()
+    fn name_of(&self, node: NodeId) -> Option<Name> {
+        self.names.lock().get(&node).cloned()
     }
 
-    fn cluster_status(&self) -> BoxFuture<'_, Result<ClusterStatus, ApiError>> {
+    fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         Box::pin(async {
             Err(ApiError::new(ErrorCode::Unavailable, "the simulator looks at the nodes directly"))
         })
@@ -127,10 +127,11 @@ impl Process {
         let drift = world.knobs.max_drift_percent;
         let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
-        let port = Arc::new(Port { world, hardware, me, boot, started, pace_percent, map: Mutex::default() });
+        let port =
+            Arc::new(Port { world, hardware, me, boot, started, pace_percent, names: Mutex::default() });
         let config = tidewell_gateway::Config { boot, token_key: token_key(), allow_faults: true };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
-        let mut member = Member::new(info.clone(), seeds.len(), disk.map.lock().clone());
+        let mut member = Member::new(info.clone(), seeds.len(), disk.map.lock().clone(), boot);
         seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
         let (saved_map, duty): (_, Box<dyn Duty>) = match info.role {
             Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
@@ -193,23 +194,30 @@ impl Process {
                 self.gateway.on_unreachable(node);
                 self.duty.take_in(input);
             }
-            Input::Message(..) => self.duty.take_in(input),
+            Input::Message(from, _) => {
+                self.member.contacted_by(self.port.now().mono, from);
+                self.duty.take_in(input);
+            }
         }
     }
 
     fn act(&mut self, action: MemberAction) {
         match action {
             MemberAction::Send(to, message) => self.port.send(to, message),
-            MemberAction::Map => {
+            MemberAction::Save => {
                 if let Some(saved) = &self.saved_map {
                     *saved.lock() = self.member.atlas().clone();
                 }
-                let map = self.member.map();
-                map.shards.values().for_each(|route| self.gateway.learn(route));
-                self.duty.set_map(map);
-                *self.port.map.lock() = map.clone();
             }
-            MemberAction::Status { .. } => {}
+            MemberAction::Map(change) => {
+                change.routes.iter().for_each(|route| self.gateway.learn(route));
+                self.duty.on_map(&change);
+                self.port.names.lock().extend(change.nodes.into_iter().map(|info| (info.id(), info.name)));
+            }
+            MemberAction::Meet(_)
+            | MemberAction::Answer { .. }
+            | MemberAction::Drain
+            | MemberAction::Retired => {}
             MemberAction::Stop(reason) => panic!("a node was told to stop: {reason}"),
         }
     }

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_control::{Activity, Atlas};
 use tidewell_gateway::Backend;
-use tidewell_model::cluster::{ClusterMap, NodeInfo};
+use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::message::ReadJob;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId};
@@ -95,6 +95,7 @@ impl SimStore {
                 retention: RETENTION,
                 cache_bytes: knobs.shard_cache_bytes,
             },
+            placement: tidewell_control::Policy::default(),
         };
         let host = StoreHost::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), port.now());
         let host = host.expect("the simulated disk opens");
@@ -177,9 +178,9 @@ impl SimStore {
 }
 
 impl Duty for SimStore {
-    fn set_map(&mut self, map: &Arc<ClusterMap>) {
+    fn on_map(&mut self, change: &MapChange) {
         self.readings_at.get_or_insert(0);
-        self.host.set_map(map.clone());
+        self.host.on_map(change);
     }
 
     fn take_in(&mut self, input: Input) {

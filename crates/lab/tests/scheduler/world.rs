@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::testing::ScriptedRunner;
 use tidewell_executor::{Config, Executor, Stats};
-use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::load::{Load, Loaded, Page};
 use tidewell_model::request::{Refusal, Request, Response};
@@ -139,15 +139,15 @@ impl World {
             wire: BTreeMap::new(),
             sent: 0,
         };
-        let mut map = ClusterMap::default();
+        let mut map = MapChange::default();
         for node in ["one", "two"] {
             let (machine, address, url) = (node.into(), "".into(), "".into());
             let info = NodeInfo { name: name(node), role: Role::Executor, machine, zone: None, address, url };
             let node = world.boot(info.id());
             world.nodes.push(node);
-            map.nodes.insert(info.id(), info);
+            map.nodes.push(info);
         }
-        world.executors.set_map(&map);
+        world.executors.on_map(&map);
         world.run_for(50);
         world
     }

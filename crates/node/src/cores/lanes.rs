@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_executor::Executor;
-use tidewell_model::cluster::ClusterMap;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::run::Runner;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now};
@@ -14,7 +14,7 @@ pub const IDLE_PATIENCE: Duration = Duration::from_millis(100);
 
 pub enum LaneInput {
     Message(NodeId, Message),
-    Map(Arc<ClusterMap>),
+    Map(Arc<MapChange>),
     Unreachable(NodeId),
 }
 
@@ -34,7 +34,7 @@ impl<R: Runner> Lane<R> {
         for input in inputs {
             match input {
                 LaneInput::Message(from, message) => self.core.receive(now, from, message),
-                LaneInput::Map(map) => map.shards.values().for_each(|route| self.core.learn(route)),
+                LaneInput::Map(change) => change.routes.iter().for_each(|route| self.core.learn(route)),
                 LaneInput::Unreachable(node) => self.core.on_unreachable(now, node),
             }
         }

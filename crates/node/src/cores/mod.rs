@@ -3,6 +3,7 @@
 
 pub mod lanes;
 mod led_shard;
+mod steering;
 pub mod store_host;
 pub mod store_work;
 pub mod vitals;

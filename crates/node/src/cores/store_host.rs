@@ -7,18 +7,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewell_control::{Activity, Controller, ShardReport, is_genesis};
-use tidewell_model::cluster::{CONTROL_GROUP, ClusterMap, ClusterMessage};
+use tidewell_control::{Activity, Policy, ShardReport};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
 use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
-use tidewell_model::storage::{HashRange, ReadError};
+use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now, ShardId, SpaceHash, Text};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
-use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard};
+use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
 
 use super::led_shard::{LedShard, Surroundings};
+use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
 
 #[derive(Clone, Debug)]
@@ -26,15 +27,15 @@ pub struct Config {
     pub machine: Text,
     pub replica: tidewell_replica::Config,
     pub shard: tidewell_store::Config,
+    pub placement: Policy,
 }
 
 pub struct StoreHost<E: Engine> {
     shard_config: tidewell_store::Config,
     around: Surroundings<E>,
     led: BTreeMap<ShardId, LedShard>,
-    controller: Option<Controller>,
-    map: Arc<ClusterMap>,
-    shards_by_first_hash: BTreeMap<SpaceHash, ShardId>,
+    steering: Steering,
+    stopping: bool,
     tick_at: Millis,
     past_counters: Counters,
     reads: Vec<ReadJob>,
@@ -49,9 +50,8 @@ impl<E: Engine> StoreHost<E> {
             shard_config: config.shard,
             around: Surroundings { replicas, executors, now },
             led: BTreeMap::new(),
-            controller: None,
-            map: Arc::default(),
-            shards_by_first_hash: BTreeMap::new(),
+            steering: Steering::new(config.shard.node, config.placement),
+            stopping: false,
             tick_at: 0,
             past_counters: Counters::default(),
             reads: Vec::new(),
@@ -69,25 +69,21 @@ impl<E: Engine> StoreHost<E> {
         self.around.now = now;
     }
 
-    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        let (me, replicas) = (self.shard_config.node, &mut self.around.replicas);
-        if is_genesis(&map) {
-            let shards = map.shards.values().map(|route| (route.shard, route.range, &route.replicas));
-            for (group, range, members) in shards.chain([(CONTROL_GROUP, HashRange::ALL, &map.control)]) {
-                if members.contains(&me) {
-                    replicas.found(group, range, members);
-                }
-            }
-        }
-        map.shards.values().for_each(|route| replicas.note_route(route));
-        self.shards_by_first_hash =
-            map.shards.values().map(|route| (route.range.first, route.shard)).collect();
-        self.around.executors.set_map(&map);
-        self.map = map;
+    pub fn on_map(&mut self, change: &MapChange) {
+        self.steering.on_map(&mut self.around.replicas, change);
+        self.around.executors.on_map(change);
+    }
+
+    /// Before a shutdown: passes the leadership of every group to another copy.
+    pub fn begin_stopping(&mut self) {
+        self.stopping = true;
+        self.around.replicas.hand_over_all();
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message) {
         match message {
+            // Until the map has come, this node may be the double of a running one.
+            Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.around.replicas.receive(from, bytes),
             Message::Call { id, ref space, .. } => {
                 self.pass_to_shard(space.space_hash(), Some(id), from, message)
@@ -96,7 +92,17 @@ impl<E: Engine> StoreHost<E> {
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), None, from, message),
             Message::Reread(job) => self.reads.push(*job),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
-            Message::Cluster(ClusterMessage::ToController(bytes)) => self.pass_to_controller(from, &bytes),
+            Message::Cluster(ClusterMessage::ToController(bytes)) => {
+                self.steering.pass_to_controller(
+                    &mut self.around.replicas,
+                    self.around.now.mono,
+                    from,
+                    &bytes,
+                );
+            }
+            Message::Cluster(ClusterMessage::ToForeman(bytes)) => {
+                self.steering.pass_to_foreman(self.around.now.mono, &bytes)
+            }
             _ => {}
         }
     }
@@ -136,23 +142,26 @@ impl<E: Engine> StoreHost<E> {
             }
         }
         self.start_reads();
+        self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
     }
 
     pub fn readings(&self) -> StoreReadings {
         let groups = self.around.replicas.status();
         let count = |test: fn(&GroupStatus) -> bool| groups.iter().filter(|group| test(group)).count() as u64;
-        let shards: Vec<_> = self.led.values().map(|led| led.rules.stats()).collect();
+        let stats: BTreeMap<_, _> = self.led.iter().map(|(&group, led)| (group, led.rules.stats())).collect();
+        let shards: Vec<_> = stats.values().copied().collect();
         let report = |group: &GroupStatus| {
-            let caught_up =
-                group.copies.iter().filter(|copy| copy.voter && copy.caught_up).map(|copy| copy.node);
-            Some(ShardReport { route: group.route.clone()?, caught_up: caught_up.collect() })
+            let members = self.steering.report(group.route.clone()?, &group.copies)?;
+            let Stats { spaces, load, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
+            Some(ShardReport { bytes: group.size_bytes, spaces, load, split_at, ..members })
         };
         StoreReadings {
             activity: Activity {
                 copies: count(|group| group.group != CONTROL_GROUP),
                 spaces: shards.iter().map(|stats| stats.spaces).sum(),
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
+                stopping: self.stopping,
             },
             counters: shards.iter().fold(self.past_counters, |sum, stats| sum + stats.counters),
             shards,
@@ -170,6 +179,7 @@ impl<E: Engine> StoreHost<E> {
         let now = self.around.now.mono;
         self.tick_at = now + TICK.as_millis() as Millis;
         self.around.replicas.tick(now);
+        self.steering.tick(&mut self.around.replicas, now);
         self.work.messages.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
         for (&group, led) in &mut self.led {
             if let Some(route) = self.around.replicas.route(group) {
@@ -195,29 +205,11 @@ impl<E: Engine> StoreHost<E> {
 
     fn redirect(&mut self, asker: NodeId, id: CallId, hash: SpaceHash) {
         let replicas = &self.around.replicas;
-        let route = replicas.group_of(hash).and_then(|group| replicas.route(group)).or_else(|| {
-            let (_, shard) = self.shards_by_first_hash.range(..=hash).next_back()?;
-            self.map.shards.get(shard).cloned()
-        });
+        let route = replicas
+            .group_of(hash)
+            .and_then(|group| replicas.route(group))
+            .or_else(|| self.steering.route_of(hash));
         self.work.messages.push((asker, Message::Reply { id, result: Err(Refusal::Elsewhere(route)) }));
-    }
-
-    fn pass_to_controller(&mut self, from: NodeId, bytes: &[u8]) {
-        let Some(mut leader) = self.around.replicas.leader(CONTROL_GROUP).filter(|_| self.map.version > 0)
-        else {
-            let leader = self.around.replicas.route(CONTROL_GROUP).and_then(|route| route.leader);
-            return self.work.messages.push((from, tidewell_control::redirect(leader)));
-        };
-        let controller = match &mut self.controller {
-            Some(controller) => controller,
-            None => match Controller::open(&mut leader, &self.map) {
-                Ok(controller) => self.controller.insert(controller),
-                Err(error) => return self.report_corrupt(CONTROL_GROUP, &error),
-            },
-        };
-        if let Some(answer) = controller.receive(self.around.now.mono, &mut leader, bytes) {
-            leader.hold(Action::Send(from, answer));
-        }
     }
 
     /// Passes what the shards' rules have put out to their groups and to the driver.
@@ -257,7 +249,7 @@ impl<E: Engine> StoreHost<E> {
             Event::Released { item, .. } => carry_out(item, &mut self.work, &mut self.reads),
             Event::Dropped { item, .. } => self.work.messages.extend(item.abandon()),
             Event::Leading { group: CONTROL_GROUP, .. } | Event::SteppedDown { group: CONTROL_GROUP } => {
-                self.controller = None;
+                self.steering.close_controller();
             }
             Event::Leading { group, term, .. } => self.start_leading(group, term),
             Event::SteppedDown { group } => self.stop_leading(group),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_control::Activity;
-use tidewell_model::cluster::ClusterMap;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, SpaceHash};
@@ -33,7 +33,7 @@ const STUCK_AFTER: Millis = 5_000;
 
 enum Input {
     Message(NodeId, Message),
-    Map(Arc<ClusterMap>),
+    Map(Arc<MapChange>),
     LogSynced(u64),
     EngineFlushed,
     WriteFailed(WriteError),
@@ -54,8 +54,8 @@ impl StoreInbox {
         self.mailbox.offer(messages.into_iter().map(|message| Input::Message(from, message)), bytes);
     }
 
-    pub fn on_map(&self, map: &Arc<ClusterMap>) {
-        self.mailbox.put(Input::Map(map.clone()));
+    pub fn on_map(&self, change: &Arc<MapChange>) {
+        self.mailbox.put(Input::Map(change.clone()));
     }
 
     /// Passes the leadership of every group to another copy.
@@ -68,7 +68,7 @@ impl StoreInbox {
     }
 
     pub fn activity(&self) -> Activity {
-        self.readings().activity
+        self.readings.lock().as_ref().map(|(_, readings)| readings.activity.clone()).unwrap_or_default()
     }
 
     pub fn readiness(&self, now: Millis) -> Result<(), String> {
@@ -152,16 +152,16 @@ impl Driver {
     fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
         match input {
             Input::Message(from, message) => self.host.receive(from, message),
-            Input::Map(map) => {
+            Input::Map(change) => {
                 self.has_map = true;
-                self.host.set_map(map);
+                self.host.on_map(&change);
             }
             Input::LogSynced(token) => self.host.replicas().log_synced(token),
             Input::EngineFlushed => self.host.replicas().engine_flushed(),
             Input::WriteFailed(error) => return Err(error),
             Input::ReadError(hash, error) => self.host.on_read_error(hash, &error),
             Input::HttpDone(ticket, result) => self.host.on_http(ticket, result),
-            Input::HandOver => _ = self.host.replicas().hand_over_all(),
+            Input::HandOver => self.host.begin_stopping(),
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewell_model::cluster::{ClusterMap, NodeInfo, Role};
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::{Beat, Feed, FeedItem};
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
@@ -150,20 +150,17 @@ impl World {
             fed_through: BTreeMap::new(),
             calls: 0,
         };
-        let mut map = ClusterMap::default();
+        let mut map = MapChange::default();
         for index in 0..count {
             let (name, machine) = (name(&format!("executor-{index}")), format!("machine-{index}").into());
             let (address, url) = Default::default();
-            map.nodes.insert(
-                executor(index),
-                NodeInfo { name, role: Role::Executor, machine, zone: None, address, url },
-            );
+            map.nodes.push(NodeInfo { name, role: Role::Executor, machine, zone: None, address, url });
             world.beats.insert(
                 executor(index),
                 Beat { boot: 100, busy_permille: 0, queue_wait: 0, draining: false },
             );
         }
-        world.executors.set_map(&map);
+        world.executors.on_map(&map);
         world.pass(10);
         world
     }

@@ -1,0 +1,220 @@
+//! The leader of the control group: it hears every node's reports, keeps the map and gives orders.
+//!
+//! The map is replicated. Who is up and what is planned are not, and a new leader works them out from
+//! the next reports. The driver holds each message until the writes before it have committed, so no node
+//! ever sees a version of the map that could be taken back.
+
+mod retire;
+mod roll;
+
+use tidewell_model::cluster::{
+    Answer, CONTROL_GROUP, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
+};
+use tidewell_model::storage::{ReadError, Scan, Table, Txn};
+use tidewell_model::{Message, Millis, NodeId};
+
+pub(crate) use self::roll::Roll;
+use crate::COPIES;
+use crate::atlas::{self, Atlas, Entry};
+use crate::pace::report_interval;
+use crate::planner::{Planner, Policy};
+use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
+
+/// What a store that does not lead the control group answers to a message for the controller.
+pub fn redirect(leader: Option<NodeId>) -> Message {
+    ToMember::AskInstead(leader).into()
+}
+
+#[derive(Debug)]
+pub struct Controller {
+    atlas: Atlas,
+    /// Above every version that any node has. After a lost majority, that may be above the stored map's.
+    next_version: u64,
+    roll: Roll,
+    planner: Planner,
+    plan_at: Millis,
+    outgoing: Vec<(NodeId, Message)>,
+}
+
+impl Controller {
+    /// Reads the map. The first leader of a cluster stores `genesis`, its own copy of the first map.
+    pub fn open(
+        now: Millis,
+        txn: &mut dyn Txn,
+        term: u64,
+        genesis: &MapChange,
+        policy: Policy,
+    ) -> Result<Self, ReadError> {
+        let mut rows = Vec::new();
+        txn.scan(Scan { table: Table::Control, start: &[], end: None, reverse: false }, &mut |_, row| {
+            rows.push(atlas::decode::<(u64, Entry)>(row));
+            true
+        })?;
+        let mut atlas = Atlas::default();
+        for row in rows {
+            let (version, entry) = row.map_err(|error| ReadError(error.to_string()))?;
+            atlas.insert(version, entry);
+        }
+        let mut controller = Self {
+            next_version: (atlas.version() + 1).max(term << 32),
+            roll: Roll::new(now, atlas.node_count()),
+            atlas,
+            planner: Planner::new(policy),
+            plan_at: now,
+            outgoing: Vec::new(),
+        };
+        if controller.atlas.version() == 0 {
+            let nodes = genesis.nodes.iter().map(|info| Entry::Node { info: info.clone(), draining: false });
+            let shards = genesis.routes.iter().cloned().map(Entry::Shard);
+            let entries = nodes.chain(shards).chain(genesis.control.clone().map(Entry::Control));
+            entries.for_each(|entry| controller.store(txn, entry));
+        }
+        Ok(controller)
+    }
+
+    /// What is to be sent once the writes so far have committed.
+    pub fn take_outgoing(&mut self) -> Vec<(NodeId, Message)> {
+        std::mem::take(&mut self.outgoing)
+    }
+
+    pub fn receive(&mut self, now: Millis, txn: &mut dyn Txn, from: NodeId, bytes: &[u8]) {
+        let Ok(message) = postcard::from_bytes(bytes) else { return };
+        let answer = match message {
+            ToController::Ask { number, question } => {
+                let answer = match question {
+                    Question::Status => Ok(Answer::Status(self.status(now))),
+                    Question::Retire(name) => self.drain(now, txn, &name),
+                };
+                ToMember::Answer { number, answer }
+            }
+            ToController::Report { info, map_version, relay_is_silent, activity } => {
+                self.next_version = self.next_version.max(map_version.saturating_add(1));
+                match self.objection_to(&info) {
+                    Some(reason) => ToMember::Denied(reason),
+                    None => {
+                        self.hear(now, txn, info, activity);
+                        self.acknowledge(now, from, map_version, relay_is_silent)
+                    }
+                }
+            }
+        };
+        self.outgoing.push((from, answer.into()));
+    }
+
+    pub fn is_due(&self, now: Millis) -> bool {
+        now >= self.plan_at
+    }
+
+    pub fn plan(&mut self, now: Millis, txn: &mut dyn Txn) {
+        self.plan_at = now + (self.roll.interval / 8).max(200);
+        self.roll.interval = report_interval(self.atlas.node_count());
+        for (leader, group, order) in self.planner.plan(now, &self.atlas, &self.roll) {
+            self.outgoing.push((leader, ToForeman::Order(group, order).into()));
+        }
+        self.retire_drained(now, txn);
+    }
+
+    fn objection_to(&self, info: &NodeInfo) -> Option<String> {
+        match self.atlas.node(info.id()) {
+            Some(known) if known.role != info.role => {
+                Some(format!("the cluster knows {} in another role; give this node a new name", info.name))
+            }
+            // Its lone founder, if it lost its disk, could not tell that the cluster lives on.
+            None if info.role == Role::Store && self.store_machines(|_| true) == 1 => Some(
+                "this cluster has one copy of its data and takes no more stores; \
+                 found a cluster with three stores on three machines as its seeds"
+                    .into(),
+            ),
+            _ => None,
+        }
+    }
+
+    fn hear(&mut self, now: Millis, txn: &mut dyn Txn, info: NodeInfo, mut activity: Activity) {
+        let node = info.id();
+        if self.atlas.is_retired(node) {
+            return;
+        }
+        if self.atlas.node(node) != Some(&info) {
+            self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
+        }
+        for report in std::mem::take(&mut activity.led) {
+            self.hear_of_group(now, txn, node, report);
+        }
+        self.roll.hear(now, node, activity);
+    }
+
+    fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, leader: NodeId, report: ShardReport) {
+        let (route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
+        let is_outdated = mapped.is_some_and(|it| (it.generation, it.term) > (route.generation, route.term));
+        let is_news = mapped.is_none_or(|it| (it.generation, it.leader) != (route.generation, route.leader));
+        if is_outdated || !self.planner.hear(now, report, mapped.is_none()) {
+            return;
+        }
+        if let Some(order) = self.planner.order_for(route.shard) {
+            self.outgoing.push((leader, ToForeman::Order(route.shard, order.clone()).into()));
+        }
+        if route.shard != CONTROL_GROUP && is_news {
+            self.store(txn, Entry::Shard(route));
+        } else if route.shard == CONTROL_GROUP && self.atlas.control() != route.replicas {
+            self.store(txn, Entry::Control(route.replicas));
+        }
+    }
+
+    fn acknowledge(&self, now: Millis, node: NodeId, map_version: u64, relay_is_silent: bool) -> ToMember {
+        let relay = self.roll.relay_for(now, node).and_then(|relay| self.atlas.node(relay)).cloned();
+        let news = (relay.is_none() || relay_is_silent).then(|| self.atlas.news_for(map_version)).flatten();
+        ToMember::Heard { news, relay, report_after: self.roll.report_after(node) }
+    }
+
+    fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {
+        let version = self.next_version;
+        self.next_version += 1;
+        txn.put(Table::Control, atlas::encode(&entry.key()).into(), atlas::encode(&(version, &entry)).into());
+        self.atlas.insert(version, entry);
+    }
+
+    /// How many machines have a store that passes the test, counted no further than a shard needs.
+    fn store_machines(&self, counts: impl Fn(NodeId) -> bool) -> usize {
+        let mut machines = Vec::new();
+        for (info, _) in self.atlas.nodes().filter(|(info, _)| info.role == Role::Store) {
+            if !machines.contains(&&info.machine) && counts(info.id()) {
+                machines.push(&info.machine);
+            }
+            if machines.len() == COPIES {
+                break;
+            }
+        }
+        machines.len()
+    }
+
+    fn status(&self, now: Millis) -> ClusterStatus {
+        let mut leads = tidewell_model::HashMap::<NodeId, u64>::default();
+        self.atlas
+            .routes()
+            .filter_map(|route| route.leader)
+            .for_each(|it| *leads.entry(it).or_default() += 1);
+        let node_status = |(info, draining): (&NodeInfo, bool)| {
+            let activity = self.roll.activity(now, info.id());
+            NodeStatus {
+                info: info.clone(),
+                up: activity.is_some(),
+                draining,
+                shards: activity.map_or(0, |activity| activity.copies),
+                leads: activity.and(leads.get(&info.id())).copied().unwrap_or(0),
+                spaces: activity.map_or(0, |activity| activity.spaces),
+            }
+        };
+        let is_whole = |group| {
+            let report = self.planner.recent_report(now, &self.roll, group);
+            let is_up = |node: &&NodeId| self.roll.is_up(now, **node);
+            report.is_some_and(|report| report.caught_up.iter().filter(is_up).count() >= COPIES)
+        };
+        let groups = self.atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
+        ClusterStatus {
+            nodes: self.atlas.nodes().map(node_status).collect(),
+            shards: self.atlas.routes().count() as u64,
+            under_replicated: (groups.filter(|&group| !is_whole(group)).count() + self.atlas.seams()) as u64,
+            changing: self.planner.changing() as u64,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Taking a node out of the cluster: it drains first, whether it is up or not.
+
+use tidewell_model::cluster::{Answer, NodeInfo, Role};
+use tidewell_model::storage::Txn;
+use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
+
+use super::Controller;
+use crate::COPIES;
+use crate::atlas::Entry;
+
+impl Controller {
+    pub(super) fn drain(&mut self, now: Millis, txn: &mut dyn Txn, name: &Name) -> Result<Answer, ApiError> {
+        let node = NodeId::of(name);
+        if self.atlas.is_retired(node) {
+            return Ok(Answer::Retired);
+        }
+        let unknown = || ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
+        let info = self.atlas.node(node).ok_or_else(unknown)?.clone();
+        if !self.atlas.is_draining(node) {
+            self.check_spare(now, &info)?;
+            self.store(txn, Entry::Node { info, draining: true });
+        }
+        Ok(Answer::Draining)
+    }
+
+    fn check_spare(&self, now: Millis, info: &NodeInfo) -> Result<(), ApiError> {
+        let (name, node) = (&info.name, info.id());
+        let stays = |other| other != node && !self.atlas.is_draining(other) && self.roll.is_up(now, other);
+        let is_successor = |(other, _): (&NodeInfo, _)| other.role == Role::Executor && stays(other.id());
+        let reason = match info.role {
+            Role::Store if self.store_machines(stays) < COPIES => format!(
+                "without {name}, fewer than {COPIES} machines would have a running store, \
+                 and every shard needs {COPIES} copies: add a store first"
+            ),
+            Role::Executor if !self.atlas.nodes().any(is_successor) => {
+                format!("without {name}, no executor would be running: add one first")
+            }
+            _ => return Ok(()),
+        };
+        Err(match self.roll.is_complete(now) {
+            true => ApiError::new(ErrorCode::NodeNeeded, reason),
+            false => {
+                ApiError::new(ErrorCode::Unavailable, "the control group is still finding out who is up")
+            }
+        })
+    }
+
+    pub(super) fn retire_drained(&mut self, now: Millis, txn: &mut dyn Txn) {
+        let draining = self.atlas.nodes().filter(|(_, draining)| *draining).map(|(info, _)| info);
+        let draining: Vec<_> = draining.collect();
+        // An unreported half of a split may have a copy on any of them.
+        if draining.is_empty() || self.atlas.seams() > 0 {
+            return;
+        }
+        let members = self.atlas.routes().flat_map(|route| &route.replicas).chain(self.atlas.control());
+        let members: tidewell_model::HashSet<_> = members.collect();
+        let is_empty = |info: &&NodeInfo| match (info.role, self.roll.activity(now, info.id())) {
+            (Role::Store, _) => !members.contains(&info.id()),
+            (Role::Executor, Some(activity)) => activity.stopping && activity.spaces == 0,
+            (Role::Executor, None) => self.roll.is_complete(now),
+        };
+        for node in draining.into_iter().filter(is_empty).map(NodeInfo::id).collect::<Vec<_>>() {
+            self.roll.forget(node);
+            self.store(txn, Entry::Retired(node));
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! What one group should do next.
+
+use std::cmp::Reverse;
+
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::routing::Route;
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
+
+use super::fleet::{Fleet, Scale};
+use super::{Plan, Policy};
+use crate::protocol::{Order, ShardReport, divides};
+use crate::{COPIES, SHARDS_PER_STORE};
+
+/// Weights are in requests a second. An idle shard weighs this much, so idle shards spread by number.
+const IDLE_WEIGHT: u64 = 100;
+const BYTES_PER_WEIGHT: u64 = 4 << 20;
+/// Below these a group is light: it moves all its copies at once, many at a time, and needs no rest.
+const LIGHT_BYTES: u64 = 8 << 20;
+const LIGHT_LOAD: u64 = 50;
+/// A store sends or takes two heavy groups at a time.
+const HEAVY_COST: u64 = 16;
+/// The most shards that one order makes of one.
+const MAX_PIECES: u64 = 8;
+/// Load splits no more shards once a store has this many on average.
+const MAX_SHARDS_PER_STORE: u64 = 32;
+const LARGE_CONTROL_GROUP: usize = 5;
+/// The control group grows at this many machines, and shrinks again below half of it.
+const LARGE_CLUSTER_MACHINES: usize = 20;
+
+pub(super) fn without(nodes: &[NodeId], others: &[NodeId]) -> Vec<NodeId> {
+    nodes.iter().copied().filter(|node| !others.contains(node)).collect()
+}
+
+pub(super) struct Subject<'a> {
+    report: &'a ShardReport,
+    route: &'a Route,
+    load: u64,
+    rests_until: Millis,
+    /// How many shards it must become for every store to get its share. A power of two.
+    pieces: u64,
+}
+
+impl<'a> Subject<'a> {
+    pub fn new(report: &'a ShardReport, load: u64, rests_until: Millis, fleet: &Fleet) -> Self {
+        let route = &report.route;
+        let widest = u64::MAX / (fleet.open_stores() * SHARDS_PER_STORE as u64);
+        let pieces =
+            (route.range.last - route.range.first).div_ceil(widest + widest / 16).next_power_of_two();
+        Self {
+            report,
+            route,
+            load,
+            rests_until,
+            pieces: if route.shard == CONTROL_GROUP { 0 } else { pieces },
+        }
+    }
+
+    pub fn id(&self) -> ShardId {
+        self.route.shard
+    }
+
+    /// A shard weighs what its pieces will, so splitting it upsets no balance.
+    fn weight(&self, scale: Scale) -> u64 {
+        let size = if matches!(scale, Scale::Copies) { self.report.bytes / BYTES_PER_WEIGHT } else { 0 };
+        IDLE_WEIGHT * self.pieces + self.load + size
+    }
+
+    fn is_light(&self) -> bool {
+        self.report.bytes < LIGHT_BYTES && self.load.max(self.report.load) < LIGHT_LOAD
+    }
+
+    fn cost(&self) -> u64 {
+        if self.is_light() { 1 } else { HEAVY_COST }
+    }
+
+    /// Adds the group to the fleet's tally, as it will be once its plan is done.
+    pub fn weigh_in(&self, fleet: &mut Fleet, plan: Option<&Plan>) {
+        self.weigh(fleet, plan.map(|plan| &plan.order), 1);
+        if let Some(plan) = plan {
+            plan.newcomers.iter().chain(&self.route.leader).for_each(|&node| fleet.spend(node, self.cost()));
+        }
+        let planned = plan.map_or(&[][..], |plan| &plan.newcomers);
+        without(&self.report.learners, planned).into_iter().for_each(|node| fleet.spend(node, self.cost()));
+        fleet.shards += 1;
+        fleet.load += self.load;
+    }
+
+    fn weigh(&self, fleet: &mut Fleet, order: Option<&Order>, sign: i64) {
+        let (members, leader) = match order {
+            Some(Order::Place { members, leader }) => (members, Some(*leader)),
+            Some(Order::Lead(leader)) => (&self.route.replicas, Some(*leader)),
+            Some(Order::Split(_)) | None => (&self.route.replicas, self.route.leader),
+        };
+        let mut add = |scale, node| fleet.add(scale, node, sign * self.weight(scale) as i64);
+        members.iter().for_each(|&member| add(Scale::Copies, member));
+        leader.into_iter().for_each(|leader| add(Scale::Leads, leader));
+    }
+
+    /// Counts a new order in the fleet's tally.
+    pub fn book(&self, fleet: &mut Fleet, order: &Order) {
+        self.weigh(fleet, None, -1);
+        self.weigh(fleet, Some(order), 1);
+        let newcomers = match order {
+            Order::Place { members, .. } => without(members, &self.route.replicas),
+            Order::Split(_) | Order::Lead(_) => Vec::new(),
+        };
+        newcomers.iter().chain(&self.route.leader).for_each(|&node| fleet.spend(node, self.cost()));
+        newcomers.iter().chain(&self.route.replicas).for_each(|&node| fleet.rerank(node));
+    }
+
+    fn leader_has_budget(&self, fleet: &Fleet) -> bool {
+        self.route.leader.is_some_and(|leader| fleet.has_budget(leader))
+    }
+
+    pub fn may_start(&self, now: Millis, fleet: &Fleet) -> bool {
+        self.leader_has_budget(fleet) && (self.is_light() || now >= self.rests_until)
+    }
+
+    fn wanted_copies(&self, fleet: &Fleet) -> usize {
+        let is_large = self.route.replicas.len() >= LARGE_CONTROL_GROUP;
+        let needed = if is_large { LARGE_CLUSTER_MACHINES / 2 } else { LARGE_CLUSTER_MACHINES };
+        if self.id() == CONTROL_GROUP && fleet.machines() >= needed { LARGE_CONTROL_GROUP } else { COPIES }
+    }
+
+    /// Replaces lost and draining members, and brings their number right. It books its order.
+    pub fn repair(&self, fleet: &mut Fleet, waits_for_lost: bool) -> Option<Order> {
+        let (members, wanted) = (&self.route.replicas, self.wanted_copies(fleet));
+        let mut ranked = members.clone();
+        ranked
+            .retain(|&node| !fleet.is_leaving(node) && (waits_for_lost || !self.report.lost.contains(&node)));
+        ranked
+            .sort_by_key(|node| (!self.report.caught_up.contains(node), fleet.burden(Scale::Copies, *node)));
+        let mut kept = Vec::new();
+        for node in ranked {
+            if kept.len() < wanted && !fleet.shares_machine(node, &kept) {
+                kept.push(node);
+            }
+        }
+        while kept.len() < wanted
+            && let Some(taker) = fleet.taker(&kept, |node| !members.contains(&node))
+        {
+            kept.push(taker);
+        }
+        // Members stay, whatever their state, until others can take their places.
+        let gains = kept.iter().any(|node| !members.contains(node));
+        let is_enough = kept.len() >= COPIES.min(members.len()) && (gains || kept.len() < members.len());
+        let can_finish = kept.iter().all(|&node| fleet.is_open(node));
+        if !is_enough || !can_finish || !self.leader_has_budget(fleet) {
+            return None;
+        }
+        let order = self.placement(fleet, kept)?;
+        self.book(fleet, &order);
+        Some(order)
+    }
+
+    /// What would spread a healthy shard better.
+    pub fn improvement(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
+        let is_sound = |node: &NodeId| self.report.caught_up.contains(node) && fleet.is_open(*node);
+        let lead = || self.better_leader(fleet, &self.report.caught_up).map(Order::Lead);
+        if !self.route.replicas.iter().all(is_sound) {
+            return lead().filter(|_| self.id() != CONTROL_GROUP);
+        }
+        if self.id() == CONTROL_GROUP {
+            return self.better_members(fleet);
+        }
+        // Light shards spread before they multiply. Heavy ones split first, to move in smaller parts.
+        let for_growth = || self.even_split(self.pieces.min(MAX_PIECES));
+        (self.relieving_split(fleet, policy))
+            .or_else(|| for_growth().filter(|_| !self.is_light()))
+            .or_else(|| self.better_members(fleet))
+            .or_else(for_growth)
+            .or_else(lead)
+    }
+
+    fn relieving_split(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
+        let is_hot = self.load.min(self.report.load)
+            > policy.split_load.max(fleet.load / fleet.open_stores())
+            && fleet.shards < MAX_SHARDS_PER_STORE * fleet.open_stores();
+        let is_large = self.report.bytes > policy.split_bytes && self.report.spaces > 1;
+        let by_load = self.report.split_at.filter(|_| is_hot).and_then(|at| self.split(vec![at]));
+        by_load.or_else(|| self.even_split(2).filter(|_| is_large))
+    }
+
+    fn even_split(&self, pieces: u64) -> Option<Order> {
+        let (first, width) =
+            (self.route.range.first, u128::from(self.route.range.last - self.route.range.first) + 1);
+        self.split((1..pieces).map(|n| first + (width * u128::from(n) / u128::from(pieces)) as u64).collect())
+    }
+
+    fn split(&self, mut points: Vec<SpaceHash>) -> Option<Order> {
+        points.retain(|&at| divides(self.route, at));
+        (!points.is_empty()).then_some(Order::Split(points))
+    }
+
+    fn better_members(&self, fleet: &Fleet) -> Option<Order> {
+        let old = &self.route.replicas;
+        let mut heaviest_first = old.clone();
+        heaviest_first.sort_by_key(|&node| Reverse(fleet.burden(Scale::Copies, node)));
+        let mut members = old.clone();
+        for from in heaviest_first {
+            let kept = without(&members, &[from]);
+            let is_better = |&to: &NodeId| {
+                let (before, after) = (fleet.crowding(from, &kept), fleet.crowding(to, &kept));
+                let evens_out = self.id() != CONTROL_GROUP
+                    && fleet.would_even_out(Scale::Copies, self.weight(Scale::Copies), from, to);
+                after < before || after == before && evens_out
+            };
+            // A move within a machine has two copies there for a moment, so it is the last choice.
+            let elsewhere = fleet.taker(&kept, |to| !fleet.shares_machine(to, old)).filter(is_better);
+            let next_door = || {
+                fleet.taker(&without(old, &[from]), |to| {
+                    !old.contains(&to) && !fleet.shares_machine(to, &kept)
+                })
+            };
+            if let Some(to) = elsewhere.or_else(|| next_door().filter(is_better)) {
+                members = [kept, vec![to]].concat();
+                if !self.is_light() {
+                    break;
+                }
+            }
+        }
+        if members == *old { None } else { self.placement(fleet, members) }
+    }
+
+    fn placement(&self, fleet: &Fleet, members: Vec<NodeId>) -> Option<Order> {
+        let leader = match self.route.leader.filter(|leader| members.contains(leader)) {
+            Some(leader) if self.id() == CONTROL_GROUP => leader,
+            Some(leader) => self.better_leader(fleet, &members).unwrap_or(leader),
+            None => lightest_leader(fleet, &members)?,
+        };
+        Some(Order::Place { members, leader })
+    }
+
+    fn better_leader(&self, fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
+        let (from, to) = (self.route.leader?, lightest_leader(fleet, among)?);
+        fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), from, to).then_some(to)
+    }
+}
+
+fn lightest_leader(fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
+    among
+        .iter()
+        .copied()
+        .filter(|&node| fleet.is_open(node))
+        .min_by_key(|&node| fleet.burden(Scale::Leads, node))
+}

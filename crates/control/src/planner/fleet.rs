@@ -1,0 +1,205 @@
+//! The stores as one round of planning sees them: what each carries, and who should get more.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::cluster::Role;
+use tidewell_model::{HashMap, Millis, NodeId, Text};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::atlas::Atlas;
+use crate::controller::Roll;
+
+/// What one store may have under way, as a source or a target, in the units of `Subject::cost`.
+const BUDGET: u64 = 32;
+/// An outage is this many machines, and a fifth of all, without a running store.
+const OUTAGE_MACHINES: usize = 3;
+
+/// The two things that are spread evenly.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Scale {
+    Copies,
+    Leads,
+}
+
+/// Lightest first. The middle part breaks ties at random, so that shards get varied partners.
+type Rank = (u64, u64, usize);
+
+#[derive(Debug)]
+struct Store {
+    id: NodeId,
+    machine: usize,
+    zone: usize,
+    up: bool,
+    draining: bool,
+    /// It may be given more.
+    open: bool,
+    weights: [u64; 2],
+    spent: u64,
+    rank: Option<Rank>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fleet {
+    stores: Vec<Store>,
+    index: HashMap<NodeId, usize>,
+    machines: Vec<Vec<usize>>,
+    /// For each zone, its open stores that have budget left.
+    takers: Vec<BTreeSet<Rank>>,
+    open: u64,
+    means: [u64; 2],
+    pub shards: u64,
+    pub load: u64,
+}
+
+fn number<'a>(numbers: &mut HashMap<Option<&'a Text>, usize>, name: Option<&'a Text>) -> usize {
+    let next = numbers.len();
+    *numbers.entry(name).or_insert(next)
+}
+
+impl Fleet {
+    pub fn new(now: Millis, atlas: &Atlas, roll: &Roll) -> Self {
+        let (mut fleet, mut machines, mut zones) = (Self::default(), HashMap::default(), HashMap::default());
+        for (info, draining) in atlas.nodes().filter(|(info, _)| info.role == Role::Store) {
+            let (id, at) = (info.id(), fleet.stores.len());
+            let machine = number(&mut machines, Some(&info.machine));
+            let zone = number(&mut zones, info.zone.as_ref());
+            let activity = roll.activity(now, id);
+            let (up, open) = (activity.is_some(), !draining && activity.is_some_and(|it| !it.stopping));
+            fleet.stores.push(Store {
+                id,
+                machine,
+                zone,
+                up,
+                draining,
+                open,
+                weights: [0; 2],
+                spent: 0,
+                rank: None,
+            });
+            fleet.index.insert(id, at);
+            fleet.machines.resize(machines.len(), Vec::new());
+            fleet.machines[machine].push(at);
+            fleet.open += u64::from(open);
+        }
+        fleet.takers.resize(zones.len(), BTreeSet::new());
+        fleet
+    }
+
+    fn store(&self, node: NodeId) -> Option<&Store> {
+        self.index.get(&node).map(|&at| &self.stores[at])
+    }
+
+    pub fn open_stores(&self) -> u64 {
+        self.open.max(1)
+    }
+
+    pub fn machines(&self) -> usize {
+        self.machines.len()
+    }
+
+    pub fn is_all_up(&self) -> bool {
+        self.stores.iter().all(|store| store.up)
+    }
+
+    pub fn has_outage(&self) -> bool {
+        let is_down = |&at: &usize| !self.stores[at].up && !self.stores[at].draining;
+        let down = self.machines.iter().filter(|stores| stores.iter().all(is_down)).count();
+        down >= OUTAGE_MACHINES && down * 5 >= self.machines.len()
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.store(node).is_some_and(|store| store.up)
+    }
+
+    pub fn is_open(&self, node: NodeId) -> bool {
+        self.store(node).is_some_and(|store| store.open)
+    }
+
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.store(node).is_none_or(|store| store.draining)
+    }
+
+    pub fn has_budget(&self, node: NodeId) -> bool {
+        self.store(node).is_none_or(|store| store.spent < BUDGET)
+    }
+
+    pub fn shares_machine(&self, node: NodeId, others: &[NodeId]) -> bool {
+        let machine = |node| self.store(node).map(|store| store.machine);
+        others.iter().any(|&other| machine(other) == machine(node))
+    }
+
+    /// How many of the others are in the node's zone.
+    pub fn crowding(&self, node: NodeId, others: &[NodeId]) -> usize {
+        let zone = |node| self.store(node).map(|store| store.zone);
+        others.iter().filter(|&&other| zone(other) == zone(node)).count()
+    }
+
+    pub fn weight(&self, scale: Scale, node: NodeId) -> u64 {
+        self.store(node).map_or(0, |store| store.weights[scale as usize])
+    }
+
+    /// Its own weight, and a little of its machine's, for stores on one machine share its cores.
+    pub fn burden(&self, scale: Scale, node: NodeId) -> u64 {
+        let Some(store) = self.store(node) else { return u64::MAX };
+        let machine = &self.machines[store.machine];
+        let sum: u64 = machine.iter().map(|&at| self.stores[at].weights[scale as usize]).sum();
+        4 * store.weights[scale as usize] + sum / machine.len() as u64
+    }
+
+    /// Whether moving the weight is worth it. It must narrow the gap by a margin, so no later round moves
+    /// it back, and one of the two must be well off the mean, so noise moves nothing.
+    pub fn would_even_out(&self, scale: Scale, weight: u64, from: NodeId, to: NodeId) -> bool {
+        let (from, to, mean) = (self.weight(scale, from), self.weight(scale, to), self.means[scale as usize]);
+        from > to + weight * 3 / 2 && (from * 100 > mean * 115 || to * 100 < mean * 85)
+    }
+
+    /// The best new member beside `kept`: on another machine, in the emptiest zone, and then the lightest.
+    pub fn taker(&self, kept: &[NodeId], fits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let best_of = |zone: &BTreeSet<Rank>| {
+            let mut stores = zone.iter().map(|&rank| (rank, self.stores[rank.2].id));
+            let (rank, node) = stores.find(|&(_, node)| !self.shares_machine(node, kept) && fits(node))?;
+            Some((self.crowding(node, kept), rank, node))
+        };
+        self.takers.iter().filter_map(best_of).min().map(|(.., node)| node)
+    }
+
+    pub fn add(&mut self, scale: Scale, node: NodeId, weight: i64) {
+        if let Some(&at) = self.index.get(&node) {
+            let total = &mut self.stores[at].weights[scale as usize];
+            *total = total.saturating_add_signed(weight);
+        }
+    }
+
+    pub fn spend(&mut self, node: NodeId, cost: u64) {
+        if let Some(&at) = self.index.get(&node) {
+            self.stores[at].spent += cost;
+        }
+    }
+
+    /// Ends the adding up of what is, before any choice is made.
+    pub fn close_tally(&mut self) {
+        let sum =
+            |scale: usize| self.stores.iter().filter(|it| it.open).map(|it| it.weights[scale]).sum::<u64>();
+        self.means = [0, 1].map(|scale| sum(scale) / self.open_stores());
+        (0..self.stores.len()).for_each(|at| self.rank(at));
+    }
+
+    /// Brings the order of takers up to date after a change to the node.
+    pub fn rerank(&mut self, node: NodeId) {
+        let siblings = self.store(node).map(|store| self.machines[store.machine].clone());
+        siblings.into_iter().flatten().for_each(|at| self.rank(at));
+    }
+
+    fn rank(&mut self, at: usize) {
+        let burden = self.burden(Scale::Copies, self.stores[at].id);
+        let store = &mut self.stores[at];
+        let takers = &mut self.takers[store.zone];
+        if let Some(rank) = store.rank.take() {
+            takers.remove(&rank);
+        }
+        if store.open && store.spent < BUDGET {
+            let luck = xxh3_64_with_seed(&store.id.0.to_le_bytes(), burden);
+            takers.insert(*store.rank.insert((burden, luck, at)));
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Decides which groups to repair, split and move.
+//!
+//! Each round starts from the map and the latest reports, counts every plan as done, and gives at most
+//! one order to each group that has none. So a new controller needs no memory, and no two orders aim at
+//! the same gap. Each store has a budget for the moves that it takes part in, which bounds the work that
+//! any event can set off.
+
+mod decide;
+mod fleet;
+
+use std::collections::BTreeMap;
+
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::{Millis, NodeId, ShardId};
+
+use self::decide::Subject;
+use self::fleet::Fleet;
+use crate::atlas::Atlas;
+use crate::controller::Roll;
+use crate::protocol::{Order, ShardReport};
+
+/// Loads are averaged over about this long, so that a burst moves nothing.
+const SMOOTHING: Millis = 15_000;
+/// An order is given up after this long, plus the time to copy the group slowly.
+const PATIENCE: Millis = 30_000;
+const SLOW_BYTES_PER_MS: u64 = 2_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// A copy that its leader has not heard for this long is replaced.
+    pub replace_after: Millis,
+    /// When much of the fleet is down at once, it gets this long to come back.
+    pub outage_grace: Millis,
+    /// A group with data or load is left alone for this long after a change, unless it needs repair.
+    pub rest: Millis,
+    pub split_bytes: u64,
+    /// Requests a second. A shard is split above this if it also carries more than one store's share.
+    pub split_load: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            replace_after: 12_000,
+            outage_grace: 300_000,
+            rest: 10_000,
+            split_bytes: 4 << 30,
+            split_load: 1_000,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Plan {
+    order: Order,
+    /// The members that the order adds.
+    newcomers: Vec<NodeId>,
+    deadline: Millis,
+}
+
+#[derive(Debug)]
+struct Group {
+    report: ShardReport,
+    heard_at: Millis,
+    load: f64,
+    plan: Option<Plan>,
+    rests_until: Millis,
+}
+
+#[derive(Debug)]
+pub(crate) struct Planner {
+    policy: Policy,
+    groups: BTreeMap<ShardId, Group>,
+    outage_since: Option<Millis>,
+    /// How many groups had an order after the last round, or were waiting for their turn.
+    changing: usize,
+}
+
+impl Planner {
+    pub fn new(policy: Policy) -> Self {
+        Self { policy, groups: BTreeMap::new(), outage_since: None, changing: 1 }
+    }
+
+    /// Takes in a report, unless a newer one is known. `is_newborn` says that the map lacks the shard.
+    pub fn hear(&mut self, now: Millis, report: ShardReport, is_newborn: bool) -> bool {
+        let id = report.route.shard;
+        let Some(group) = self.groups.get_mut(&id) else {
+            // Until it has measured its own load, it is taken to have that of the other half.
+            let sibling = self.groups.values().filter(|_| is_newborn && report.spaces > 0);
+            let sibling = sibling.map(|it| (it.report.route.range.first, it.load));
+            let inherited = sibling.filter(|it| it.0 < report.route.range.first).max_by_key(|it| it.0);
+            let load = inherited.map_or(0.0, |(_, load)| load).max(report.load as f64);
+            self.groups.insert(id, Group { report, heard_at: now, load, plan: None, rests_until: 0 });
+            return true;
+        };
+        let (old, new) = (&group.report.route, &report.route);
+        if (old.generation, old.term) > (new.generation, new.term) {
+            return false;
+        }
+        if old.range != new.range {
+            group.load /= 2.0;
+        }
+        let share = ((now - group.heard_at) as f64 / SMOOTHING as f64).min(1.0);
+        group.load += share * (report.load as f64 - group.load);
+        if group.plan.take_if(|plan| plan.order.is_fulfilled(new)).is_some() {
+            group.rests_until = now + self.policy.rest;
+        }
+        (group.report, group.heard_at) = (report, now);
+        true
+    }
+
+    pub fn order_for(&self, group: ShardId) -> Option<&Order> {
+        Some(&self.groups.get(&group)?.plan.as_ref()?.order)
+    }
+
+    pub fn recent_report(&self, now: Millis, roll: &Roll, group: ShardId) -> Option<&ShardReport> {
+        self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)).map(|it| &it.report)
+    }
+
+    pub fn changing(&self) -> usize {
+        self.changing
+    }
+
+    /// One round. Gives the new orders, each with the leader to send it to.
+    pub fn plan(&mut self, now: Millis, atlas: &Atlas, roll: &Roll) -> Vec<(NodeId, ShardId, Order)> {
+        let mut fleet = Fleet::new(now, atlas, roll);
+        if !fleet.is_all_up() && !roll.is_complete(now) {
+            return Vec::new();
+        }
+        self.drop_hopeless_plans(now, &fleet);
+        self.outage_since = fleet.has_outage().then(|| self.outage_since.unwrap_or(now));
+        let sits_out = self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
+        let subjects = self.tally(now, atlas, roll, &mut fleet);
+
+        let (mut orders, mut waiting) = (BTreeMap::new(), 0);
+        for subject in &subjects {
+            orders.extend(subject.repair(&mut fleet, sits_out).map(|order| (subject.id(), order)));
+        }
+        for subject in subjects.iter().filter(|_| !sits_out) {
+            if orders.contains_key(&subject.id()) {
+                continue;
+            }
+            match subject.improvement(&fleet, &self.policy) {
+                Some(order) if subject.may_start(now, &fleet) => {
+                    subject.book(&mut fleet, &order);
+                    orders.insert(subject.id(), order);
+                }
+                wish => waiting += usize::from(wish.is_some()),
+            }
+        }
+        let orders = orders.into_iter().filter_map(|(id, order)| self.adopt(now, id, order)).collect();
+        self.changing = waiting + self.groups.values().filter(|group| group.plan.is_some()).count();
+        orders
+    }
+
+    fn drop_hopeless_plans(&mut self, now: Millis, fleet: &Fleet) {
+        for Group { plan, report, .. } in self.groups.values_mut() {
+            plan.take_if(|plan| {
+                let needed = match &plan.order {
+                    Order::Split(_) => &[][..],
+                    Order::Lead(leader) => std::slice::from_ref(leader),
+                    Order::Place { members, .. } => members,
+                };
+                now >= plan.deadline || needed.iter().any(|it| report.lost.contains(it) || !fleet.is_up(*it))
+            });
+        }
+    }
+
+    /// Puts every group on the fleet's scales, and returns those that are free for an order.
+    fn tally(&self, now: Millis, atlas: &Atlas, roll: &Roll, fleet: &mut Fleet) -> Vec<Subject<'_>> {
+        let mut free = Vec::new();
+        for group in self.groups.values() {
+            let is_control = group.report.route.shard == CONTROL_GROUP;
+            let reports = atlas.node_count() as u64 * 1_000 / roll.interval;
+            let load = if is_control { reports } else { group.load as u64 };
+            let subject = Subject::new(&group.report, load, group.rests_until, fleet);
+            subject.weigh_in(fleet, group.plan.as_ref());
+            if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
+                free.push(subject);
+            }
+        }
+        fleet.close_tally();
+        free
+    }
+
+    fn adopt(&mut self, now: Millis, id: ShardId, order: Order) -> Option<(NodeId, ShardId, Order)> {
+        let Group { report, plan, .. } = self.groups.get_mut(&id)?;
+        tracing::debug!(group = id, ?order, "ordering");
+        let (newcomers, bytes) = match &order {
+            Order::Place { members, .. } => (decide::without(members, &report.route.replicas), report.bytes),
+            Order::Split(_) | Order::Lead(_) => (Vec::new(), 0),
+        };
+        *plan = Some(Plan {
+            order: order.clone(),
+            newcomers,
+            deadline: now + PATIENCE + bytes / SLOW_BYTES_PER_MS,
+        });
+        Some((report.route.leader?, id, order))
+    }
+}

@@ -1,0 +1,77 @@
+use std::collections::BTreeSet;
+
+use crate::model::{Cluster, info};
+
+#[test]
+fn founders_agree_on_shards_that_cover_every_hash_with_copies_on_separate_machines() {
+    let machines = ["a", "a", "b", "b", "c", "c", "d"];
+    let mut cluster = Cluster::with_seeds(&machines);
+    (0..7).for_each(|n| cluster.start(&info(&format!("store-{n}"), machines[n])));
+    cluster.run(500);
+    assert_eq!(cluster.genesis.nodes.len(), 7);
+    let mut next_hash = 0u64;
+    for route in &cluster.genesis.routes {
+        assert_eq!(route.range.first, next_hash);
+        next_hash = route.range.last.wrapping_add(1);
+        let machines: BTreeSet<_> = route.replicas.iter().map(|node| &cluster.infos[node].machine).collect();
+        assert_eq!(machines.len(), 3);
+    }
+    assert_eq!(next_hash, 0);
+}
+
+#[test]
+fn nothing_is_founded_while_a_seed_is_silent() {
+    let mut cluster = Cluster::with_seeds(&["a", "b", "c"]);
+    cluster.start(&info("store-0", "a"));
+    cluster.start(&info("store-1", "b"));
+    cluster.run(10_000);
+    assert!(cluster.members.values().all(|member| member.atlas().version() == 0));
+}
+
+#[test]
+fn a_founder_that_lost_its_disk_joins_and_founds_nothing() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    let founder = info("store-1", "b");
+    cluster.start(&founder);
+    cluster.run(150);
+    assert!(cluster.members[&founder.id()].atlas().version() > 1);
+}
+
+#[test]
+fn a_new_controller_still_knows_a_node_that_has_joined() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    let executor = info("executor-1", "a");
+    cluster.start(&executor);
+    cluster.run(2_000);
+    assert!(cluster.members.values().all(|member| member.atlas().node(executor.id()).is_some()));
+    assert_eq!(cluster.status().under_replicated, 0);
+
+    cluster.kill(executor.id());
+    cluster.kill(cluster.controller().unwrap());
+    cluster.run(5_000);
+    let status = cluster.status();
+    let down = status.nodes.iter().filter(|node| !node.up).map(|node| node.info.name.as_str());
+    assert_eq!(BTreeSet::from_iter(down), ["executor-1", "store-0"].into());
+    assert_eq!(status.under_replicated, status.shards + 1);
+}
+
+#[test]
+fn a_cluster_of_one_copy_refuses_more_stores() {
+    let mut cluster = Cluster::founded(&["a"]);
+    cluster.start(&info("store-9", "b"));
+    cluster.run(1_000);
+    assert!(cluster.stopped[0].contains("takes no more stores"));
+}
+
+#[test]
+fn a_node_gets_the_map_from_whoever_contacts_it_while_the_seeds_are_down() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    let (store, executor) = (info("store-9", "d"), info("executor-1", "d"));
+    cluster.start(&store);
+    cluster.run(2_000);
+    (0..3).for_each(|n| cluster.kill(info(&format!("store-{n}"), "").id()));
+    cluster.start(&executor);
+    cluster.members.get_mut(&executor.id()).unwrap().contacted_by(cluster.now, store.id());
+    cluster.run(200);
+    assert_eq!(cluster.members[&executor.id()].atlas(), cluster.members[&store.id()].atlas());
+}

@@ -1,0 +1,273 @@
+//! A cluster on a perfect network. Its groups elect, copy and split without fail, but take time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_control::{
+    Activity, Atlas, Controller, Foreman, Member, MemberAction, Policy, ShardReport, Step,
+};
+use tidewell_model::cluster::{
+    Answer, CONTROL_GROUP, ClusterMessage, ClusterStatus, MapChange, NodeInfo, Question, Role,
+};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::{HashRange, MemoryTables};
+use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
+
+const TICK: Millis = 50;
+const COPY_TIME: Millis = 500;
+
+/// A machine's zone is the part of its name before a slash.
+pub fn info(name: &str, machine: &str) -> NodeInfo {
+    NodeInfo {
+        name: name.parse().unwrap(),
+        role: if name.starts_with("store") { Role::Store } else { Role::Executor },
+        machine: machine.into(),
+        zone: machine.split_once('/').map(|(zone, _)| zone.into()),
+        address: format!("{name}:1").into(),
+        url: format!("http://{name}:2").into(),
+    }
+}
+
+pub struct Group {
+    pub route: Route,
+    /// With the time at which each will have caught up.
+    pub learners: BTreeMap<NodeId, Millis>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Space {
+    pub load: u64,
+    pub bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub now: Millis,
+    pub infos: BTreeMap<NodeId, NodeInfo>,
+    pub members: BTreeMap<NodeId, Member>,
+    pub groups: BTreeMap<ShardId, Group>,
+    pub spaces: BTreeMap<SpaceHash, Space>,
+    pub stopped: Vec<String>,
+    /// How many copies were added, and how many leaderships passed on.
+    pub copies_added: u64,
+    pub transfers: u64,
+    /// The bytes that each node has sent to members.
+    pub sent: BTreeMap<NodeId, usize>,
+    seeds: Vec<NodeInfo>,
+    foremen: BTreeMap<NodeId, Foreman>,
+    draining: BTreeSet<NodeId>,
+    down_since: BTreeMap<NodeId, Millis>,
+    pub genesis: MapChange,
+    tables: MemoryTables,
+    /// With its term.
+    controller: Option<(u64, Controller)>,
+    answer: Option<Result<Answer, ApiError>>,
+}
+
+impl Cluster {
+    pub fn with_seeds(machines: &[&str]) -> Self {
+        let seeds = machines.iter().enumerate().map(|(n, machine)| info(&format!("store-{n}"), machine));
+        Self { seeds: seeds.collect(), ..Self::default() }
+    }
+
+    pub fn founded(machines: &[&str]) -> Self {
+        let mut cluster = Self::with_seeds(machines);
+        cluster.seeds.clone().iter().for_each(|seed| cluster.start(seed));
+        cluster.run(3_000);
+        cluster
+    }
+
+    /// Always with an empty disk.
+    pub fn start(&mut self, node: &NodeInfo) {
+        let mut member =
+            Member::new(node.clone(), self.seeds.len(), Atlas::default(), node.id().0 ^ self.now);
+        self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
+        self.members.insert(node.id(), member);
+        self.foremen.insert(node.id(), Foreman::default());
+        self.infos.insert(node.id(), node.clone());
+        self.down_since.remove(&node.id());
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.members.remove(&node);
+        self.down_since.insert(node, self.now);
+    }
+
+    pub fn controller(&self) -> Option<NodeId> {
+        self.groups.get(&CONTROL_GROUP)?.route.leader
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = &Route> {
+        self.groups.range(1..).map(|(_, group)| &group.route)
+    }
+
+    pub fn run(&mut self, length: Millis) {
+        for _ in 0..length / TICK {
+            self.now += TICK;
+            self.run_groups();
+            self.with_controller(|controller, now, tables| {
+                if controller.is_due(now) {
+                    controller.plan(now, tables);
+                }
+            });
+            let mut led = BTreeMap::<_, Vec<_>>::new();
+            self.groups
+                .values()
+                .for_each(|it| led.entry(it.route.leader).or_default().push(self.describe(it)));
+            for node in self.members.keys().copied().collect::<Vec<_>>() {
+                self.run_node(node, led.remove(&Some(node)).unwrap_or_default());
+            }
+        }
+    }
+
+    /// Runs until nothing has changed for a while, and says how long the changes took.
+    pub fn settle(&mut self) -> Millis {
+        let (began, mut changed_at) = (self.now, self.now);
+        let mut seen = Vec::new();
+        while self.now < changed_at + 30_000 {
+            assert!(self.now < began + 900_000, "the cluster does not come to rest");
+            self.run(500);
+            let routes: Vec<_> = self.groups.values().map(|group| group.route.clone()).collect();
+            if std::mem::replace(&mut seen, routes) != seen {
+                changed_at = self.now;
+            }
+        }
+        changed_at - began
+    }
+
+    pub fn ask(&mut self, question: Question) -> Result<Answer, ApiError> {
+        let attempt = |number| {
+            let asker = self.controller().unwrap();
+            self.members.get_mut(&asker).unwrap().ask(number, question.clone());
+            self.run(2 * TICK);
+            self.answer.take().filter(|answer| !answer.as_ref().is_err_and(|error| error.code.is_retryable()))
+        };
+        (0..50).find_map(attempt).expect("the controller answers")
+    }
+
+    pub fn status(&mut self) -> ClusterStatus {
+        let Ok(Answer::Status(status)) = self.ask(Question::Status) else { panic!("no status") };
+        status
+    }
+
+    fn run_groups(&mut self) {
+        for Group { route, learners } in self.groups.values_mut() {
+            let is_up = |node: &NodeId| self.members.contains_key(node);
+            learners.retain(|node, ready_at| self.now < *ready_at || !is_up(node));
+            let voters = || route.replicas.iter().copied().filter(|node| !learners.contains_key(node));
+            let has_quorum = 2 * voters().filter(is_up).count() > voters().count();
+            let leader = route.leader.filter(is_up).or(voters().find(is_up)).filter(|_| has_quorum);
+            route.term += u64::from(std::mem::replace(&mut route.leader, leader) != leader);
+        }
+    }
+
+    fn describe(&self, Group { route, learners }: &Group) -> ShardReport {
+        let those = |test: &dyn Fn(&NodeId) -> bool| route.replicas.iter().copied().filter(test).collect();
+        let spaces = self.spaces.range(route.range.first..=route.range.last);
+        let spaces: Vec<_> = spaces.filter(|_| route.shard != CONTROL_GROUP).collect();
+        let load: u64 = spaces.iter().map(|(_, space)| space.load).sum();
+        let below = |at: usize| spaces[..at].iter().map(|(_, space)| space.load).sum::<u64>();
+        let patience = Policy::default().replace_after;
+        ShardReport {
+            caught_up: those(&|node| self.members.contains_key(node) && !learners.contains_key(node)),
+            learners: learners.keys().copied().collect(),
+            lost: those(&|node| self.down_since.get(node).is_some_and(|since| self.now >= since + patience)),
+            has_order: route.leader.is_some_and(|leader| self.foremen[&leader].has_order(route.shard)),
+            bytes: spaces.iter().map(|(_, space)| space.bytes).sum(),
+            spaces: spaces.len() as u64,
+            load,
+            split_at: (1..spaces.len())
+                .min_by_key(|&at| below(at).abs_diff(load / 2))
+                .map(|at| *spaces[at].0),
+            route: route.clone(),
+        }
+    }
+
+    fn run_node(&mut self, node: NodeId, led: Vec<ShardReport>) {
+        let state = |group| led.iter().find(|report| report.route.shard == group).cloned();
+        let steps = self.foremen.get_mut(&node).unwrap().steps(self.now, state);
+        let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
+        member.tick(self.now, || Activity { led, stopping, ..Activity::default() });
+        member.take_actions().into_iter().for_each(|action| self.act(node, action));
+        steps.into_iter().for_each(|(group, step)| self.take_step(node, group, step));
+    }
+
+    fn take_step(&mut self, leader: NodeId, id: ShardId, step: Step) {
+        let Group { route, learners } = self.groups.get_mut(&id).unwrap();
+        route.generation += 1;
+        match step {
+            Step::Add(node) => {
+                self.copies_added += 1;
+                route.replicas.push(node);
+                learners.insert(node, self.now + COPY_TIME);
+            }
+            Step::Remove(node) => {
+                route.replicas.retain(|&member| member != node);
+                learners.remove(&node);
+                assert!(route.replicas.len() >= 3);
+            }
+            Step::Split { at, new_shard } => {
+                let range = HashRange { first: at, last: std::mem::replace(&mut route.range.last, at - 1) };
+                let child = Group {
+                    route: Route { shard: new_shard, range, ..route.clone() },
+                    learners: learners.clone(),
+                };
+                assert!(self.groups.insert(new_shard, child).is_none(), "an id was used again");
+            }
+            Step::Transfer(to, order) => {
+                self.transfers += 1;
+                (route.leader, route.term) = (Some(to), route.term + 1);
+                self.foremen.get_mut(&leader).unwrap().passed_on(id);
+                self.send(leader, to, *order);
+            }
+        }
+    }
+
+    fn act(&mut self, node: NodeId, action: MemberAction) {
+        match action {
+            MemberAction::Send(to, message) => self.send(node, to, message),
+            MemberAction::Map(change) if change.is_genesis && self.groups.is_empty() => {
+                let replicas = change.control.clone().unwrap();
+                let control = Route { shard: CONTROL_GROUP, replicas, ..change.routes[0].clone() };
+                for route in change.routes.iter().cloned().chain([control]) {
+                    self.groups.insert(route.shard, Group { route, learners: BTreeMap::new() });
+                }
+                self.genesis = change;
+            }
+            MemberAction::Map(change) if change.is_genesis => assert_eq!(change, self.genesis),
+            MemberAction::Stop(reason) => self.stopped.push(reason),
+            MemberAction::Answer { answer, .. } => self.answer = Some(answer),
+            MemberAction::Drain => drop(self.draining.insert(node)),
+            MemberAction::Retired => self.kill(node),
+            MemberAction::Map(_) | MemberAction::Meet(_) | MemberAction::Save => {}
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let (Message::Cluster(message), Some(member)) = (message, self.members.get_mut(&to)) else { return };
+        match message {
+            ClusterMessage::ToMember(bytes) => {
+                *self.sent.entry(from).or_default() += bytes.len();
+                member.receive(self.now, from, &bytes);
+            }
+            ClusterMessage::ToForeman(bytes) => self.foremen.get_mut(&to).unwrap().receive(self.now, &bytes),
+            ClusterMessage::ToController(bytes) if self.controller() == Some(to) => {
+                self.with_controller(|controller, now, tables| controller.receive(now, tables, from, &bytes));
+            }
+            ClusterMessage::ToController(_) => {
+                self.send(to, from, tidewell_control::redirect(self.controller()))
+            }
+        }
+    }
+
+    fn with_controller(&mut self, work: impl FnOnce(&mut Controller, Millis, &mut MemoryTables)) {
+        let Some(leader) = self.controller() else { return };
+        let term = self.groups[&CONTROL_GROUP].route.term + 1;
+        self.controller.take_if(|(opened_in, _)| *opened_in != term);
+        let open = || Controller::open(self.now, &mut self.tables, term, &self.genesis, Policy::default());
+        let mut controller = self.controller.take().map_or_else(open, |(_, it)| Ok(it)).unwrap();
+        work(&mut controller, self.now, &mut self.tables);
+        let outgoing = controller.take_outgoing();
+        self.controller = Some((term, controller));
+        outgoing.into_iter().for_each(|(to, message)| self.send(leader, to, message));
+    }
+}

@@ -1,0 +1,190 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::cluster::{Answer, CONTROL_GROUP, NodeInfo, Question};
+use tidewell_model::{ErrorCode, NodeId};
+
+use crate::model::{Cluster, Space, info};
+
+fn store(number: usize) -> NodeInfo {
+    info(&format!("store-{number}"), &format!("machine-{number}"))
+}
+
+fn grown_to(stores: usize) -> Cluster {
+    let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
+    (3..stores).for_each(|number| cluster.start(&store(number)));
+    cluster.settle();
+    cluster
+}
+
+fn fill(cluster: &mut Cluster, count: u64, space: Space) {
+    cluster.spaces.extend((0..count).map(|n| (u64::MAX / count * n + 1, space)));
+}
+
+/// The least and the most that a running store has of something.
+fn spread(cluster: &Cluster, shares: impl Iterator<Item = (NodeId, u64)>) -> (u64, u64) {
+    let stores = cluster.members.keys().filter(|node| cluster.infos[node].name.starts_with("store"));
+    let mut sums: BTreeMap<_, _> = stores.map(|&node| (node, 0)).collect();
+    shares.for_each(|(node, share)| *sums.get_mut(&node).expect("only running stores have any") += share);
+    (*sums.values().min().unwrap(), *sums.values().max().unwrap())
+}
+
+fn copies(cluster: &Cluster) -> (u64, u64) {
+    spread(cluster, cluster.shards().flat_map(|route| route.replicas.iter().map(|&node| (node, 1))))
+}
+
+fn leaders(cluster: &Cluster) -> (u64, u64) {
+    spread(cluster, cluster.shards().map(|route| (route.leader.unwrap(), 1)))
+}
+
+fn assert_whole(cluster: &mut Cluster) {
+    for route in cluster.shards() {
+        let machines: BTreeSet<_> = route.replicas.iter().map(|node| &cluster.infos[node].machine).collect();
+        assert_eq!((route.replicas.len(), machines.len()), (3, 3));
+    }
+    let status = cluster.status();
+    assert_eq!((status.under_replicated, status.changing), (0, 0));
+}
+
+#[test]
+fn hundreds_of_nodes_that_start_at_once_get_even_shares_in_a_few_rounds() {
+    let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
+    for number in 3..200 {
+        cluster.start(&info(&format!("store-{number}"), &format!("machine-{}", number % 100)));
+        cluster.start(&info(&format!("executor-{number}"), &format!("machine-{}", number % 100)));
+    }
+    assert!(cluster.settle() < 30_000);
+    assert_whole(&mut cluster);
+    assert_eq!(cluster.shards().count(), 384);
+    assert!(
+        copies(&cluster).1 <= 7 && leaders(&cluster).1 <= 3,
+        "{:?}",
+        (copies(&cluster), leaders(&cluster))
+    );
+    assert!(cluster.copies_added < 2 * 3 * 384, "{}", cluster.copies_added);
+    assert_eq!(cluster.groups[&CONTROL_GROUP].route.replicas.len(), 5);
+
+    let atlas = cluster.members[&store(0).id()].atlas();
+    assert!(cluster.members.values().all(|member| member.atlas() == atlas));
+    let most_maps_sent = cluster.sent.values().max().unwrap() / atlas.to_bytes().len();
+    assert!(most_maps_sent < cluster.members.len() / 4, "one node sent {most_maps_sent} maps' worth");
+}
+
+#[test]
+fn a_dead_store_is_replaced_within_twenty_seconds_even_if_it_was_the_controller() {
+    let mut cluster = grown_to(5);
+    let (dead, added) = (cluster.controller().unwrap(), cluster.copies_added);
+    cluster.kill(dead);
+    cluster.run(10_000);
+    assert_eq!(cluster.copies_added, added);
+    cluster.run(10_000);
+    assert!(cluster.groups.values().all(|group| !group.route.replicas.contains(&dead)));
+    cluster.settle();
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_store_sends_or_takes_only_two_large_shards_at_a_time() {
+    let mut cluster = grown_to(12);
+    fill(&mut cluster, 240, Space { load: 0, bytes: 100 << 20 });
+    cluster.run(1_000);
+    (0..9).for_each(|number| drop(cluster.ask(Question::Retire(store(number).name)).unwrap()));
+    while cluster.members.len() > 3 {
+        assert!(cluster.now < 900_000);
+        cluster.run(50);
+        let taking =
+            cluster.groups.range(1..).flat_map(|(_, group)| group.learners.keys().map(|&node| (node, 1)));
+        assert!(spread(&cluster, taking).1 <= 2);
+    }
+    cluster.settle();
+    assert_whole(&mut cluster);
+    assert_eq!(cluster.status().nodes.len(), 3);
+}
+
+#[test]
+fn a_zone_that_drops_out_for_a_minute_sets_off_no_copying() {
+    let mut cluster = Cluster::founded(&["0/0", "1/1", "2/2"]);
+    let node = |number: usize| info(&format!("store-{number}"), &format!("{}/{number}", number % 3));
+    (3..12).for_each(|number| cluster.start(&node(number)));
+    cluster.settle();
+    for route in cluster.shards() {
+        assert_eq!(BTreeSet::from_iter(route.replicas.iter().map(|it| &cluster.infos[it].zone)).len(), 3);
+    }
+    let (added, even) = (cluster.copies_added, leaders(&cluster));
+    (0..12).step_by(3).for_each(|number| cluster.kill(node(number).id()));
+    cluster.run(60_000);
+    (0..12).step_by(3).for_each(|number| cluster.start(&node(number)));
+    cluster.settle();
+    assert_eq!(cluster.copies_added, added);
+    assert!(leaders(&cluster).1 <= even.1 + 1 && leaders(&cluster).0 > 0);
+
+    (0..12).step_by(3).for_each(|number| cluster.kill(node(number).id()));
+    cluster.run(330_000);
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn leaders_are_even_again_after_a_restart() {
+    let mut cluster = grown_to(3);
+    cluster.kill(store(1).id());
+    cluster.run(3_000);
+    cluster.start(&store(1));
+    cluster.settle();
+    assert_eq!((leaders(&cluster), cluster.shards().count()), ((2, 2), 6));
+}
+
+#[test]
+fn a_hot_space_gets_a_shard_and_a_leader_to_itself_and_then_nothing_moves() {
+    let mut cluster = grown_to(6);
+    fill(&mut cluster, 120, Space { load: 20, bytes: 0 });
+    let hot = u64::MAX / 120 * 35 + 1;
+    cluster.spaces.insert(hot, Space { load: 10_000, bytes: 0 });
+    cluster.settle();
+    let home = cluster.shards().find(|route| route.range.contains(hot)).unwrap().clone();
+    assert_eq!(cluster.spaces.range(home.range.first..=home.range.last).count(), 1);
+    assert_eq!(cluster.shards().filter(|route| route.leader == home.leader).count(), 1);
+
+    let before = (cluster.copies_added, cluster.transfers);
+    for round in 0..100 {
+        cluster
+            .spaces
+            .values_mut()
+            .zip(round..)
+            .for_each(|(space, n)| space.load = space.load.max(20) / 20 * 20 + n % 9);
+        cluster.run(3_000);
+    }
+    assert_eq!((cluster.copies_added, cluster.transfers), before);
+}
+
+#[test]
+fn a_large_shard_splits_unless_it_is_one_space() {
+    let mut cluster = grown_to(3);
+    cluster.spaces.extend((1..=4).map(|n| (n << 58, Space { load: 0, bytes: 5 << 30 })));
+    cluster.settle();
+    assert!(cluster.shards().all(|it| cluster.spaces.range(it.range.first..=it.range.last).count() <= 1));
+    assert!(cluster.shards().count() < 16);
+}
+
+#[test]
+fn a_node_is_retired_only_if_the_cluster_can_do_without_it() {
+    let mut cluster = grown_to(3);
+    let executors = [info("executor-1", "a"), info("executor-2", "a")];
+    executors.iter().for_each(|executor| cluster.start(executor));
+    cluster.kill(store(2).id());
+    cluster.run(3_000);
+    let mut retire =
+        |name: &str| cluster.ask(Question::Retire(name.parse().unwrap())).map_err(|error| error.code);
+    assert_eq!(retire("store-2"), Err(ErrorCode::NodeNeeded));
+    assert_eq!(retire("store-7"), Err(ErrorCode::NotFound));
+    assert_eq!(retire("executor-1"), Ok(Answer::Draining));
+    assert_eq!(retire("executor-2"), Err(ErrorCode::NodeNeeded));
+
+    cluster.start(&store(3));
+    cluster.run(1_000);
+    assert_eq!(cluster.ask(Question::Retire(store(2).name)), Ok(Answer::Draining));
+    cluster.settle();
+    assert_eq!(cluster.ask(Question::Retire(store(2).name)), Ok(Answer::Retired));
+    cluster.start(&store(2));
+    cluster.run(1_000);
+    assert_eq!((cluster.members.len(), cluster.status().nodes.len()), (4, 4));
+    assert_whole(&mut cluster);
+}

@@ -1,0 +1,145 @@
+//! A store's part in placement: the controller, if it leads the control group, and the foreman that
+//! carries out orders on the groups that it leads.
+
+use tidewell_control::{Controller, Foreman, Policy, ShardReport, Step};
+use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
+use tidewell_model::routing::{Route, Router};
+use tidewell_model::storage::{HashRange, Txn};
+use tidewell_model::{Message, Millis, NodeId, SpaceHash};
+use tidewell_replica::{CopyStatus, Engine, Replicas};
+use tidewell_store::Action;
+
+type Groups<E> = Replicas<E, Action>;
+
+pub(super) struct Steering {
+    me: NodeId,
+    policy: Policy,
+    controller: Option<Controller>,
+    foreman: Foreman,
+    /// `None` until this process has a map. Empty unless that was a new cluster's first.
+    genesis: Option<MapChange>,
+    router: Router,
+    pub outgoing: Vec<(NodeId, Message)>,
+}
+
+impl Steering {
+    pub fn new(me: NodeId, policy: Policy) -> Self {
+        let (controller, foreman, genesis, router, outgoing) = Default::default();
+        Self { me, policy, controller, foreman, genesis, router, outgoing }
+    }
+
+    pub fn has_map(&self) -> bool {
+        self.genesis.is_some()
+    }
+
+    pub fn on_map<E: Engine>(&mut self, groups: &mut Groups<E>, change: &MapChange) {
+        self.genesis = Some(if change.is_genesis { change.clone() } else { MapChange::default() });
+        if change.is_genesis {
+            let shards = change.routes.iter().map(|route| (route.shard, route.range, &route.replicas));
+            let control = change.control.iter().map(|members| (CONTROL_GROUP, HashRange::ALL, members));
+            for (group, range, members) in shards.chain(control).filter(|it| it.2.contains(&self.me)) {
+                groups.found(group, range, members);
+            }
+        }
+        for route in &change.routes {
+            groups.note_route(route);
+            self.router.learn(route);
+        }
+    }
+
+    /// Where the map puts a hash.
+    pub fn route_of(&self, hash: SpaceHash) -> Option<Route> {
+        self.router.route(hash).cloned()
+    }
+
+    /// Leadership of the control group has begun or ended.
+    pub fn close_controller(&mut self) {
+        self.controller = None;
+    }
+
+    pub fn pass_to_controller<E: Engine>(
+        &mut self,
+        groups: &mut Groups<E>,
+        now: Millis,
+        from: NodeId,
+        bytes: &[u8],
+    ) {
+        if !self.with_controller(groups, now, |controller, txn| controller.receive(now, txn, from, bytes)) {
+            let leader = groups.route(CONTROL_GROUP).and_then(|route| route.leader);
+            self.outgoing.push((from, tidewell_control::redirect(leader)));
+        }
+    }
+
+    pub fn pass_to_foreman(&mut self, now: Millis, bytes: &[u8]) {
+        self.foreman.receive(now, bytes);
+    }
+
+    pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
+        if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
+            self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
+        }
+        let led = |group| describe(groups.route(group)?, &groups.copies(group), &self.policy);
+        for (group, step) in self.foreman.steps(now, led) {
+            let begun = match step {
+                Step::Add(node) => groups.add_copy(group, node),
+                Step::Remove(node) => groups.remove_copy(group, node),
+                Step::Split { at, new_shard } => groups.split(group, at, new_shard),
+                Step::Transfer(to, order) => groups.transfer(group, to).inspect(|()| {
+                    self.foreman.passed_on(group);
+                    self.outgoing.push((to, *order));
+                }),
+            };
+            if let Err(refusal) = begun {
+                tracing::trace!(group, %refusal, "an order has to wait");
+            }
+        }
+    }
+
+    /// What the controller is to know of a group's members, if this node leads it.
+    pub fn report(&self, route: Route, copies: &[CopyStatus]) -> Option<ShardReport> {
+        let has_order = self.foreman.has_order(route.shard);
+        describe(route, copies, &self.policy).map(|report| ShardReport { has_order, ..report })
+    }
+
+    /// Says whether this node is the controller.
+    fn with_controller<E: Engine>(
+        &mut self,
+        groups: &mut Groups<E>,
+        now: Millis,
+        work: impl FnOnce(&mut Controller, &mut dyn Txn),
+    ) -> bool {
+        let (Some(mut leader), Some(genesis)) = (groups.leader(CONTROL_GROUP), &self.genesis) else {
+            return false;
+        };
+        let term = leader.term();
+        let controller = match &mut self.controller {
+            Some(controller) => controller,
+            None => match Controller::open(now, &mut leader, term, genesis, self.policy) {
+                Ok(controller) => self.controller.insert(controller),
+                Err(error) => {
+                    tracing::error!("cannot read the cluster's map: {error}");
+                    groups.report_corrupt(CONTROL_GROUP);
+                    return false;
+                }
+            },
+        };
+        work(controller, &mut leader);
+        controller
+            .take_outgoing()
+            .into_iter()
+            .for_each(|(to, message)| leader.hold(Action::Send(to, message)));
+        true
+    }
+}
+
+/// Only a leader knows its group's copies.
+fn describe(route: Route, copies: &[CopyStatus], policy: &Policy) -> Option<ShardReport> {
+    let those =
+        |test: &dyn Fn(&CopyStatus) -> bool| copies.iter().filter(|it| test(it)).map(|it| it.node).collect();
+    (!copies.is_empty()).then(|| ShardReport {
+        caught_up: those(&|copy| copy.voter && copy.caught_up),
+        learners: those(&|copy| !copy.voter),
+        lost: those(&|copy| copy.silent_ms >= policy.replace_after),
+        ..ShardReport::new(route)
+    })
+}
