@@ -1,2 +1,11 @@
+export * from "./client.js";
 export type * from "./context.js";
+export * from "./errors.js";
+export { parse, stringify } from "./json.js";
+export type { WebSocketClass } from "./live.js";
 export * from "./program.js";
+export type * from "./remote.js";
+export type { Doc, Snapshot } from "./snapshot.js";
+export type { TokenSource } from "./tokens.js";
+export type { CallOptions, WriteOptions } from "./transport.js";
+export type { Selection, WatchOptions } from "./watch.js";

@@ -1,0 +1,7 @@
+import { AuthError, ConflictError, RequestError } from "./errors.js";
+
+/** The error for a node's answer with that status. A proxy's answer may have no such body. */
+export function refusal(status: number, error?: { code: string; message: string }): RequestError {
+  const Kind = status === 401 || status === 403 ? AuthError : status === 412 ? ConflictError : RequestError;
+  return new Kind(status, error ?? { code: "bad_response", message: `HTTP ${status}, not from tidewell` });
+}

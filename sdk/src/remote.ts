@@ -1,0 +1,92 @@
+// A program as a client sees it. Its types come from `typeof` the module's default export.
+import type { Untyped } from "./context.js";
+import type { Definition } from "./program.js";
+import type { Snapshot } from "./snapshot.js";
+import type { CallOptions, WriteOptions } from "./transport.js";
+import type { WatchOptions } from "./watch.js";
+
+/** What is left of a type after its way through JSON. */
+export type AsJson<Value> = unknown extends Value
+  ? Value
+  : Value extends { toJSON(): infer Converted }
+    ? AsJson<Converted>
+    : Value extends bigint
+      ? bigint | number
+      : Value extends string | number | boolean
+        ? Value
+        : Value extends object
+          ? { [Key in keyof Value]: AsJson<Value[Key]> }
+          : Value;
+
+type Section<Program, Name extends keyof Definition> = Name extends keyof Program
+  ? NonNullable<Program[Name]>
+  : Record<never, never>;
+
+type Returned<Function> = Function extends (...parameters: never) => infer Value
+  ? unknown extends Value
+    ? Untyped
+    : OrNull<AsJson<Awaited<Value>>>
+  : never;
+
+// biome-ignore lint/suspicious/noConfusingVoidType: it is what a handler without a result returns
+type OrNull<Value> = Value extends undefined | void ? null : Value;
+
+/** The streams that a client may post to. */
+export type Stream<Program> = Exclude<keyof Section<Program, "on"> & string, `_${string}`>;
+
+export type Result<Program, Name extends Stream<Program>> = Returned<Section<Program, "on">[Name]>;
+
+export type DerivedName<Program> = keyof Section<Program, "derive"> & string;
+
+export type Derived<Program, Name extends DerivedName<Program>> = Returned<Section<Program, "derive">[Name]>;
+
+/** A handler that takes no payload, or an optional one, may be given none. */
+type Arguments<Handler> = Handler extends (ctx: never, ...payload: infer Rest) => unknown
+  ? Rest extends []
+    ? [payload?: null, options?: WriteOptions]
+    : undefined extends Rest[0]
+      ? [payload?: Rest[0], options?: WriteOptions]
+      : [payload: Rest[0], options?: WriteOptions]
+  : never;
+
+/** An event that is durable, and runs exactly once. */
+export interface Accepted<Value = Untyped> {
+  readonly id: string;
+  /** Its place in the space's order. */
+  readonly seq: number;
+  readonly key: string;
+  /** Waits for the handler's result. */
+  result(options?: CallOptions): Promise<Value>;
+}
+
+export interface RemoteProgram<Program = Definition> {
+  readonly name: string;
+
+  /** Posts an event, and waits for the handler's result. */
+  call<Name extends Stream<Program>>(
+    stream: Name,
+    ...rest: Arguments<Section<Program, "on">[Name]>
+  ): Promise<Result<Program, Name>>;
+
+  /** Posts an event, and returns once it is accepted. */
+  post<Name extends Stream<Program>>(
+    stream: Name,
+    ...rest: Arguments<Section<Program, "on">[Name]>
+  ): Promise<Accepted<Result<Program, Name>>>;
+
+  /** The current value of one of its derived values. */
+  get<Name extends DerivedName<Program>>(name: Name, options?: CallOptions): Promise<Derived<Program, Name>>;
+
+  /** Follows one of its derived values. `onError` also hears of each error that the value holds. */
+  watch<Name extends DerivedName<Program>>(
+    name: Name,
+    listener: (value: Derived<Program, Name>) => void,
+    options?: WatchOptions,
+  ): () => void;
+
+  /** The id of one of its derived values, to read or watch together with others. */
+  id(name: DerivedName<Program>): string;
+
+  /** That value in a snapshot that includes its id. */
+  from<Name extends DerivedName<Program>>(snapshot: Snapshot, name: Name): Derived<Program, Name>;
+}

@@ -1,0 +1,38 @@
+// For an application's own server. The signing key must never reach a browser.
+import { SignJWT } from "jose";
+
+export type Right =
+  | "read"
+  | "write"
+  | "post"
+  | "deploy"
+  | "operate"
+  | `${"read" | "write" | "post"}:${string}`;
+
+export interface Grant {
+  /** What `tidewell token --signing-key` prints. */
+  signingKey: string;
+  space: string;
+  /** Handlers see it as `ctx.event.source.user`. */
+  user: string;
+  /** A prefix is plain text, so end it with a separator: `read:inbox/7/`. */
+  can: readonly Right[];
+  /** A token cannot be revoked, so the default is 15 minutes. */
+  expiresInSeconds?: number;
+}
+
+/** Signs a token for one user in one space. */
+export async function signToken({ signingKey, space, user, can, expiresInSeconds = 900 }: Grant): Promise<string> {
+  const key = signingKey?.trim();
+  if (!/^[0-9a-f]{64}$/.test(key)) {
+    throw new TypeError("`signingKey` must be what `tidewell token --signing-key` prints");
+  }
+  if (!space || !user || !Array.isArray(can)) {
+    throw new TypeError("a token needs a `space`, a `user` and an array `can` of rights");
+  }
+  return new SignJWT({ space, can })
+    .setProtectedHeader({ alg: "HS256" })
+    .setSubject(user)
+    .setExpirationTime(Date.now() / 1000 + expiresInSeconds)
+    .sign(new TextEncoder().encode(key));
+}

@@ -1,0 +1,48 @@
+import { decodeJwt } from "jose";
+
+/** A token, or a function that gets a fresh one, which is called again before that expires. */
+export type TokenSource = string | (() => string | Promise<string>);
+
+const RENEW_AFTER_SHARE_OF_LIFE = 0.75;
+const SHORTEST_USE_MS = 500;
+/** A call of the source that takes longer is no longer shared with new callers. */
+const SOURCE_PATIENCE_MS = 10_000;
+
+export interface Token {
+  text: string;
+  renewAt: number;
+}
+
+/** Keeps the current token. Callers that need a new one at the same time share one renewal. */
+export class Tokens {
+  #current: { token: Promise<Token>; renewAt: number; text?: string } | undefined;
+
+  constructor(private readonly source: TokenSource) {}
+
+  get(): Promise<Token> {
+    const { source } = this;
+    if (typeof source === "string") return Promise.resolve({ text: source.trim(), renewAt: Infinity });
+    if (this.#current && Date.now() < this.#current.renewAt) return this.#current.token;
+    const current = { token: obtain(source), renewAt: Date.now() + SOURCE_PATIENCE_MS };
+    current.token.then(
+      (token) => Object.assign(current, token),
+      () => Object.assign(current, { renewAt: 0 }),
+    );
+    this.#current = current;
+    return current.token;
+  }
+
+  /** Forgets a token that a node has refused. Says whether another can be had. */
+  discard(text: string): boolean {
+    if (this.#current?.text === text) this.#current = undefined;
+    return typeof this.source !== "string";
+  }
+}
+
+async function obtain(source: () => string | Promise<string>): Promise<Token> {
+  const text = (await source()).trim();
+  const lifeMs = (decodeJwt(text).exp ?? 0) * 1000 - Date.now();
+  // A fresh token that looks expired means that this clock is wrong, so the nodes must say when.
+  const useMs = lifeMs > 0 ? Math.max(lifeMs * RENEW_AFTER_SHARE_OF_LIFE, SHORTEST_USE_MS) : Infinity;
+  return { text, renewAt: Date.now() + useMs };
+}

@@ -1,0 +1,66 @@
+import { type Doc, type Snapshot, snapshotAt } from "./snapshot.js";
+
+export interface Selection {
+  ids?: readonly string[];
+  prefixes?: readonly string[];
+}
+
+export interface WatchOptions {
+  /** The watch has ended for good. Without this, the error is an unhandled rejection. */
+  onError?(error: Error): void;
+  /** `true` once it is current, and `false`, with the cause, each time that it has to start anew. */
+  onStatus?(live: boolean, cause?: unknown): void;
+}
+
+export interface Update {
+  seq: number;
+  reset: boolean;
+  docs: Doc[];
+}
+
+/** What one watcher has been shown, across connections. */
+export class Watch {
+  #shown: Snapshot | undefined;
+  #isLive = false;
+
+  constructor(
+    readonly selection: Selection,
+    private readonly listener: (snapshot: Snapshot) => void,
+    private readonly options: WatchOptions,
+  ) {}
+
+  isAheadOf({ seq }: Update): boolean {
+    return this.#shown !== undefined && seq < this.#shown.seq;
+  }
+
+  show({ seq, reset, docs }: Update): void {
+    const isNew = seq !== this.#shown?.seq;
+    this.#shown = snapshotAt(seq, docs, reset ? undefined : this.#shown);
+    const shown = this.#shown;
+    const wasLive = this.#isLive;
+    this.#isLive = true;
+    if (isNew) shielded(() => this.listener(shown));
+    if (!wasLive) shielded(() => this.options.onStatus?.(true));
+  }
+
+  interrupt(cause: unknown): void {
+    this.#isLive = false;
+    shielded(() => this.options.onStatus?.(false, cause));
+  }
+
+  fail(error: Error): void {
+    shielded(() => {
+      if (!this.options.onError) throw error;
+      this.options.onError(error);
+    });
+  }
+}
+
+/** What an application's callback throws is reported as unhandled, and disturbs no other watch. */
+function shielded(callback: () => void): void {
+  try {
+    callback();
+  } catch (error) {
+    void Promise.reject(error);
+  }
+}
