@@ -88,6 +88,8 @@ pub async fn read(
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     #[tokio::test]
@@ -101,6 +103,27 @@ mod tests {
         for expected in [Some([vec![1; 10], vec![2; FULL_BYTES]].concat()), Some(vec![4; 5]), None] {
             assert_eq!(read(&mut wire, 2 * FULL_BYTES, || ()).await.unwrap(), expected);
         }
+    }
+
+    /// Whatever arrives, in pieces of whatever size, the frames that are read are exactly its start.
+    #[test]
+    fn fuzz_frames() {
+        const MAX_BYTES: usize = 1_000;
+        bolero::check!().for_each(|input| {
+            let Some((&cut, bytes)) = input.split_first() else { return };
+            let (first, second) = bytes.split_at(bytes.len().min(cut.into()));
+            let (mut wire, mut again) = (AsyncReadExt::chain(first, second), Vec::new());
+            loop {
+                match read(&mut wire, MAX_BYTES, || ()).now_or_never().expect("memory never blocks") {
+                    Ok(Some(contents)) => {
+                        assert!(contents.len() <= MAX_BYTES);
+                        again.extend((contents.len() as u32).to_le_bytes().into_iter().chain(contents));
+                    }
+                    Ok(None) => return assert_eq!(again, bytes),
+                    Err(_) => return assert!(bytes.starts_with(&again) && again.len() < bytes.len()),
+                }
+            }
+        });
     }
 
     #[tokio::test]

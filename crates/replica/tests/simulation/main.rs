@@ -6,6 +6,7 @@
 mod changes;
 mod chaos;
 mod cluster;
+mod fuzz;
 mod history;
 mod recovery;
 mod serving;

@@ -5,6 +5,7 @@ mod documents;
 mod effects;
 mod events;
 mod format;
+mod fuzz;
 mod http;
 mod leases;
 mod loads;
