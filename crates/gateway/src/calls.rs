@@ -6,13 +6,14 @@
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
 use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId};
@@ -22,6 +23,8 @@ use crate::{Backend, FIRST_LANE};
 
 /// How long a request is tried before the client gets 503.
 pub const PATIENCE: Millis = 5_000;
+/// Before the store is asked again who holds the lease.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const MAX_LANES: usize = 8;
 /// How often the calls of clients that have left are dropped, with the payloads that they hold.
 const SWEEP_TICKS: u32 = 10;
@@ -62,6 +65,29 @@ impl Calls {
         request: Request,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         self.call(Call::Space(space.clone(), request), self.deadline())
+    }
+
+    /// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
+    /// that does not answer may have lost the lease, so the store is asked anew.
+    pub async fn select(&self, space: &Name, selection: Selection) -> Result<Docs, ApiError> {
+        let deadline = self.deadline();
+        loop {
+            let read = Call::Space(space.clone(), Request::Read(selection.clone()));
+            let answer = match self.call(read, deadline).await? {
+                Response::AskExecutor(holder) => {
+                    self.call(Call::Query(space.clone(), holder, selection.clone()), deadline).await
+                }
+                response => Ok(response),
+            };
+            match answer {
+                Ok(Response::Docs(docs)) => return Ok(docs),
+                Ok(_) => return Err(wrong_response()),
+                Err(error) if error.code == ErrorCode::Unavailable && !self.is_past(deadline) => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Starts a call at once.

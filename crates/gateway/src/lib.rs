@@ -1,8 +1,9 @@
 //! The HTTP API and its tokens.
 //!
 //! `http` reads requests and writes replies, `auth` says what a token may do, `api` has one file for
-//! each kind of resource, and `calls` carries their requests to the cluster. The gateway keeps no
-//! state that matters: any node may answer any request, and any retry of it.
+//! each kind of resource, and `calls` carries their requests to the cluster. `live` keeps watches,
+//! and `socket` is the WebSocket. The gateway keeps no state that matters:
+//! any node may answer any request, and any retry of it.
 
 mod api;
 mod auth;
@@ -10,22 +11,26 @@ mod backend;
 mod calls;
 mod compiler;
 mod http;
+mod live;
 mod metrics;
+mod socket;
 
 use std::sync::Arc;
 
-use futures_util::future::join;
+use futures_util::future::join3;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
+use tidewell_model::watch::Push;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
+pub use http::AllowedOrigin;
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].
 pub const FIRST_LANE: u16 = 0x8000;
@@ -35,6 +40,7 @@ pub struct Config {
     pub boot: BootId,
     pub token_key: TokenKey,
     pub allow_faults: bool,
+    pub allowed_origins: Vec<AllowedOrigin>,
 }
 
 pub struct Gateway {
@@ -45,37 +51,46 @@ pub struct Gateway {
     memory: http::BodyMemory,
     compiler: compiler::Compiler,
     metrics: metrics::Metrics,
+    origins: http::Origins,
+    watches: Arc<live::Watches>,
 }
 
 impl Gateway {
     /// `/metrics` shows what is in `registry`, and the gateway's own.
     pub fn new(config: Config, backend: Arc<dyn Backend>, registry: Registry) -> Arc<Self> {
+        let watches = Arc::<live::Watches>::default();
         Arc::new(Self {
             allow_faults: config.allow_faults,
             tokens: auth::Verifier::new(config.token_key),
             calls: calls::Calls::new(config.boot, backend.clone()),
             memory: http::BodyMemory::default(),
             compiler: compiler::Compiler::new(),
-            metrics: metrics::Metrics::new(registry),
+            metrics: metrics::Metrics::new(registry, watches.clone()),
+            origins: http::Origins(config.allowed_origins),
+            watches,
             backend,
         })
     }
 
     /// Serves the API for as long as it is polled.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        tokio::join!(self.calls.keep_time(), http::accept(self.clone(), listener));
+        tokio::join!(self.calls.keep_time(), live::keep_up(&self), http::accept(self.clone(), listener));
     }
 
     /// Like [`Gateway::serve`], for connections that are no sockets.
     pub async fn serve_streams(self: Arc<Self>, streams: impl Stream<Item: AsyncRead + AsyncWrite + Unpin>) {
         let conversations =
             streams.for_each_concurrent(None, |stream| http::converse(&self, stream).map(drop));
-        join(self.calls.keep_time(), conversations).await;
+        join3(self.calls.keep_time(), live::keep_up(&self), conversations).await;
     }
 
-    /// Like the two below, it may be called on any thread, also from within [`Backend::send`].
+    /// Like the three below, it may be called on any thread, also from within [`Backend::send`].
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
         self.calls.on_reply(id, result);
+    }
+
+    pub fn on_push(&self, from: NodeId, push: Push) {
+        self.watches.on_push(from, push);
     }
 
     pub fn learn(&self, route: &Route) {
@@ -85,5 +100,6 @@ impl Gateway {
     /// The link to a node broke.
     pub fn on_unreachable(&self, node: NodeId) {
         self.calls.on_unreachable(node);
+        self.watches.on_unreachable(node);
     }
 }

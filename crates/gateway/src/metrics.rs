@@ -1,14 +1,19 @@
 //! Counts and latencies of requests. Labels come from fixed sets, never from a request's text.
 
+use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use prometheus_client::encoding::{EncodeLabelSet, text};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric, text};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
+
+use crate::live::Watches;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct ByRoute {
@@ -26,10 +31,40 @@ pub struct Metrics {
     requests: Family<ByStatus, Counter>,
     durations: Family<ByRoute, Histogram>,
     pub connections: Gauge,
+    updates: Counter,
+    resets: Counter,
+}
+
+struct WatchMetrics(Arc<Watches>);
+
+impl fmt::Debug for WatchMetrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("WatchMetrics")
+    }
+}
+
+impl Collector for WatchMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let counts = self.0.counts();
+        let mut show = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        let (level, total) = (|count: usize| ConstGauge::new(count as i64), ConstCounter::new);
+        show("tidewell_watchers", "Clients' watches", &level(counts.watchers))?;
+        show("tidewell_watch_topics", "Different selections being watched", &level(counts.topics))?;
+        show("tidewell_watch_bytes", "Memory held for watches", &level(counts.bytes))?;
+        show("tidewell_watch_pushes", "Commits that leaders pushed here", &total(counts.pushes))?;
+        show("tidewell_watch_reads", "Reads of a selection's whole state", &total(counts.reads))?;
+        show(
+            "tidewell_watch_breaks",
+            "Gaps in a leader's pushes, and lost leaders",
+            &total(counts.broken_channels),
+        )
+    }
 }
 
 impl Metrics {
-    pub fn new(mut registry: Registry) -> Self {
+    pub fn new(mut registry: Registry, watches: Arc<Watches>) -> Self {
         let requests = Family::default();
         let durations: Family<_, _> =
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_25, 2.0, 17)));
@@ -42,7 +77,18 @@ impl Metrics {
             durations.clone(),
         );
         registry.register("tidewell_http_connections", "Open client connections", connections.clone());
-        Self { registry, requests, durations, connections }
+        let (updates, resets) = (Counter::default(), Counter::default());
+        registry.register("tidewell_watch_updates", "Updates sent to watchers", updates.clone());
+        registry.register("tidewell_watch_resets", "Updates that held a whole state", resets.clone());
+        registry.register_collector(Box::new(WatchMetrics(watches)));
+        Self { registry, requests, durations, connections, updates, resets }
+    }
+
+    pub fn count_update(&self, reset: bool) {
+        self.updates.inc();
+        if reset {
+            self.resets.inc();
+        }
     }
 
     pub fn record(&self, route: &'static str, status: StatusCode, took: Duration) {

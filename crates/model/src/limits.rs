@@ -31,6 +31,12 @@ pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;
 pub const COMMIT_DOCS: usize = 10_000;
 pub const COMMIT_BYTES: usize = 8 * MIB;
 
+/// The ids and prefixes of one watch.
+pub const WATCH_TARGETS: usize = 1_000;
+/// The state of one watch.
+pub const WATCH_DOCS: usize = 10_000;
+pub const WATCH_BYTES: usize = 8 * MIB;
+
 pub const HOPS: u8 = 64;
 /// A delay of this length or more starts a new count of hops.
 pub const HOP_RESET_DELAY_MS: u64 = 1_000;

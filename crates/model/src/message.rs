@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::ClusterMessage;
 use crate::feed::{Beat, Feed};
 use crate::request::{Holder, Refusal, Request, Response, Selection};
+use crate::watch::Push;
 use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +52,8 @@ pub enum Message {
     /// From a store to an executor that holds, or might hold, its leases.
     Probe,
     Beat(Beat),
+    /// From a leader to the gateway of a node that serves watches.
+    Push(Push),
 
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),

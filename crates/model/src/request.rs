@@ -10,6 +10,7 @@ use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::OutboxRow;
 use crate::program::{Code, Program};
 use crate::routing::Route;
+use crate::watch::{Position, Target};
 use crate::wave::{IdRange, Wave};
 use crate::{ApiError, BootId, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
 
@@ -50,6 +51,13 @@ pub enum Request {
     SetSecret { name: Name, value: Option<Secret> },
     /// `Done`.
     InjectFault(InjectedFault),
+
+    /// `Channel`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
+    Watch { targets: Vec<Target>, stamp: u64 },
+    /// `Done`. Undoes the `Watch` requests with lower stamps.
+    Unwatch { targets: Vec<Target>, stamp: u64 },
+    /// `Channel`, or `Done` if the leader of the space's shard has none to the asker.
+    RenewChannel,
 
     /// `Done`, once the wave has a fate, which the feed carries; or `Superseded`.
     Wave(Arc<Wave>),
@@ -115,6 +123,8 @@ pub enum Selection {
         range: IdRange,
         limit: u32,
     },
+    /// The state of a watch, in no order. It stops with `more` once it is certain to be too large.
+    Targets(Vec<Target>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +180,7 @@ pub enum Response {
     Status(SpaceStatus),
     Backlog(Backlog),
     Waits(Waits),
+    Channel(Position),
     Loaded(LoadReply),
     /// The epoch's lease has ended.
     Superseded,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tidewell_gateway::AllowedOrigin;
 use tidewell_model::Name;
 use tidewell_model::cluster::{NodeInfo, Role};
 
@@ -59,6 +60,9 @@ pub struct Options {
     /// Stores make the requests
     #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
     pub allowed_hosts: Vec<AllowedHost>,
+    /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it
+    #[arg(long = "allow-origin", value_name = "ORIGIN")]
+    pub allowed_origins: Vec<AllowedOrigin>,
     /// Lets the admin token inject faults through /v1/faults
     #[arg(long)]
     pub allow_faults: bool,

@@ -164,6 +164,7 @@ impl Node {
             boot: self.boot,
             token_key: TokenKey::from_cluster_secret(&self.secret),
             allow_faults: self.options.allow_faults,
+            allowed_origins: self.options.allowed_origins.clone(),
         };
         let switchboard = self.switchboard.clone();
         let mut registry = Registry::default();

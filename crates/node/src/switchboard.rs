@@ -86,6 +86,7 @@ impl Switchboard {
             match message {
                 Message::Reply { id, result } if id.lane >= FIRST_LANE => parts.gateway.on_reply(id, result),
                 Message::Cluster(ClusterMessage::ToMember(bytes)) => parts.membership.receive(from, bytes),
+                Message::Push(push) => parts.gateway.on_push(from, push),
                 other => for_duty.push(other),
             }
         }

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use tidewell_gateway::AllowedOrigin;
 use tidewell_gateway::Claims;
 use tidewell_model::cluster::Role;
 
@@ -56,6 +57,9 @@ pub struct Up {
     /// How long idempotency keys and outcomes are kept [default: 24h]
     #[arg(long, value_name = "DURATION")]
     retention: Option<humantime::Duration>,
+    /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it
+    #[arg(long = "allow-origin", value_name = "ORIGIN")]
+    allowed_origins: Vec<AllowedOrigin>,
     /// Let the admin token inject faults through /v1/faults
     #[arg(long)]
     allow_faults: bool,
@@ -124,6 +128,7 @@ impl Up {
         flags.extend((0..layout.stores).map(|store| ("--seed", address(store, 1))));
         flags.extend(self.threads.map(|threads| ("--threads", threads.to_string())));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
+        flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));
 
         let mut command = vec![utf8(std::env::current_exe()?)?, "node".into()];

@@ -13,5 +13,7 @@ mod operations;
 mod programs;
 mod retries;
 mod rights;
+mod socket;
 mod support;
 mod triggers;
+mod watches;

@@ -1,6 +1,7 @@
 //! A cluster that concurrent tests share, each in spaces of its own, and a plain client for it.
 
 use std::fmt::Display;
+use std::io::Read;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
@@ -66,7 +67,11 @@ pub struct Reply {
 
 impl Reply {
     pub fn header(&self, name: &str) -> &str {
-        self.headers[name].to_str().unwrap()
+        self.find_header(name).unwrap()
+    }
+
+    pub fn find_header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name).map(|value| value.to_str().unwrap())
     }
 
     /// The body, if the status is this one.
@@ -120,6 +125,11 @@ impl Space {
         stdout(&self.command(&[&["token"], arguments].concat()).output().unwrap()).trim().into()
     }
 
+    /// One that may read everything, for long enough to be used on a busy machine.
+    pub fn brief_token(&self) -> String {
+        self.token(&["--space", &self.name, "--user", "ada", "--can", "read", "--expires", "10s"])
+    }
+
     pub fn as_user(&self, user: &str, rights: &str) -> Self {
         self.with_token(&self.token(&["--space", &self.name, "--user", user, "--can", rights]))
     }
@@ -140,11 +150,7 @@ impl Space {
     /// attempt goes to another node, and a 503 is retried under the same idempotency key.
     pub fn send_with(&self, line: &str, headers: &[(&str, &str)], body: impl AsRef<[u8]>) -> Reply {
         let (method, path) = line.split_once(' ').unwrap_or((line, ""));
-        let path = match path {
-            "" => format!("/v1/spaces/{}", self.name),
-            _ if path.starts_with('/') => path.into(),
-            _ => format!("/v1/spaces/{}/{path}", self.name),
-        };
+        let path = self.whole_path(path);
         let (key, bearer) = (format!("key-{}", unique_number()), format!("Bearer {}", self.token));
         let mut headers = headers.to_vec();
         if headers.iter().all(|(name, _)| *name != "idempotency-key") {
@@ -161,6 +167,25 @@ impl Space {
             Some(Reply { status: head.status.as_u16(), text, headers: head.headers })
                 .filter(|it| it.status != 503)
         })
+    }
+
+    fn whole_path(&self, path: &str) -> String {
+        match path {
+            "" => format!("/v1/spaces/{}", self.name),
+            _ if path.starts_with('/') => path.into(),
+            _ => format!("/v1/spaces/{}/{path}", self.name),
+        }
+    }
+
+    /// The body of a `GET` at one node, as it arrives.
+    pub fn stream(&self, node: usize, path: &str) -> Box<dyn Read> {
+        let url = format!("{}{}", self.cluster.nodes[node].url, self.whole_path(path));
+        let reply = eventually(path, || {
+            let request = self.agent.get(&url).header("authorization", format!("Bearer {}", self.token));
+            Some(request.call().unwrap()).filter(|reply| reply.status() != 503)
+        });
+        assert_eq!(reply.status(), 200, "{path}");
+        Box::new(reply.into_body().into_reader())
     }
 
     pub fn send(&self, line: &str, body: impl Display) -> Reply {

@@ -7,12 +7,15 @@
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Response, Selection};
-use tidewell_model::run::Host;
-use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq, mark};
+use tidewell_model::run::{Blocked, Host};
+use tidewell_model::watch::Target;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq, limits, mark};
 
 use super::Space;
 use super::footprint::{Footprint, Touched};
 use super::job::{Losses, Task, Wait};
+use super::view::View;
 use crate::cache::{JobId, Value};
 use crate::context::Context;
 use crate::size::{MIB, Size};
@@ -104,6 +107,7 @@ impl Space {
                     (page, more)
                 })
             }
+            Selection::Targets(targets) => gather(&mut view, &targets),
         };
         let lacks = view.lacks;
         let Ok::<(Vec<(DocId, Value)>, bool), _>((values, more)) = found else {
@@ -218,6 +222,25 @@ impl Space {
         self.queries.count -= 1;
         cx.reply(query.asker, query.call, result);
     }
+}
+
+/// The state of a watch, and whether it has too many documents. All that it lacks is asked for at once.
+fn gather(view: &mut View<'_>, targets: &[Target]) -> Result<(Vec<(DocId, Value)>, bool), Blocked> {
+    let (mut found, mut is_whole) = (Vec::new(), true);
+    for target in targets {
+        let room = limits::WATCH_DOCS + limits::WATCH_TARGETS - found.len();
+        let part = match target {
+            Target::Id(id) => view.get(id).map(|value| found.push((id.clone(), value))),
+            Target::Prefix(prefix) => view
+                .list_range(IdRange::under(prefix.clone()), room + 1, false)
+                .map(|listing| found.extend(listing.into_iter().map(|(id, value)| (id, Some(value))))),
+        };
+        is_whole &= part.is_ok();
+        if view.lacks.exceeded.is_some() || found.len() > limits::WATCH_DOCS + limits::WATCH_TARGETS {
+            return if is_whole { Ok((found, true)) } else { Err(Blocked) };
+        }
+    }
+    if is_whole { Ok((found, false)) } else { Err(Blocked) }
 }
 
 fn has_uncommitted(docs: &Docs) -> bool {

@@ -10,28 +10,33 @@ mod reads;
 mod route;
 mod status;
 mod versions;
+mod watches;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use http_body_util::Full;
+use http_body_util::{Either, Full, StreamBody};
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, CONNECTION, HeaderValue};
+use hyper::header::{ALLOW, AUTHORIZATION, CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::load::Page;
-use tidewell_model::request::{Request, Response};
+use tidewell_model::request::{Docs, Request, Response, Selection};
 use tidewell_model::{ApiError, Json, Name, Text, limits};
 
-use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
 use crate::http::{
-    JSON, Reply, Upload, bad_request, decode, error_reply, json_reply, query_params, reply_of,
+    JSON, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply, query_params,
+    reply_of,
 };
+use crate::{Gateway, socket};
+pub use reads::ShownDoc;
 use route::{Route, SpaceRoute};
+pub use watches::{HEARTBEAT, require_rights, targets};
 
 type Answer = Result<Reply, ApiError>;
 
@@ -47,6 +52,10 @@ struct Scope<'a> {
 impl Scope<'_> {
     fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         self.gateway.calls.ask(&self.space, request)
+    }
+
+    async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
+        self.gateway.calls.select(&self.space, selection).await
     }
 
     /// Makes a request whose answer is the seq that it committed at.
@@ -75,29 +84,87 @@ impl Scope<'_> {
     }
 }
 
-pub async fn answer(gateway: &Gateway, request: hyper::Request<Incoming>) -> hyper::Response<Full<Bytes>> {
+type Body = Either<Full<Bytes>, StreamBody<watches::Events>>;
+
+pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -> hyper::Response<Body> {
     let started = Instant::now();
     let (head, body) = request.into_parts();
     let route = Route::find(&head.method, head.uri.path());
+    let plain =
+        |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
+    let mut reply = match route {
+        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &head)).await {
+            Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
+            Err(error) => plain(Err(error)),
+        },
+        Some(Route::Connect) => plain(socket::handshake(gateway, &head)),
+        None if is_preflight(&head) => plain(Ok(Reply::default())),
+        _ => respond(gateway, route, &head, Source::Arriving(body), |_| {})
+            .await
+            .map(|body| Either::Left(body.into())),
+    };
+    gateway.origins.share(&head, reply.headers_mut());
+    gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
+    reply
+}
+
+/// Answers a request from a WebSocket. `enclose` makes the message of the reply.
+pub async fn answer_whole(
+    gateway: &Gateway,
+    head: &Parts,
+    body: Bytes,
+    enclose: impl Fn(&mut Reply),
+) -> Bytes {
+    let started = Instant::now();
+    let route = Route::find(&head.method, head.uri.path());
+    let reply = respond(gateway, route, head, Source::Whole(body), enclose).await;
+    gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
+    reply.into_body()
+}
+
+async fn respond(
+    gateway: &Gateway,
+    route: Option<Route<'_>>,
+    head: &Parts,
+    body: Source,
+    enclose: impl Fn(&mut Reply),
+) -> hyper::Response<Bytes> {
     // Decoded, so that a space has one account however its name is spelled.
     let space = route.and_then(Route::space).and_then(|space| decode(space).ok()).unwrap_or_default();
     let account = gateway.memory.account(&space);
     let mut body = Upload::new(account, body);
-    let reply = match route {
-        Some(route) => follow(gateway, route, &head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
+    let mut reply = match route {
+        Some(route) => follow(gateway, route, head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
         None => refuse_path(head.uri.path()),
     };
     let left_unread = body.finish();
+    enclose(&mut reply);
     let (reply_head, content) = reply.into_parts();
     let mut reply = match account.hold(content) {
-        Ok(content) => hyper::Response::from_parts(reply_head, Full::new(content)),
-        Err(error) => error_reply(&error).map(Full::from),
+        Ok(content) => hyper::Response::from_parts(reply_head, content),
+        Err(error) => {
+            let mut refusal = error_reply(&error);
+            enclose(&mut refusal);
+            refusal.map(Bytes::from)
+        }
     };
     if left_unread {
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
     reply
+}
+
+fn authenticate(gateway: &Gateway, head: &Parts) -> Result<Arc<Claims>, ApiError> {
+    gateway.tokens.authenticate(head.headers.get(AUTHORIZATION), gateway.backend.now().wall)
+}
+
+async fn watch(
+    gateway: &Arc<Gateway>,
+    space: &str,
+    head: &Parts,
+) -> Result<hyper::Response<watches::Events>, ApiError> {
+    let claims = authenticate(gateway, head)?;
+    watches::serve(gateway, claims, name(space)?, head.uri.query().unwrap_or_default()).await
 }
 
 fn refuse_path(path: &str) -> Reply {
@@ -112,7 +179,7 @@ fn refuse_path(path: &str) -> Reply {
 async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Upload<'_>) -> Answer {
     let query = head.uri.query().unwrap_or_default();
     let admit = || {
-        let claims = gateway.tokens.authenticate(&head.headers, gateway.backend.now().wall)?;
+        let claims = authenticate(gateway, head)?;
         if !route.takes_query() {
             query_params(query, [])?;
         }
@@ -126,6 +193,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
+        Route::Connect | Route::Watch(_) => Err(bad_request("on a WebSocket, send { id, watch } to watch")),
         Route::Space(space, route) => {
             let claims = admit()?;
             let space = name(space)?;

@@ -1,12 +1,9 @@
 //! Reading documents and derived values.
 
-use std::time::Duration;
-
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewell_model::caller::Call;
 use tidewell_model::load::Versioned;
-use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::request::{Docs, Selection};
 use tidewell_model::wave::IdRange;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
 
@@ -20,8 +17,6 @@ use crate::http::{
 
 const READ_IDS: usize = limits::COMMIT_DOCS;
 const READ_BODY_BYTES: usize = 2 << 20;
-/// Before the store is asked again who holds the lease.
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Serialize)]
 struct Shown<'a> {
@@ -33,7 +28,7 @@ struct Shown<'a> {
 }
 
 #[derive(Serialize)]
-struct ShownDoc<'a> {
+pub struct ShownDoc<'a> {
     id: &'a DocId,
     version: Seq,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -42,14 +37,20 @@ struct ShownDoc<'a> {
     error: Option<Json>,
 }
 
+impl<'a> ShownDoc<'a> {
+    pub fn new(id: &'a DocId, doc: Option<&'a Versioned>) -> Self {
+        Self {
+            id,
+            version: doc.map_or(0, |doc| doc.version),
+            value: doc.and_then(|doc| doc.value.as_ref().ok()),
+            error: doc.and_then(|doc| doc.value.as_ref().err()).map(|error| error.to_json()),
+        }
+    }
+}
+
 impl<'a> From<&'a Docs> for Shown<'a> {
     fn from(docs: &'a Docs) -> Self {
-        let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc {
-            id,
-            version: doc.as_ref().map_or(0, |doc| doc.version),
-            value: doc.as_ref().and_then(|doc| doc.value.as_ref().ok()),
-            error: doc.as_ref().and_then(|doc| doc.value.as_ref().err()).map(|error| error.to_json()),
-        };
+        let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc::new(id, doc.as_ref());
         Self { seq: docs.seq, docs: docs.docs.iter().map(show).collect(), next: None }
     }
 }
@@ -57,7 +58,7 @@ impl<'a> From<&'a Docs> for Shown<'a> {
 pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let id = readable(scope, &decode(id)?)?;
     let expect = if_match(scope)?;
-    let mut docs = select(scope, Selection::Ids(vec![id.clone()])).await?;
+    let mut docs = scope.select(Selection::Ids(vec![id.clone()])).await?;
     let Some(Versioned { version, value }) = docs.docs.pop().ok_or_else(wrong_response)?.1 else {
         return Err(no_such_document(&id));
     };
@@ -78,7 +79,7 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
     // A wider list is refused, not filtered: a filtered one would look complete, and its `next` leak.
     scope.claims.require(Right::Read, &prefix)?;
     let range = IdRange { above: after.map(Text::from), ..IdRange::under(prefix) };
-    let docs = select(scope, Selection::List { range, limit: page_limit(limit)? }).await?;
+    let docs = scope.select(Selection::List { range, limit: page_limit(limit)? }).await?;
     let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
     Ok(ok(&Shown { next: Some(next), ..Shown::from(&docs) }))
 }
@@ -96,7 +97,7 @@ pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
     let ids = ids.iter().map(|id| readable(scope, id)).collect::<Result<_, _>>()?;
-    Ok(ok(&Shown::from(&select(scope, Selection::Ids(ids)).await?)))
+    Ok(ok(&Shown::from(&scope.select(Selection::Ids(ids)).await?)))
 }
 
 pub fn no_such_document(id: &DocId) -> ApiError {
@@ -107,30 +108,6 @@ fn readable(scope: &Scope<'_>, id: &str) -> Result<DocId, ApiError> {
     let id = DocId::new(id)?;
     scope.claims.require(Right::Read, &id)?;
     Ok(id)
-}
-
-/// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
-/// that does not answer may have lost the lease, so the store is asked anew.
-async fn select(scope: &Scope<'_>, selection: Selection) -> Result<Docs, ApiError> {
-    let calls = &scope.gateway.calls;
-    let deadline = calls.deadline();
-    loop {
-        let read = Call::Space(scope.space.clone(), Request::Read(selection.clone()));
-        let answer = match calls.call(read, deadline).await? {
-            Response::AskExecutor(holder) => {
-                calls.call(Call::Query(scope.space.clone(), holder, selection.clone()), deadline).await
-            }
-            response => Ok(response),
-        };
-        match answer {
-            Ok(Response::Docs(docs)) => return Ok(docs),
-            Ok(_) => return Err(wrong_response()),
-            Err(error) if error.code == ErrorCode::Unavailable && !calls.is_past(deadline) => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            Err(error) => return Err(error),
-        }
-    }
 }
 
 fn derived_error_reply(id: &DocId, cause: &EventError) -> Reply {

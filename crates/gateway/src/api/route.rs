@@ -15,6 +15,8 @@ pub enum Route<'a> {
     Retire(&'a str),
     InjectFault,
     ClearFaults,
+    Connect,
+    Watch(&'a str),
     Space(&'a str, SpaceRoute<'a>),
 }
 
@@ -46,6 +48,9 @@ impl<'a> Route<'a> {
         let method = if method == Method::HEAD { "GET" } else { method.as_str() };
         if let Some(rest) = path.strip_prefix("/v1/spaces/") {
             let (space, rest) = rest.split_once('/').unwrap_or((rest, ""));
+            if (method, rest) == ("GET", "watch") {
+                return Some(Self::Watch(space));
+            }
             return SpaceRoute::find(method, rest).map(|route| Self::Space(space, route));
         }
         if let Some(name) = path.strip_prefix("/v1/cluster/nodes/") {
@@ -56,6 +61,7 @@ impl<'a> Route<'a> {
             ("GET", "/readyz") => Self::Readiness,
             ("GET", "/metrics") => Self::Metrics,
             ("GET", "/v1/cluster") => Self::Cluster,
+            ("GET", "/v1/connect") => Self::Connect,
             ("POST", "/v1/faults") => Self::InjectFault,
             ("DELETE", "/v1/faults") => Self::ClearFaults,
             _ => return None,
@@ -73,6 +79,8 @@ impl<'a> Route<'a> {
             Self::Metrics => "metrics",
             Self::Cluster | Self::Retire(_) => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
+            Self::Connect => "connect",
+            Self::Watch(_) => "watch",
             Self::Space(_, route) => route.label(),
         }
     }

@@ -6,5 +6,6 @@ mod token;
 mod verifier;
 
 pub use rights::{Right, Rights};
+pub(crate) use token::unauthorized;
 pub use token::{Claims, TokenKey};
 pub use verifier::Verifier;

@@ -1,6 +1,7 @@
 //! Tokens: JWTs signed with HMAC-SHA256.
 
 use std::fmt;
+use std::time::Duration;
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
@@ -96,7 +97,7 @@ impl Claims {
         }
     }
 
-    pub(super) fn check_time(&self, now: UnixMs) -> Result<(), ApiError> {
+    pub(crate) fn check_time(&self, now: UnixMs) -> Result<(), ApiError> {
         let now_s = now as f64 / 1000.0;
         if self.exp.as_f64().is_none_or(|exp| now_s >= exp) {
             return Err(unauthorized("the token has expired"));
@@ -105,6 +106,16 @@ impl Claims {
             return Err(unauthorized("the token is not valid yet"));
         }
         Ok(())
+    }
+
+    pub(crate) fn time_left(&self, now: UnixMs) -> Duration {
+        let expires_at = (self.exp.as_f64().unwrap_or_default() * 1000.0).ceil() as UnixMs;
+        Duration::from_millis(expires_at.saturating_sub(now))
+    }
+
+    /// `None` for the admin.
+    pub(crate) fn space(&self) -> Option<&Name> {
+        self.space.as_ref()
     }
 
     pub(crate) fn user_name(&self) -> &Text {
@@ -146,7 +157,7 @@ impl Claims {
     }
 }
 
-pub(super) fn unauthorized(message: impl Into<String>) -> ApiError {
+pub(crate) fn unauthorized(message: impl Into<String>) -> ApiError {
     ApiError::new(ErrorCode::Unauthorized, message)
 }
 

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use hyper::HeaderMap;
-use hyper::header::AUTHORIZATION;
+use hyper::header::HeaderValue;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::{ApiError, UnixMs};
@@ -35,8 +34,9 @@ impl Verifier {
         Self { key, signed: Cache::with_weighter(EXPECTED_TOKENS, CACHE_BYTES, ByMemory) }
     }
 
-    pub fn authenticate(&self, headers: &HeaderMap, now: UnixMs) -> Result<Arc<Claims>, ApiError> {
-        let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes()).unwrap_or_default();
+    /// Takes the value of an `Authorization` header.
+    pub fn authenticate(&self, header: Option<&HeaderValue>, now: UnixMs) -> Result<Arc<Claims>, ApiError> {
+        let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
         match header.split_at_checked(SCHEME.len()) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
                 self.verify(token.trim_ascii(), now)

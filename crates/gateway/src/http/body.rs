@@ -70,6 +70,11 @@ impl Account<'_> {
 
     /// Charges for a reply's body until the client has taken it.
     pub fn hold(self, body: Vec<u8>) -> Result<Bytes, ApiError> {
+        self.hold_made(body.len(), || body)
+    }
+
+    /// The same for a body that is made only if there is room.
+    pub fn hold_made(self, bytes: usize, make: impl FnOnce() -> Vec<u8>) -> Result<Bytes, ApiError> {
         struct Held {
             body: Vec<u8>,
             _charge: Charge,
@@ -79,24 +84,52 @@ impl Account<'_> {
                 &self.body
             }
         }
-        if body.len() <= FREE_BYTES {
-            return Ok(body.into());
+        if bytes <= FREE_BYTES {
+            return Ok(make().into());
         }
-        Ok(Bytes::from_owner(Held { _charge: self.charge(body.len())?, body }))
+        Ok(Bytes::from_owner(Held { _charge: self.charge(bytes)?, body: make() }))
     }
+}
+
+/// The charge for a body that is arriving.
+#[derive(Default)]
+pub struct Tab {
+    bytes: usize,
+    charge: Option<Charge>,
+}
+
+impl Tab {
+    pub fn add(&mut self, account: Account<'_>, bytes: usize) -> Result<(), ApiError> {
+        self.bytes += bytes;
+        if self.bytes > FREE_BYTES {
+            let charge = account.charge(bytes)?;
+            match &mut self.charge {
+                Some(earlier) => earlier.iter_mut().zip(charge).for_each(|(sum, more)| sum.merge(more)),
+                None => self.charge = Some(charge),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub enum Source {
+    Arriving(Incoming),
+    /// From a WebSocket's message.
+    Whole(Bytes),
 }
 
 /// A request's body.
 pub struct Upload<'a> {
     account: Account<'a>,
-    incoming: Incoming,
+    source: Source,
     ended: bool,
-    charge: Option<Charge>,
+    tab: Tab,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(account: Account<'a>, incoming: Incoming) -> Self {
-        Self { account, ended: incoming.is_end_stream(), incoming, charge: None }
+    pub fn new(account: Account<'a>, source: Source) -> Self {
+        let ended = matches!(&source, Source::Arriving(incoming) if incoming.is_end_stream());
+        Self { account, ended, source, tab: Tab::default() }
     }
 
     /// Ends the charge, and tells whether bytes were left unread.
@@ -115,15 +148,17 @@ impl<'a> Upload<'a> {
     async fn collect(&mut self, what: &str, limit: usize) -> Result<Bytes, ApiError> {
         let mut text = Vec::new();
         loop {
-            let least_size = self.incoming.size_hint().lower().saturating_add(text.len() as u64);
+            let to_come = match &self.source {
+                Source::Arriving(incoming) => incoming.size_hint().lower(),
+                Source::Whole(whole) => whole.len() as u64,
+            };
+            let least_size = to_come.saturating_add(text.len() as u64);
             if least_size > (limit * SLACK) as u64 {
                 let message = format!("{what} has at least {least_size} bytes; the limit is {limit}");
                 return Err(ApiError::new(ErrorCode::LimitExceeded, message));
             }
             let Some(chunk) = self.next_chunk().await? else { return Ok(text.into()) };
-            if text.len() + chunk.len() > FREE_BYTES {
-                self.charge(chunk.len())?;
-            }
+            self.tab.add(self.account, chunk.len())?;
             if text.is_empty() && self.ended {
                 return Ok(chunk);
             }
@@ -135,19 +170,17 @@ impl<'a> Upload<'a> {
         if self.ended {
             return Ok(None);
         }
-        let frame = self.incoming.frame().await.transpose();
+        let incoming = match &mut self.source {
+            Source::Arriving(incoming) => incoming,
+            Source::Whole(whole) => {
+                self.ended = true;
+                return Ok(Some(std::mem::take(whole)));
+            }
+        };
+        let frame = incoming.frame().await.transpose();
         let frame = frame.map_err(|error| bad_request(format!("the body could not be read: {error}")))?;
-        self.ended = frame.is_none() || self.incoming.is_end_stream();
+        self.ended = frame.is_none() || incoming.is_end_stream();
         Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
-    }
-
-    fn charge(&mut self, bytes: usize) -> Result<(), ApiError> {
-        let charge = self.account.charge(bytes)?;
-        match &mut self.charge {
-            Some(earlier) => earlier.iter_mut().zip(charge).for_each(|(sum, more)| sum.merge(more)),
-            None => self.charge = Some(charge),
-        }
-        Ok(())
     }
 }
 

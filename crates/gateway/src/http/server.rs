@@ -3,8 +3,10 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use hyper::StatusCode;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -14,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 
-use crate::{Gateway, api};
+use crate::{Gateway, api, socket};
 
 /// Further ones wait in the listener's backlog.
 const CONNECTIONS: usize = 65_536;
@@ -50,17 +52,31 @@ pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener) {
     }
 }
 
-pub async fn converse(gateway: &Gateway, stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<()> {
+pub async fn converse(
+    gateway: &Arc<Gateway>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+) -> std::io::Result<()> {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let mut stream = pin!(stream);
-    let service = service_fn(|request| async { Ok::<_, Infallible>(api::answer(gateway, request).await) });
-    let ended = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEAD_TIMEOUT)
-        .max_buf_size(HEAD_BYTES)
-        .serve_connection(TokioIo::new(stream.as_mut()), service)
-        .await;
+    let is_socket = AtomicBool::new(false);
+    let service = service_fn(|request| async {
+        let reply = api::answer(gateway, request).await;
+        is_socket.store(reply.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
+        Ok::<_, Infallible>(reply)
+    });
+    // After a handshake hyper just stops, and leaves the stream open. Clients send nothing until then.
+    let ended = Box::pin(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEAD_TIMEOUT)
+            .max_buf_size(HEAD_BYTES)
+            .serve_connection(TokioIo::new(stream.as_mut()), service),
+    )
+    .await;
+    if ended.is_ok() && is_socket.into_inner() {
+        Box::pin(socket::converse(gateway, stream.as_mut())).await;
+    }
     // Closing with unread bytes resets the connection, and the client would not see why it was refused.
     let _ = timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
     ended.map_err(std::io::Error::other)

@@ -22,16 +22,15 @@ pub fn decode(text: &str) -> Result<Cow<'_, str>, ApiError> {
     })
 }
 
-/// The values of the named parameters. Any other, or a repeated one, is refused.
-pub fn query_params<'a, const N: usize>(
+/// Each parameter's place among `names`, and its value. Any other is refused.
+pub fn query_pairs<'a>(
     query: &'a str,
-    names: [&str; N],
-) -> Result<[Option<Cow<'a, str>>; N], ApiError> {
-    let mut values = [const { None }; N];
-    for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+    names: &[&str],
+) -> impl Iterator<Item = Result<(usize, Cow<'a, str>), ApiError>> {
+    query.split('&').filter(|pair| !pair.is_empty()).map(move |pair| {
         let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
         let Some(index) = names.iter().position(|&known| known == name) else {
-            let known = if N == 0 { "none".into() } else { names.join(", ") };
+            let known = if names.is_empty() { "none".into() } else { names.join(", ") };
             let name = excerpt(name);
             return Err(bad_request(format!("unknown query parameter {name:?}; this request takes {known}")));
         };
@@ -39,8 +38,20 @@ pub fn query_params<'a, const N: usize>(
             true => decode(&value.replace('+', " "))?.into_owned().into(),
             false => decode(value)?,
         };
+        Ok((index, value))
+    })
+}
+
+/// The values of the named parameters. Any other, or a repeated one, is refused.
+pub fn query_params<'a, const N: usize>(
+    query: &'a str,
+    names: [&str; N],
+) -> Result<[Option<Cow<'a, str>>; N], ApiError> {
+    let mut values = [const { None }; N];
+    for pair in query_pairs(query, &names) {
+        let (index, value) = pair?;
         if values[index].replace(value).is_some() {
-            return Err(bad_request(format!("the query parameter {name:?} is given twice")));
+            return Err(bad_request(format!("the query parameter {:?} is given twice", names[index])));
         }
     }
     // As in `?prefix=&after=&limit=`, an empty value counts as none.

@@ -7,6 +7,7 @@
 mod api;
 mod pool;
 mod request;
+mod socket;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -22,6 +23,7 @@ pub use hyper::Method;
 pub use pool::Connector;
 use pool::Pool;
 pub use request::{Request, Response, TransportError, escape};
+pub use socket::{Mirror, Received, Socket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);

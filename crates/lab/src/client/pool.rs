@@ -19,6 +19,9 @@ use super::{Response, TransportError};
 
 type Connection = SendRequest<Full<Bytes>>;
 
+pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+
 /// Opens a connection to a simulated node, in place of a socket.
 pub type Connector = Arc<dyn Fn() -> anyhow::Result<DuplexStream> + Send + Sync>;
 
@@ -100,19 +103,17 @@ impl Pool {
                 return Ok(connection);
             }
         }
+        let (connection, driver) = http1::handshake(TokioIo::new(self.dial().await?)).await?;
+        tokio::spawn(driver);
+        Ok(connection)
+    }
+
+    pub(super) async fn dial(&self) -> anyhow::Result<Box<dyn Stream>> {
         if let Some(connector) = &self.connector {
-            return handshake(connector()?).await;
+            return Ok(Box::new(connector()?));
         }
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
-        handshake(stream).await
+        Ok(Box::new(stream))
     }
-}
-
-async fn handshake(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-) -> anyhow::Result<Connection> {
-    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(driver);
-    Ok(connection)
 }

@@ -129,7 +129,12 @@ impl Process {
         let (world, hardware) = (world.clone(), hardware.clone());
         let port =
             Arc::new(Port { world, hardware, me, boot, started, pace_percent, names: Mutex::default() });
-        let config = tidewell_gateway::Config { boot, token_key: token_key(), allow_faults: true };
+        let config = tidewell_gateway::Config {
+            boot,
+            token_key: token_key(),
+            allow_faults: true,
+            allowed_origins: Vec::new(),
+        };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
         let mut member = Member::new(info.clone(), seeds.len(), disk.map.lock().clone(), boot);
         seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
@@ -190,6 +195,7 @@ impl Process {
             Input::Message(from, Message::Cluster(ClusterMessage::ToMember(bytes))) => {
                 self.member.receive(self.port.now().mono, from, &bytes);
             }
+            Input::Message(from, Message::Push(push)) => self.gateway.on_push(from, push),
             Input::LinkDown(node) => {
                 self.gateway.on_unreachable(node);
                 self.duty.take_in(input);

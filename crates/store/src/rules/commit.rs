@@ -75,9 +75,13 @@ impl Edit<'_> {
         firings: &mut Firings,
     ) -> Result<()> {
         self.match_triggers(id, value.as_ref(), hops, firings)?;
-        match value {
-            Some(value) => self.put(values_of(id), id, &Versioned { version, value }),
+        let doc = value.map(|value| Versioned { version, value });
+        match &doc {
+            Some(doc) => self.put(values_of(id), id, doc),
             None => self.delete(values_of(id), id),
+        }
+        if self.setting.is_watched {
+            self.values.push((id.clone(), doc));
         }
         Ok(())
     }

@@ -10,8 +10,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
+use tidewell_model::load::Versioned;
 use tidewell_model::storage::Table;
-use tidewell_model::{ErrorCode, HashMap, Millis, Name, Now, Seq};
+use tidewell_model::{DocId, ErrorCode, HashMap, Millis, Name, Now, Seq};
 
 use super::Cache;
 use super::outbox::Outgoing;
@@ -31,6 +32,7 @@ pub struct Setting<'a> {
     /// The most that one space may cache.
     pub cache_bytes: usize,
     pub executors: &'a Executors,
+    pub is_watched: bool,
 }
 
 /// `None` deletes.
@@ -46,6 +48,7 @@ pub struct Edit<'a> {
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
     pub(super) items: Vec<FeedItem>,
     pub(super) finished: Vec<EventStatus>,
+    pub(super) values: Vec<(DocId, Option<Versioned>)>,
     /// Sends the holder a feed even if the seq has not risen.
     pub(super) repeat_feed: bool,
     pub(super) nudge: bool,
@@ -65,6 +68,8 @@ pub struct Edited {
     pub feed: Option<Vec<FeedItem>>,
     pub nudge: bool,
     pub finished: Vec<EventStatus>,
+    /// The documents and derived values that it wrote, if the space is watched.
+    pub values: Vec<(DocId, Option<Versioned>)>,
     pub counters: Counters,
 }
 
@@ -85,6 +90,7 @@ impl<'a> Edit<'a> {
             outgoing: BTreeMap::new(),
             items: Vec::new(),
             finished: Vec::new(),
+            values: Vec::new(),
             repeat_feed: false,
             nudge: false,
             before: header,
@@ -98,7 +104,7 @@ impl<'a> Edit<'a> {
     /// Completes the edit. Work gets a holder here, in the write that brings it.
     pub fn finish(mut self) -> Edited {
         self.flush_outbox();
-        if self.header.has_work() {
+        if self.needs_holder() {
             self.ensure_holder();
         }
         if self.header != self.before || !self.writes.is_empty() {
@@ -112,6 +118,7 @@ impl<'a> Edit<'a> {
             feed: (has_news || self.repeat_feed).then_some(self.items),
             nudge: self.nudge,
             finished: self.finished,
+            values: self.values,
             counters: self.counters,
         }
     }

@@ -10,6 +10,11 @@ use crate::executors::Lessee;
 use crate::problem::Result;
 
 impl Edit<'_> {
+    /// Watchers keep a space warm, but do not bring one into being.
+    pub(super) fn needs_holder(&self) -> bool {
+        self.header.has_work() || (self.setting.is_watched && self.header.seq > 0)
+    }
+
     /// Grants the lease if nobody holds it and an executor can take it.
     pub fn ensure_holder(&mut self) {
         if self.header.lease.is_none()
@@ -23,7 +28,7 @@ impl Edit<'_> {
     pub fn revoke(&mut self) -> Result<()> {
         let Some(old) = self.header.lease else { return Ok(()) };
         self.counters.leases_revoked += 1;
-        let is_busy = self.header.is_busy();
+        let is_busy = self.header.is_busy() || self.needs_holder();
         match is_busy.then(|| self.setting.executors.choose(self.setting.now.mono, Some(old.node))).flatten()
         {
             Some(lessee) => self.grant(lessee),
@@ -32,9 +37,9 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Lets the holder go, unless there is work, or something that it has not seen.
+    /// Lets the holder go, unless there is work or a watcher, or something that it has not seen.
     pub fn release(&mut self, seen: Seq) -> Result<bool> {
-        if self.header.has_work() || seen < self.header.seq {
+        if self.needs_holder() || seen < self.header.seq {
             self.repeat_feed = true;
             return Ok(false);
         }

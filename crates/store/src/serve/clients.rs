@@ -1,9 +1,11 @@
 //! Clients' reads.
 
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::load::Page;
+use tidewell_model::load::{Page, Versioned};
 use tidewell_model::request::{Docs, Response, Selection};
-use tidewell_model::{DocId, ErrorCode, Name, Text};
+use tidewell_model::watch::Target;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
 use super::pages::PAGE_BYTES;
@@ -19,6 +21,7 @@ pub fn involves_derived_values(selection: &Selection) -> bool {
     match selection {
         Selection::Ids(ids) => ids.iter().any(DocId::is_derived),
         Selection::List { range, .. } => range.prefix.starts_with('@'),
+        Selection::Targets(targets) => targets.iter().any(Target::is_derived),
     }
 }
 
@@ -47,8 +50,35 @@ impl Snapshot<'_> {
                 read.docs.extend(page.items.into_iter().map(|(id, doc)| (id, Some(doc))));
                 read.more = page.more;
             }
+            Selection::Targets(targets) => read.more = !self.gather(targets, &mut read)?,
         }
         Ok(Some(Response::Docs(read)))
+    }
+
+    /// False if there is too much. An id that is also under a prefix comes twice, which the bounds allow for.
+    fn gather(&self, targets: &[Target], read: &mut Docs) -> Result<bool> {
+        let mut bytes = 0;
+        let mut add = |id: DocId, doc: Option<Versioned>| {
+            bytes += encoded_size(&doc);
+            read.docs.push((id, doc));
+            bytes <= 2 * limits::WATCH_BYTES && read.docs.len() <= limits::WATCH_DOCS + limits::WATCH_TARGETS
+        };
+        for target in targets {
+            let mut rest = match target {
+                Target::Id(id) if add(id.clone(), self.rows.get(values_of(id), id)?) => continue,
+                Target::Id(_) => return Ok(false),
+                Target::Prefix(prefix) => Some(IdRange::under(prefix.clone())),
+            };
+            while let Some(range) = rest {
+                let page = self.values(values_of(&range.prefix), &range, false, limits::WATCH_DOCS as u32)?;
+                let last = page.items.last().filter(|_| page.more);
+                rest = last.map(|(id, _)| IdRange { above: Some(id.as_str().into()), ..range });
+                if !page.items.into_iter().all(|(id, doc)| add(id, Some(doc))) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn event(&self, id: &EventId, only_for: Option<&Text>) -> Result<Response> {

@@ -85,6 +85,21 @@ impl Shard {
                 self.revoke(call.context, call.space).map(|()| Some(Response::Done))
             }
 
+            Request::Watch { targets, stamp } => {
+                let position =
+                    self.channels.watch(call.asker, call.space, targets, stamp, call.context.now.mono)?;
+                // Every edit of a watched space grants a lease if it has none.
+                self.run(call, |_| Ok(Response::Channel(position)))
+            }
+            Request::Unwatch { targets, stamp } => {
+                self.channels.unwatch(call.asker, call.space, &targets, stamp);
+                Ok(Some(Response::Done))
+            }
+            Request::RenewChannel => {
+                let position = self.channels.renew(call.asker, call.context.now.mono);
+                Ok(Some(position.map_or(Response::Done, Response::Channel)))
+            }
+
             Request::Wave(wave) => self.wave(call, &wave),
             Request::Load(ref batch) => {
                 // Its epoch and `min_seq` guard it, so it need not wait for leadership to be confirmed.

@@ -5,6 +5,7 @@
 
 mod agenda;
 mod calls;
+mod channels;
 mod chores;
 mod feeds;
 mod leases;
@@ -21,6 +22,7 @@ use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
 
 use self::agenda::Agenda;
+use self::channels::Channels;
 use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
@@ -45,6 +47,7 @@ pub struct Shard {
     leases: Leases,
     turns: Turns,
     waiters: Waiters,
+    channels: Channels,
     /// By the wall clock.
     timers: Agenda,
     /// By the age clock.
@@ -91,6 +94,7 @@ impl Shard {
             leases: Leases::default(),
             turns: Turns::default(),
             waiters: Waiters::default(),
+            channels: Channels::new(&(config.node, range.first, now.mono, now.wall)),
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
@@ -144,6 +148,7 @@ impl Shard {
         }
         let departs = |space: &Name| departing.contains(space.space_hash());
         self.residents.remove_where(departs);
+        self.channels.close_all();
         self.sweeping.take_if(|(space, _)| departs(space));
         self.meter = Meter::new(context.now.mono);
         let farewells = self.send_away(departs);
@@ -200,6 +205,7 @@ impl Shard {
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             executors: context.executors,
+            is_watched: self.channels.is_watched(space),
         };
         let resident = self.residents.load(context.txn, space)?;
         let (before, cached_before) = (resident.header, resident.cache.bytes());
@@ -228,6 +234,9 @@ impl Shard {
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
         self.track(space, &before, &edited.header, context.now.mono);
+        if setting.is_watched {
+            self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
+        }
         for status in edited.finished {
             self.waiters.finish(space, status, &mut context.out.held);
         }

@@ -1,0 +1,308 @@
+//! A node's topics and channels, within one bound on their memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+
+use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
+use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId};
+use tokio::sync::{Notify, Semaphore};
+
+use super::topic::{Entry, ReaderId, Topic};
+
+const MAX_BYTES: usize = 512 << 20;
+const SPACE_BYTES: usize = 128 << 20;
+const TOPIC_BYTES: usize = 2_048;
+const TARGET_BYTES: usize = 192;
+const READER_BYTES: usize = 512;
+/// How many of one space's topics may be calling the cluster at once.
+const CALLS_OF_A_SPACE: usize = 16;
+
+pub type TopicId = u64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub watchers: usize,
+    pub topics: usize,
+    pub bytes: usize,
+    pub pushes: u64,
+    pub reads: u64,
+    pub broken_channels: u64,
+}
+
+/// What a topic's upkeep needs of it without the lock.
+pub struct Errand {
+    pub id: TopicId,
+    pub space: Name,
+    pub targets: Arc<[Target]>,
+    /// There may be something to do.
+    pub nudge: Notify,
+    pub calls: Arc<Semaphore>,
+}
+
+pub enum Chore {
+    Topic(Arc<Errand>),
+    Channel(ChannelId),
+}
+
+pub struct Slot {
+    pub topic: Topic,
+    errand: Arc<Errand>,
+    /// The channel whose pushes it takes.
+    pub channel: Option<ChannelId>,
+    /// Its derived values may be stale for good, which only a read can tell.
+    pub is_in_doubt: bool,
+    bytes: usize,
+}
+
+struct Space {
+    /// Those that have not ended.
+    topics: BTreeMap<Arc<[Target]>, TopicId>,
+    by_target: TargetMap<BTreeSet<TopicId>>,
+    /// The topics that wait for a settled push.
+    holding: BTreeSet<TopicId>,
+    calls: Arc<Semaphore>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Channel {
+    /// Every push after the first that this node knew of has arrived, up to this one.
+    received: u64,
+    leader: Option<NodeId>,
+    topics: BTreeSet<TopicId>,
+}
+
+#[derive(Default)]
+pub struct Hub {
+    /// Numbers topics, readers and requests, so that later ones have higher numbers.
+    last_number: u64,
+    slots: HashMap<TopicId, Slot>,
+    spaces: HashMap<Name, Space>,
+    channels: BTreeMap<ChannelId, Channel>,
+    chores: Vec<Chore>,
+    upkeep: Option<Waker>,
+    pub counts: Counts,
+}
+
+fn overloaded() -> ApiError {
+    ApiError::new(ErrorCode::Overloaded, "this node holds too much for the watches of this space, or of all")
+}
+
+impl Hub {
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn slot(&mut self, id: TopicId) -> &mut Slot {
+        self.slots.get_mut(&id).expect("a topic outlives its readers and its upkeep")
+    }
+
+    pub fn take_chore(&mut self, waker: &Waker) -> Option<Chore> {
+        self.upkeep = Some(waker.clone());
+        self.chores.pop()
+    }
+
+    fn add_chore(&mut self, chore: Chore) {
+        self.chores.push(chore);
+        self.upkeep.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn join(&mut self, space: &Name, targets: Arc<[Target]>) -> Result<(TopicId, ReaderId), ApiError> {
+        let known = self.spaces.get(space);
+        if self.counts.bytes >= MAX_BYTES || known.is_some_and(|space| space.bytes >= SPACE_BYTES) {
+            return Err(overloaded());
+        }
+        let shared = known.and_then(|space| space.topics.get(&targets)).copied();
+        let shared = shared.filter(|id| !self.slots[id].topic.has_ended());
+        let id = shared.unwrap_or_else(|| self.add_topic(space, targets));
+        let reader = self.next_number();
+        self.counts.watchers += 1;
+        self.slot(id).topic.join(reader);
+        self.account(id);
+        Ok((id, reader))
+    }
+
+    pub fn leave(&mut self, id: TopicId, reader: ReaderId) {
+        self.counts.watchers -= 1;
+        self.slot(id).topic.leave(reader);
+        self.account(id);
+    }
+
+    fn add_topic(&mut self, name: &Name, targets: Arc<[Target]>) -> TopicId {
+        let id = self.next_number();
+        let space = self.spaces.entry(name.clone()).or_insert_with(|| Space {
+            topics: BTreeMap::new(),
+            by_target: TargetMap::default(),
+            holding: BTreeSet::new(),
+            calls: Arc::new(Semaphore::new(CALLS_OF_A_SPACE)),
+            bytes: 0,
+        });
+        space.topics.insert(targets.clone(), id);
+        for target in targets.iter() {
+            space.by_target.entry(target).insert(id);
+        }
+        let (topic, calls) = (Topic::new(targets.clone()), space.calls.clone());
+        let errand = Arc::new(Errand { id, space: name.clone(), targets, nudge: Notify::new(), calls });
+        self.slots
+            .insert(id, Slot { topic, errand: errand.clone(), channel: None, is_in_doubt: false, bytes: 0 });
+        self.counts.topics += 1;
+        self.add_chore(Chore::Topic(errand));
+        id
+    }
+
+    /// Removes a topic that has no readers, and gives the targets that no other has.
+    pub fn remove_topic(&mut self, id: TopicId) -> Vec<Target> {
+        self.detach(id);
+        let Slot { errand, bytes, .. } = self.slots.remove(&id).expect("a topic is removed once");
+        let space = self.spaces.get_mut(&errand.space).expect("a topic has its space");
+        if space.topics.get(&errand.targets) == Some(&id) {
+            space.topics.remove(&errand.targets);
+        }
+        space.holding.remove(&id);
+        space.bytes -= bytes;
+        self.counts.bytes -= bytes;
+        self.counts.topics -= 1;
+        let mut unused = errand.targets.to_vec();
+        unused.retain(|target| {
+            let topics = space.by_target.entry(target);
+            topics.remove(&id);
+            topics.is_empty()
+        });
+        unused.iter().for_each(|target| space.by_target.remove(target));
+        if space.by_target.is_empty() {
+            self.spaces.remove(&errand.space);
+        }
+        unused
+    }
+
+    /// Takes note of whatever has happened to a topic, and has its upkeep look if it must.
+    pub fn account(&mut self, id: TopicId) {
+        let slot = self.slots.get_mut(&id).expect("the topic has just been used");
+        let space = self.spaces.get_mut(&slot.errand.space).expect("a topic has its space");
+        let topic = &mut slot.topic;
+        let memory = |topic: &Topic| {
+            TOPIC_BYTES
+                + topic.targets.len() * TARGET_BYTES
+                + topic.reader_count() * READER_BYTES
+                + topic.memory()
+        };
+        // New watchers are refused from the bound on, so that those who are there can still grow.
+        let growth = memory(topic).saturating_sub(slot.bytes);
+        let is_over = |used: usize, bound: usize| growth > 0 && used + growth > bound + bound / 4;
+        if is_over(space.bytes, SPACE_BYTES) || is_over(self.counts.bytes, MAX_BYTES) {
+            topic.end(overloaded());
+        }
+        let before = std::mem::replace(&mut slot.bytes, memory(topic));
+        space.bytes = space.bytes + slot.bytes - before;
+        self.counts.bytes = self.counts.bytes + slot.bytes - before;
+        let began_holding = match topic.held_through() {
+            Some(_) => space.holding.insert(id),
+            None => {
+                space.holding.remove(&id);
+                false
+            }
+        };
+        if began_holding || topic.has_ended() || topic.needs_read() {
+            slot.errand.nudge.notify_one();
+        }
+    }
+
+    /// The leader has taken the topic's targets.
+    pub fn attach(&mut self, id: TopicId, position: &Position) {
+        self.channel(position.channel, position.pushed).topics.insert(id);
+        self.slot(id).channel = Some(position.channel);
+    }
+
+    /// Makes a topic start over.
+    fn detach(&mut self, id: TopicId) {
+        let slot = self.slot(id);
+        slot.topic.stop_following();
+        if let Some(channel) = slot.channel.take().and_then(|channel| self.channels.get_mut(&channel)) {
+            channel.topics.remove(&id);
+        }
+        self.account(id);
+    }
+
+    /// Pushes may overtake the answer that names their channel, so either may open it.
+    fn channel(&mut self, id: ChannelId, received: u64) -> &mut Channel {
+        if !self.channels.contains_key(&id) {
+            self.add_chore(Chore::Channel(id));
+        }
+        self.channels.entry(id).or_insert_with(|| Channel { received, ..Channel::default() })
+    }
+
+    pub fn on_push(&mut self, from: NodeId, push: &Push, docs: Vec<(DocId, Entry)>) {
+        self.counts.pushes += 1;
+        let channel = self.channel(push.channel, push.number);
+        if push.number <= channel.received {
+            return;
+        }
+        channel.leader = Some(from);
+        if push.number > std::mem::replace(&mut channel.received, push.number) + 1 {
+            return self.break_channel(push.channel);
+        }
+        let Some(space) = self.spaces.get(&push.space) else { return };
+        let mut touched: Vec<_> = space.holding.iter().filter(|_| push.settled).copied().collect();
+        for (id, entry) in &docs {
+            for topic in space.by_target.selecting(id).flatten() {
+                let slot = self.slots.get_mut(topic).expect("only topics are indexed");
+                if slot.channel == Some(push.channel) && !slot.topic.has_ended() {
+                    slot.topic.hold(id, entry, push.seq);
+                    touched.push(*topic);
+                }
+            }
+        }
+        touched.sort_unstable();
+        touched.dedup();
+        for id in touched {
+            let slot = self.slot(id);
+            if slot.channel == Some(push.channel) {
+                slot.topic.on_pushed(push.seq, push.settled);
+                if slot.topic.holds_too_much() { self.detach(id) } else { self.account(id) }
+            }
+        }
+    }
+
+    pub fn on_unreachable(&mut self, node: NodeId) {
+        let broken = self.channels.iter().filter(|(_, channel)| channel.leader == Some(node));
+        broken.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.break_channel(id));
+    }
+
+    fn break_channel(&mut self, id: ChannelId) {
+        let topics = self.channels.get_mut(&id).map(|channel| std::mem::take(&mut channel.topics));
+        let topics = topics.unwrap_or_default();
+        self.counts.broken_channels += u64::from(!topics.is_empty());
+        topics.into_iter().for_each(|topic| self.detach(topic));
+    }
+
+    /// A space through which the channel's leader can be called. A channel with none is closed.
+    pub fn space_to_renew(&mut self, id: ChannelId) -> Option<Name> {
+        let topic = self.channels.get(&id)?.topics.first().copied();
+        if topic.is_none() {
+            self.channels.remove(&id);
+        }
+        Some(self.slot(topic?).errand.space.clone())
+    }
+
+    /// `None` if the leader has no channel to this node, or could not be asked.
+    pub fn on_renewed(&mut self, id: ChannelId, position: Option<Position>) {
+        let Some(channel) = self.channels.get_mut(&id) else { return };
+        let Some(position) = position.filter(|position| position.channel == id) else {
+            return self.break_channel(id);
+        };
+        if position.pushed > channel.received {
+            channel.received = position.pushed;
+            return self.break_channel(id);
+        }
+        let spaces = position.stale.iter().filter_map(|space| self.spaces.get(space));
+        for topic in spaces.flat_map(|space| space.topics.values()) {
+            let slot = self.slots.get_mut(topic).expect("only topics are listed");
+            if slot.topic.has_derived {
+                slot.is_in_doubt = true;
+                slot.errand.nudge.notify_one();
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Watches.
+//!
+//! Watchers of the same targets share a *topic*, which holds their state once, rendered. A topic first
+//! has the shard's leader push it the writes to its targets, then reads them, and from there on applies
+//! the pushes that are newer than its state. The read is issued only while the channel is known to have
+//! no gap, so each commit is in the read or in a push. A gap or a lost leader starts this over.
+//!
+//! Stored derived values may trail their documents. A topic that has any shows a state only if the
+//! leader called it settled, or if it comes from a read, which brings them up to date.
+//!
+//! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls.
+
+mod hub;
+mod topic;
+mod upkeep;
+mod watcher;
+
+use parking_lot::Mutex;
+use tidewell_model::NodeId;
+use tidewell_model::watch::Push;
+
+pub use upkeep::keep_up;
+pub use watcher::{Framing, Watcher};
+
+#[derive(Default)]
+pub struct Watches(Mutex<hub::Hub>);
+
+impl Watches {
+    pub fn on_push(&self, from: NodeId, push: Push) {
+        let docs = push.docs.iter().map(|(id, doc)| (id.clone(), topic::Entry::new(id, doc.as_ref())));
+        let docs = docs.collect();
+        self.0.lock().on_push(from, &push, docs);
+    }
+
+    pub fn on_unreachable(&self, node: NodeId) {
+        self.0.lock().on_unreachable(node);
+    }
+
+    pub fn counts(&self) -> hub::Counts {
+        self.0.lock().counts
+    }
+}

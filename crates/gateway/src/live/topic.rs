@@ -1,0 +1,297 @@
+//! The state of some targets, and how far each of its readers has got.
+//!
+//! A reader is only a place in the list of recent changes. That list is kept no larger than the state,
+//! so a slow reader costs no memory: it falls off the end and is given the whole state.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+
+use bytes::Bytes;
+use tidewell_model::load::Versioned;
+use tidewell_model::watch::Target;
+use tidewell_model::{ApiError, DocId, ErrorCode, Seq, limits};
+
+use crate::api::ShownDoc;
+
+/// Small states keep this much more than their own size in changes, so that a burst resets nobody.
+const SPARE_BYTES: usize = 16 * 1024;
+const ENTRY_BYTES: usize = 96;
+
+pub type ReaderId = u64;
+
+/// A document as updates show it.
+#[derive(Clone)]
+pub struct Entry {
+    /// 0 if it is absent.
+    version: Seq,
+    text: Bytes,
+}
+
+impl Entry {
+    pub fn new(id: &DocId, doc: Option<&Versioned>) -> Self {
+        let text = serde_json::to_vec(&ShownDoc::new(id, doc)).expect("a document is plain JSON");
+        Self { version: doc.map_or(0, |doc| doc.version), text: text.into_boxed_slice().into() }
+    }
+}
+
+#[derive(Clone)]
+pub struct Update {
+    pub seq: Seq,
+    pub reset: bool,
+    pub docs: Arc<[Bytes]>,
+}
+
+impl Update {
+    pub fn bytes(&self) -> usize {
+        self.docs.iter().map(|text| text.len() + ENTRY_BYTES).sum()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// It must see no state until a read that began after it came has been applied.
+    Joining,
+    Start,
+    /// It has had this many of the topic's changes.
+    After(u64),
+}
+
+struct Reader {
+    place: Place,
+    waker: Option<Waker>,
+}
+
+/// Documents with the sum of their sizes.
+#[derive(Default)]
+struct Entries<T> {
+    map: BTreeMap<DocId, (Entry, T)>,
+    bytes: usize,
+}
+
+impl<T> Entries<T> {
+    fn insert(&mut self, id: DocId, entry: Entry, note: T) {
+        self.bytes += entry.text.len();
+        self.bytes -= self.map.insert(id, (entry, note)).map_or(0, |(old, _)| old.text.len());
+    }
+
+    fn remove(&mut self, id: &DocId) {
+        self.bytes -= self.map.remove(id).map_or(0, |(old, _)| old.text.len());
+    }
+
+    fn exceed(&self, times_the_limit: usize) -> bool {
+        self.map.len() > times_the_limit * limits::WATCH_DOCS
+            || self.bytes > times_the_limit * limits::WATCH_BYTES
+    }
+
+    fn memory(&self) -> usize {
+        self.bytes + self.map.len() * ENTRY_BYTES
+    }
+}
+
+pub struct Topic {
+    /// Sorted.
+    pub targets: Arc<[Target]>,
+    pub has_derived: bool,
+    seq: Seq,
+    state: Entries<()>,
+    /// A read has been applied since the last gap, so the state can follow the pushes.
+    is_following: bool,
+    /// The last pushed value of each document that the state does not have yet, with its seq.
+    held: Entries<Seq>,
+    /// The last push's seq, and whether it was settled.
+    pushed: (Seq, bool),
+    change_count: u64,
+    changes: VecDeque<Update>,
+    change_bytes: usize,
+    readers: BTreeMap<ReaderId, Reader>,
+    joining: Vec<ReaderId>,
+    error: Option<ApiError>,
+}
+
+impl Topic {
+    pub fn new(targets: Arc<[Target]>) -> Self {
+        Self {
+            has_derived: targets.iter().any(Target::is_derived),
+            targets,
+            seq: 0,
+            state: Entries::default(),
+            is_following: false,
+            held: Entries::default(),
+            pushed: (0, false),
+            change_count: 0,
+            changes: VecDeque::new(),
+            change_bytes: 0,
+            readers: BTreeMap::new(),
+            joining: Vec::new(),
+            error: None,
+        }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.state.memory() + self.held.memory() + self.change_bytes
+    }
+
+    pub fn reader_count(&self) -> usize {
+        self.readers.len()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.error.is_some() || self.readers.is_empty()
+    }
+
+    /// Whether some readers wait for their first state.
+    pub fn needs_read(&self) -> bool {
+        !self.is_following || !self.joining.is_empty()
+    }
+
+    /// The seq of the last push, if its writes cannot be shown yet.
+    pub fn held_through(&self) -> Option<Seq> {
+        (!self.held.map.is_empty()).then_some(self.pushed.0)
+    }
+
+    pub fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    /// Pushes may have been missed.
+    pub fn stop_following(&mut self) {
+        (self.is_following, self.held, self.pushed) = (false, Entries::default(), (0, false));
+    }
+
+    pub fn hold(&mut self, id: &DocId, entry: &Entry, seq: Seq) {
+        if seq > self.seq {
+            self.held.insert(id.clone(), entry.clone(), seq);
+        }
+    }
+
+    /// Ends a push, whose writes to the targets have been held.
+    pub fn on_pushed(&mut self, seq: Seq, settled: bool) {
+        self.pushed = (seq, settled);
+        self.apply_held();
+    }
+
+    /// Whether so much is held that a new start is cheaper.
+    pub fn holds_too_much(&self) -> bool {
+        self.held.exceed(2)
+    }
+
+    /// Takes all the targets as they were at `seq`, from a read that began once the readers up to
+    /// `last_reader` had come.
+    pub fn on_read(&mut self, seq: Seq, docs: BTreeMap<DocId, Entry>, last_reader: ReaderId) {
+        if seq >= self.seq {
+            let gone = self.state.map.keys().filter(|id| !docs.contains_key(*id));
+            let gone: Vec<_> = gone.map(|id| (id.clone(), Entry::new(id, None))).collect();
+            let mut writes = docs;
+            writes.extend(gone);
+            self.apply(seq, writes);
+        }
+        let older = self.held.map.iter().filter(|(_, (_, at))| *at <= seq).map(|(id, _)| id.clone());
+        older.collect::<Vec<_>>().iter().for_each(|id| self.held.remove(id));
+        self.is_following = true;
+        self.apply_held();
+        for id in self.joining.drain(..self.joining.partition_point(|&id| id <= last_reader)) {
+            if let Some(reader) = self.readers.get_mut(&id) {
+                reader.place = Place::Start;
+                reader.waker.take().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    fn apply_held(&mut self) {
+        let (seq, settled) = self.pushed;
+        if self.is_following && (settled || !self.has_derived) && !self.held.map.is_empty() {
+            let held = std::mem::take(&mut self.held).map;
+            self.apply(seq, held.into_iter().map(|(id, (entry, _))| (id, entry)));
+        }
+    }
+
+    fn apply(&mut self, seq: Seq, writes: impl IntoIterator<Item = (DocId, Entry)>) {
+        self.seq = seq;
+        let mut changed = Vec::new();
+        for (id, entry) in writes {
+            if self.state.map.get(&id).map_or(0, |(old, ())| old.version) != entry.version {
+                changed.push(entry.text.clone());
+            }
+            if entry.version != 0 || self.targets.binary_search(&Target::Id(id.clone())).is_ok() {
+                self.state.insert(id, entry, ());
+            } else {
+                self.state.remove(&id);
+            }
+        }
+        if self.state.exceed(1) {
+            self.end(too_large());
+        } else if !changed.is_empty() {
+            self.publish(Update { seq, reset: false, docs: changed.into() });
+        }
+    }
+
+    fn publish(&mut self, update: Update) {
+        self.change_count += 1;
+        self.change_bytes += update.bytes();
+        self.changes.push_back(update);
+        let mut unread = 0;
+        for reader in self.readers.values_mut() {
+            if let Place::After(count) = reader.place {
+                unread = unread.max(self.change_count - count);
+                reader.waker.take().into_iter().for_each(Waker::wake);
+            }
+        }
+        let room = self.state.memory() + SPARE_BYTES;
+        while self.changes.len() as u64 > unread || (self.changes.len() > 1 && self.change_bytes > room) {
+            self.change_bytes -= self.changes.pop_front().map_or(0, |oldest| oldest.bytes());
+        }
+    }
+
+    pub fn end(&mut self, error: ApiError) {
+        self.error.get_or_insert(error);
+        self.stop_following();
+        (self.state, self.changes, self.change_bytes) = Default::default();
+        self.readers.values_mut().filter_map(|reader| reader.waker.take()).for_each(Waker::wake);
+    }
+
+    /// Ids must rise.
+    pub fn join(&mut self, id: ReaderId) {
+        self.readers.insert(id, Reader { place: Place::Joining, waker: None });
+        self.joining.push(id);
+    }
+
+    pub fn leave(&mut self, id: ReaderId) {
+        self.readers.remove(&id);
+    }
+
+    /// The reader's next update. If there is none yet, `waker` is woken when there is.
+    pub fn take(&mut self, id: ReaderId, waker: &Waker) -> Result<Option<Update>, ApiError> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        let reader = self.readers.get_mut(&id).expect("a reader takes nothing once it has left");
+        let dropped = self.change_count - self.changes.len() as u64;
+        Ok(match reader.place {
+            place if place == Place::Joining || place == Place::After(self.change_count) => {
+                reader.waker = Some(waker.clone());
+                None
+            }
+            Place::After(count) if count >= dropped => {
+                reader.place = Place::After(count + 1);
+                Some(self.changes[(count - dropped) as usize].clone())
+            }
+            _ => {
+                reader.place = Place::After(self.change_count);
+                let docs = self.state.map.values().map(|(entry, ())| entry.text.clone()).collect();
+                Some(Update { seq: self.seq, reset: true, docs })
+            }
+        })
+    }
+
+    /// The update that the reader took last could not be sent.
+    pub fn rewind(&mut self, id: ReaderId) {
+        self.readers.entry(id).and_modify(|reader| reader.place = Place::Start);
+    }
+}
+
+pub fn too_large() -> ApiError {
+    let (docs, mib) = (limits::WATCH_DOCS, limits::WATCH_BYTES >> 20);
+    let message = format!("a watch holds at most {docs} documents and {mib} MiB; watch a narrower prefix");
+    ApiError::new(ErrorCode::LimitExceeded, message)
+}

@@ -1,0 +1,84 @@
+//! One client's watch.
+
+use std::future::poll_fn;
+use std::io::Write;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_model::watch::Target;
+use tidewell_model::{ApiError, Name};
+
+use super::hub::TopicId;
+use super::topic::{ReaderId, Update};
+use crate::Gateway;
+
+/// How long an update waits for the memory that slow clients hold.
+const ROOM_RETRY: Duration = Duration::from_millis(100);
+const FRAMING_BYTES: usize = 96;
+
+/// What goes around an update's fields.
+#[derive(Clone, Copy)]
+pub enum Framing {
+    Event,
+    Message { id: u64 },
+}
+
+pub struct Watcher {
+    gateway: Arc<Gateway>,
+    space: Name,
+    topic: TopicId,
+    reader: ReaderId,
+}
+
+impl Watcher {
+    /// `targets` are sorted, and not empty.
+    pub fn new(gateway: &Arc<Gateway>, space: Name, targets: Arc<[Target]>) -> Result<Self, ApiError> {
+        let (topic, reader) = gateway.watches.0.lock().join(&space, targets)?;
+        Ok(Self { gateway: gateway.clone(), space, topic, reader })
+    }
+
+    /// The next update, or why there will be none. Dropping the future loses nothing.
+    pub async fn next(&self, framing: Framing) -> Result<Bytes, ApiError> {
+        let hub = &self.gateway.watches.0;
+        loop {
+            let update = poll_fn(|context| {
+                let taken = hub.lock().slot(self.topic).topic.take(self.reader, context.waker());
+                taken.transpose().map_or(Poll::Pending, Poll::Ready)
+            });
+            let update = update.await?;
+            let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
+            let account = self.gateway.memory.account(&self.space);
+            if let Ok(text) = account.hold_made(bytes, || render(&update, framing, bytes)) {
+                self.gateway.metrics.count_update(update.reset);
+                return Ok(text);
+            }
+            drop(update);
+            hub.lock().slot(self.topic).topic.rewind(self.reader);
+            Box::pin(tokio::time::sleep(ROOM_RETRY)).await;
+        }
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.gateway.watches.0.lock().leave(self.topic, self.reader);
+    }
+}
+
+fn render(Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {
+    let mut text = Vec::with_capacity(bytes);
+    let head = match framing {
+        Framing::Event => write!(text, r#"data: {{"seq":{seq},"reset":{reset},"docs":["#),
+        Framing::Message { id } => write!(text, r#"{{"id":{id},"seq":{seq},"reset":{reset},"docs":["#),
+    };
+    head.expect("writing to memory succeeds");
+    for doc in docs.iter() {
+        text.extend_from_slice(doc);
+        text.push(b',');
+    }
+    text.pop_if(|last| *last == b',');
+    text.extend_from_slice(if let Framing::Event = framing { b"]}\n\n" } else { b"]}" });
+    text
+}

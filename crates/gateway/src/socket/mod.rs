@@ -1,0 +1,169 @@
+//! The WebSocket, which carries many requests and watches at once.
+//!
+//! One future serves a connection. While the client takes no bytes, nothing is read from it and no
+//! update is made for it, so all that can pile up is one answer for each request that it had started.
+
+mod handshake;
+mod metered;
+mod session;
+mod wire;
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use tidewell_model::{ApiError, ErrorCode, limits};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
+
+use crate::Gateway;
+use crate::api::HEARTBEAT;
+use crate::auth::unauthorized;
+pub use handshake::handshake;
+use metered::Metered;
+use session::Session;
+
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
+const TOKEN_MESSAGE_BYTES: usize = 32 * 1024;
+const MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (1 << 20);
+/// Messages that are ready together share a write, up to this size.
+const WRITE_BYTES: usize = 64 * 1024;
+/// Messages read, or written, before other connections get a turn.
+const TURN: usize = 256;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const REASON_BYTES: usize = 123;
+
+enum End {
+    Gone,
+    Refused(ApiError),
+}
+
+impl From<tokio_websockets::Error> for End {
+    fn from(_: tokio_websockets::Error) -> Self {
+        Self::Gone
+    }
+}
+
+impl From<ApiError> for End {
+    fn from(error: ApiError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+struct Connection<'a, S> {
+    socket: WebSocketStream<Metered<'a, S>>,
+    session: Session<'a>,
+    opened_at: Instant,
+    sent_at: Instant,
+}
+
+pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    let socket = ServerBuilder::new()
+        .config(Config::default().flush_threshold(WRITE_BYTES))
+        .limits(Limits::default().max_payload_len(Some(TOKEN_MESSAGE_BYTES)))
+        .serve(Metered::new(stream, &gateway.memory));
+    let now = Instant::now();
+    let mut connection = Connection { socket, session: Session::new(gateway), opened_at: now, sent_at: now };
+    let mut alarm = pin!(sleep(TOKEN_TIMEOUT));
+    let end = poll_fn(|context| match connection.advance(context, alarm.as_mut()) {
+        Ok(()) => Poll::Pending,
+        Err(end) => Poll::Ready(end),
+    });
+    let end = end.await;
+    let Connection { mut socket, session, .. } = connection;
+    drop(session);
+    let close = async {
+        if let End::Refused(error) = end {
+            socket.feed(farewell(&error)).await?;
+        }
+        socket.close().await
+    };
+    let _ = timeout(CLOSE_TIMEOUT, close).await;
+}
+
+fn farewell(error: &ApiError) -> Message {
+    let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
+    let reason = &error.message[..error.message.floor_char_boundary(REASON_BYTES)];
+    Message::close(CloseCode::try_from(code).ok(), reason)
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+    /// Does what can be done now, and arranges to be woken for the rest.
+    fn advance(&mut self, context: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Result<(), End> {
+        self.session.check_token()?;
+        if self.read(context)? {
+            alarm.as_mut().reset(Instant::now());
+        }
+        self.session.run_requests(context);
+        self.write(context)?;
+        while alarm.as_mut().poll(context).is_ready() {
+            let next = self.on_alarm()?;
+            alarm.as_mut().reset(next);
+        }
+        let _ = self.socket.poll_flush_unpin(context)?;
+        Ok(())
+    }
+
+    /// True if a token came.
+    fn read(&mut self, context: &mut Context<'_>) -> Result<bool, End> {
+        let mut has_new_token = false;
+        for _ in 0..TURN {
+            if self.session.is_backed_up() || self.socket.poll_ready_unpin(context)?.is_pending() {
+                return Ok(has_new_token);
+            }
+            let Poll::Ready(message) = self.socket.poll_next_unpin(context) else { return Ok(has_new_token) };
+            let message = message.ok_or(End::Gone)??;
+            if !message.is_text() && !message.is_binary() {
+                continue;
+            }
+            self.socket.get_mut().end_message();
+            if let Some(claims) = self.session.on_message(message.into_payload().into())? {
+                self.socket.get_mut().charge_to(claims.space());
+                self.socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
+                has_new_token = true;
+            }
+        }
+        context.waker().wake_by_ref();
+        Ok(has_new_token)
+    }
+
+    fn write(&mut self, context: &mut Context<'_>) -> Result<(), End> {
+        let was_backed_up = self.session.is_backed_up();
+        for _ in 0..TURN {
+            if self.socket.poll_ready_unpin(context)?.is_pending() {
+                return Ok(());
+            }
+            match self.session.next_message(context) {
+                Some(text) => self.send(text)?,
+                None if was_backed_up => break,
+                None => return Ok(()),
+            }
+        }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Says when to look again.
+    fn on_alarm(&mut self) -> Result<Instant, End> {
+        let now = Instant::now();
+        let Some(time_left) = self.session.check_token()? else {
+            let limit = self.opened_at + TOKEN_TIMEOUT;
+            let late = || unauthorized(format!("no token came within {TOKEN_TIMEOUT:?}")).into();
+            return if now < limit { Ok(limit) } else { Err(late()) };
+        };
+        if now >= self.sent_at + HEARTBEAT {
+            self.send(Bytes::from_static(b"{}"))?;
+        }
+        Ok((self.sent_at + HEARTBEAT).min(now + time_left.min(HEARTBEAT)))
+    }
+
+    fn send(&mut self, text: Bytes) -> Result<(), End> {
+        self.sent_at = Instant::now();
+        Ok(self.socket.start_send_unpin(Message::text(text))?)
+    }
+}

@@ -1,0 +1,181 @@
+//! One WebSocket's token, requests and watches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use hyper::StatusCode;
+use hyper::header::HeaderValue;
+use hyper::http::request::Parts;
+use tidewell_model::watch::Target;
+use tidewell_model::{ApiError, ErrorCode, Name};
+
+use super::wire::{self, Wish};
+use crate::auth::{Claims, unauthorized};
+use crate::http::{bad_request, json_reply};
+use crate::live::{Framing, Watcher};
+use crate::{Gateway, api};
+
+const MAX_REQUESTS: usize = 1_024;
+const MAX_WATCHES: usize = 10_000;
+
+/// Futures that each have an id, by which they can be stopped.
+struct Running<'a, T, Note> {
+    futures: FuturesUnordered<Abortable<BoxFuture<'a, (u64, T)>>>,
+    by_id: BTreeMap<u64, (AbortHandle, Note)>,
+}
+
+impl<'a, T: 'a, Note> Running<'a, T, Note> {
+    fn new() -> Self {
+        Self { futures: FuturesUnordered::new(), by_id: BTreeMap::new() }
+    }
+
+    fn start(&mut self, id: u64, note: Note, future: impl Future<Output = T> + Send + 'a) {
+        let (future, handle) = abortable(future.map(move |output| (id, output)).boxed());
+        self.futures.push(future);
+        self.by_id.insert(id, (handle, note));
+    }
+
+    fn stop(&mut self, id: u64) {
+        self.by_id.remove(&id).into_iter().for_each(|(handle, _)| handle.abort());
+    }
+
+    /// Counts those that were stopped and are not yet dropped, too.
+    fn check_room(&self, limit: usize, what: &str) -> Result<(), ApiError> {
+        if self.by_id.len() < limit && self.futures.len() < 2 * limit {
+            return Ok(());
+        }
+        Err(ApiError::new(
+            ErrorCode::Overloaded,
+            format!("a connection carries at most {limit} {what} at once"),
+        ))
+    }
+
+    fn next_finished(&mut self, context: &mut Context<'_>) -> Option<(u64, Note, T)> {
+        loop {
+            let Poll::Ready(Some(finished)) = self.futures.poll_next_unpin(context) else { return None };
+            if let Ok((id, output)) = finished
+                && let Some((_, note)) = self.by_id.remove(&id)
+            {
+                return Some((id, note, output));
+            }
+        }
+    }
+}
+
+type Watched = (Name, Arc<[Target]>);
+
+pub struct Session<'a> {
+    gateway: &'a Arc<Gateway>,
+    token: Option<(HeaderValue, Arc<Claims>)>,
+    requests: Running<'a, Bytes, ()>,
+    watches: Running<'a, (Watcher, Result<Bytes, ApiError>), Watched>,
+    answers: VecDeque<Bytes>,
+    /// Answers and updates take turns.
+    last_was_answer: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(gateway: &'a Arc<Gateway>) -> Self {
+        let (requests, watches, answers) = (Running::new(), Running::new(), VecDeque::new());
+        Self { gateway, token: None, requests, watches, answers, last_was_answer: false }
+    }
+
+    /// How long the token is still good for, if there is one.
+    pub fn check_token(&self) -> Result<Option<Duration>, ApiError> {
+        let Some((_, claims)) = &self.token else { return Ok(None) };
+        let now = self.gateway.backend.now().wall;
+        claims.check_time(now).map(|()| Some(claims.time_left(now)))
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.answers.len() >= MAX_REQUESTS
+    }
+
+    /// Gives the claims if the message was a token. An error ends the connection.
+    pub fn on_message(&mut self, text: Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
+        let (id, wish) = wire::parse(&text, self.token.as_ref().map(|(header, _)| header))?;
+        let is_running = self.requests.by_id.contains_key(&id) || self.watches.by_id.contains_key(&id);
+        let started = match (wish, &self.token) {
+            (Ok(Wish::Cancel), Some(_)) => {
+                self.requests.stop(id);
+                self.watches.stop(id);
+                Ok(())
+            }
+            _ if is_running => return Err(bad_request(format!("the id {id} is still in use"))),
+            (Ok(Wish::Token(header)), _) => return self.on_token(id, header).map(Some),
+            (_, None) => return Err(unauthorized("the first message must be { id, token }")),
+            (Ok(Wish::Request(head, body)), _) => self.start_request(id, head, body),
+            (Ok(Wish::Watch(space, targets)), Some((_, claims))) => {
+                api::require_rights(claims, &space, &targets)
+                    .and_then(|()| self.start_watch(id, space, targets))
+            }
+            (Err(error), _) => Err(error),
+        };
+        self.answers.extend(started.err().map(|error| wire::refusal(id, &error)));
+        Ok(None)
+    }
+
+    fn on_token(&mut self, id: u64, header: HeaderValue) -> Result<Arc<Claims>, ApiError> {
+        let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now().wall)?;
+        self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
+        let uncovered = self.watches.by_id.iter().filter_map(|(&id, (_, (space, targets)))| {
+            api::require_rights(&claims, space, targets).err().map(|error| (id, error))
+        });
+        for (id, error) in uncovered.collect::<Vec<_>>() {
+            self.watches.stop(id);
+            self.answers.push_back(wire::refusal(id, &error));
+        }
+        self.token = Some((header, claims.clone()));
+        Ok(claims)
+    }
+
+    fn start_request(&mut self, id: u64, head: Box<Parts>, body: Bytes) -> Result<(), ApiError> {
+        self.requests.check_room(MAX_REQUESTS, "requests")?;
+        let gateway = self.gateway;
+        let enclose = move |reply: &mut _| wire::enclose(id, reply);
+        self.requests.start(id, (), async move { api::answer_whole(gateway, &head, body, enclose).await });
+        Ok(())
+    }
+
+    fn start_watch(&mut self, id: u64, space: Name, targets: Arc<[Target]>) -> Result<(), ApiError> {
+        self.watches.check_room(MAX_WATCHES, "watches")?;
+        let watcher = Watcher::new(self.gateway, space.clone(), targets.clone())?;
+        self.await_update(id, (space, targets), watcher);
+        Ok(())
+    }
+
+    fn await_update(&mut self, id: u64, watched: Watched, watcher: Watcher) {
+        self.watches.start(id, watched, async move {
+            let update = watcher.next(Framing::Message { id }).await;
+            (watcher, update)
+        });
+    }
+
+    /// Requests go on while the client is slow, so that their answers count against the memory for bodies.
+    pub fn run_requests(&mut self, context: &mut Context<'_>) {
+        while let Some((_, (), answer)) = self.requests.next_finished(context) {
+            self.answers.push_back(answer);
+        }
+    }
+
+    pub fn next_message(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
+        let is_updates_turn = self.answers.is_empty() || self.last_was_answer;
+        let update = is_updates_turn.then(|| self.next_update(context)).flatten();
+        self.last_was_answer = update.is_none() && !self.answers.is_empty();
+        update.or_else(|| self.answers.pop_front())
+    }
+
+    fn next_update(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
+        let (id, watched, (watcher, update)) = self.watches.next_finished(context)?;
+        if update.is_ok() {
+            self.await_update(id, watched, watcher);
+        }
+        Some(update.unwrap_or_else(|error| wire::refusal(id, &error)))
+    }
+}

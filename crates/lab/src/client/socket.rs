@@ -1,0 +1,116 @@
+//! The WebSocket, and a watch's state as its updates leave it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidewell_model::Seq;
+use tokio::time::timeout;
+use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
+
+use super::pool::Stream;
+use super::{Client, Doc};
+
+/// Three of a node's heartbeats.
+const SILENCE: Duration = Duration::from_secs(45);
+
+pub struct Socket(WebSocketStream<Box<dyn Stream>>);
+
+/// Anything that a node sends. A heartbeat has no id, and an update no status.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Received {
+    pub id: Option<u64>,
+    pub status: Option<u16>,
+    pub etag: Option<String>,
+    pub body: Value,
+    pub seq: Seq,
+    pub reset: bool,
+    pub docs: Vec<Doc>,
+}
+
+impl Client {
+    /// A WebSocket on which nothing has been said yet.
+    pub async fn open_socket(&self, node: usize) -> Result<Socket> {
+        let pool = &self.pools[node];
+        let builder = ClientBuilder::new().uri(&format!("ws://{}/v1/connect", pool.host().to_str()?))?;
+        let open = async { anyhow::Ok(builder.connect_on(pool.dial().await?).await?.0) };
+        Ok(Socket(timeout(self.limits.attempt_timeout, open).await??))
+    }
+
+    /// A WebSocket that has taken the client's token, under the id 0.
+    pub async fn connect(&self, node: usize) -> Result<Socket> {
+        let mut socket = self.open_socket(node).await?;
+        let token = self.authorization.to_str()?.trim_start_matches("Bearer ");
+        socket.send(json!({ "id": 0, "token": token })).await?;
+        let answer = socket.receive().await?;
+        ensure!(answer.status == Some(200), "the token got {answer:?}");
+        Ok(socket)
+    }
+}
+
+impl Socket {
+    pub async fn send(&mut self, message: impl ToString) -> Result<()> {
+        Ok(self.0.send(Message::text(message.to_string())).await?)
+    }
+
+    /// The next message but for heartbeats. Dropping the future loses nothing.
+    pub async fn receive_text(&mut self) -> Result<Bytes> {
+        loop {
+            let message = timeout(SILENCE, self.0.next()).await.context("the node has fallen silent")?;
+            let message = message.context("the connection has ended")??;
+            if let Some((code, reason)) = message.as_close() {
+                bail!("closed with {}: {reason}", u16::from(code));
+            }
+            if message.is_text() && **message.as_payload() != *b"{}" {
+                return Ok(message.into_payload().into());
+            }
+        }
+    }
+
+    pub async fn receive(&mut self) -> Result<Received> {
+        Ok(serde_json::from_slice(&self.receive_text().await?)?)
+    }
+}
+
+/// What a watcher knows.
+#[derive(Debug, Default)]
+pub struct Mirror {
+    /// `None` before the first update.
+    pub seq: Option<Seq>,
+    /// Those that are present.
+    pub docs: BTreeMap<String, Doc>,
+}
+
+impl Mirror {
+    /// Fails for an update that cannot follow the earlier ones.
+    pub fn apply(&mut self, update: Received) -> Result<()> {
+        ensure!(update.status.is_none(), "the watch ended: {}", update.body);
+        let follows = self.seq.map_or(update.reset, |last| last < update.seq);
+        ensure!(
+            follows && update.docs.is_sorted_by(|a, b| a.id < b.id),
+            "after {:?} came {update:?}",
+            self.seq
+        );
+        self.seq = Some(update.seq);
+        if update.reset {
+            self.docs.clear();
+        }
+        for doc in update.docs {
+            match doc.version {
+                0 => self.docs.remove(&doc.id),
+                _ => self.docs.insert(doc.id.clone(), doc),
+            };
+        }
+        Ok(())
+    }
+
+    /// Null if it is absent.
+    pub fn value(&self, id: &str) -> &Value {
+        self.docs.get(id).map_or(&Value::Null, |doc| &doc.value)
+    }
+}

@@ -1,0 +1,214 @@
+//! The nodes that serve watches of this shard's spaces, and what each of them is pushed.
+//!
+//! A push is held like a reply, so it tells only of what has committed. Nothing here is stored: a node
+//! whose channel is gone finds out when it renews it, and starts again with a read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::load::Versioned;
+use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
+use tidewell_model::{BootId, DocId, ErrorCode, HashMap, Message, Millis, Name, NodeId};
+
+use crate::Action;
+use crate::context::Asker;
+use crate::format::{Header, encode};
+use crate::problem::{Problem, Result};
+
+/// A channel that has not been renewed for this long is closed.
+const LAPSE: Millis = 10_000;
+const MAX_BYTES: usize = 256 << 20;
+const SPACE_BYTES: usize = 32 << 20;
+const TARGET_BYTES: usize = 256;
+
+/// One start of a node.
+type Subscriber = (NodeId, BootId);
+
+#[derive(Debug)]
+struct Channel {
+    id: ChannelId,
+    pushed: u64,
+    renewed_at: Millis,
+    /// Each with the stamp of the last request that asked for it.
+    targets: BTreeMap<Name, BTreeMap<Target, u64>>,
+}
+
+#[derive(Debug, Default)]
+struct Watched {
+    subscribers: TargetMap<BTreeSet<Subscriber>>,
+    /// Those whose last push was not settled.
+    unsettled: BTreeSet<Subscriber>,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+pub struct Channels {
+    last_id: ChannelId,
+    open: BTreeMap<Subscriber, Channel>,
+    spaces: HashMap<Name, Watched>,
+    stale: BTreeSet<Name>,
+    bytes: usize,
+    next_sweep: Millis,
+}
+
+fn subscriber(asker: Asker) -> Subscriber {
+    (asker.node, asker.id.boot)
+}
+
+fn weight(target: &Target) -> usize {
+    TARGET_BYTES + target.as_str().len()
+}
+
+impl Channels {
+    /// `leadership` must differ from that of any other leader, of any shard.
+    pub fn new(leadership: &impl serde::Serialize) -> Self {
+        Self {
+            last_id: xxhash_rust::xxh3::xxh3_64(&encode(leadership)),
+            open: BTreeMap::new(),
+            spaces: HashMap::default(),
+            stale: BTreeSet::new(),
+            bytes: 0,
+            next_sweep: 0,
+        }
+    }
+
+    pub fn is_watched(&self, space: &Name) -> bool {
+        self.spaces.contains_key(space)
+    }
+
+    pub fn watch(
+        &mut self,
+        asker: Asker,
+        space: &Name,
+        targets: Vec<Target>,
+        stamp: u64,
+        now: Millis,
+    ) -> Result<Position> {
+        let subscriber = subscriber(asker);
+        self.check_room(subscriber, space, &targets)?;
+        let channel = self.open.entry(subscriber).or_insert_with(|| {
+            self.last_id = self.last_id.wrapping_add(1);
+            Channel { id: self.last_id, pushed: 0, renewed_at: now, targets: BTreeMap::new() }
+        });
+        channel.renewed_at = now;
+        for target in targets {
+            let watched = self.spaces.entry(space.clone()).or_default();
+            if watched.subscribers.entry(&target).insert(subscriber) {
+                watched.bytes += weight(&target);
+                self.bytes += weight(&target);
+            }
+            let last = channel.targets.entry(space.clone()).or_default().entry(target).or_default();
+            *last = stamp.max(*last);
+        }
+        Ok(Position { channel: channel.id, pushed: channel.pushed, stale: Vec::new() })
+    }
+
+    fn check_room(&self, subscriber: Subscriber, space: &Name, targets: &[Target]) -> Result<()> {
+        let known = self.open.get(&subscriber).and_then(|channel| channel.targets.get(space));
+        let new = targets.iter().filter(|target| known.is_none_or(|known| !known.contains_key(target)));
+        let more: usize = new.map(weight).sum();
+        let in_space = self.spaces.get(space).map_or(0, |watched| watched.bytes);
+        if in_space + more > SPACE_BYTES || self.bytes + more > MAX_BYTES {
+            let message = "too many different ids and prefixes are being watched in the space or its shard";
+            return Err(Problem::refused(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+
+    /// Spares the targets that a later request has asked for, should this one have been delayed.
+    pub fn unwatch(&mut self, asker: Asker, space: &Name, targets: &[Target], stamp: u64) {
+        let subscriber = subscriber(asker);
+        for target in targets {
+            let Some(channel) = self.open.get_mut(&subscriber) else { return };
+            let Some(asked) = channel.targets.get_mut(space) else { return };
+            if asked.get(target).is_some_and(|&last| last < stamp) {
+                asked.remove(target);
+                if asked.is_empty() {
+                    channel.targets.remove(space);
+                }
+                self.forget(subscriber, space, target);
+            }
+        }
+    }
+
+    pub fn renew(&mut self, asker: Asker, now: Millis) -> Option<Position> {
+        let channel = self.open.get_mut(&subscriber(asker))?;
+        channel.renewed_at = now;
+        let stale = self.stale.iter().filter(|space| channel.targets.contains_key(*space));
+        Some(Position { channel: channel.id, pushed: channel.pushed, stale: stale.cloned().collect() })
+    }
+
+    /// Takes an edit of a watched space: the values that it wrote, and the header that it left.
+    pub fn push(
+        &mut self,
+        space: &Name,
+        header: &Header,
+        written: Vec<(DocId, Option<Versioned>)>,
+        held: &mut Vec<Action>,
+    ) {
+        let Some(watched) = self.spaces.get_mut(space) else { return };
+        if header.stale_count == 0 {
+            self.stale.remove(space);
+        } else {
+            self.stale.insert(space.clone());
+        }
+        let settled = header.derived_values_are_current();
+        let mut pushes = BTreeMap::<Subscriber, Vec<(DocId, Option<Versioned>)>>::new();
+        for doc in &written {
+            for subscriber in watched.subscribers.selecting(&doc.0).flatten() {
+                let docs = pushes.entry(*subscriber).or_default();
+                if docs.last().is_none_or(|last| last.0 != doc.0) {
+                    docs.push(doc.clone());
+                }
+            }
+        }
+        if settled {
+            for subscriber in std::mem::take(&mut watched.unsettled) {
+                pushes.entry(subscriber).or_default();
+            }
+        } else {
+            watched.unsettled.extend(pushes.keys());
+        }
+        for (subscriber, docs) in pushes {
+            let Some(channel) = self.open.get_mut(&subscriber) else { continue };
+            channel.pushed += 1;
+            let (channel, number, space, seq) = (channel.id, channel.pushed, space.clone(), header.seq);
+            let push = Push { channel, number, space, seq, docs, settled };
+            held.push(Action::Send(subscriber.0, Message::Push(push)));
+        }
+    }
+
+    pub fn close_lapsed(&mut self, now: Millis) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + LAPSE / 10;
+            self.close_where(|channel| now >= channel.renewed_at + LAPSE);
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        self.close_where(|_| true);
+    }
+
+    fn close_where(&mut self, ends: impl Fn(&Channel) -> bool) {
+        let closed: Vec<_> = self.open.extract_if(.., |_, channel| ends(channel)).collect();
+        for (subscriber, channel) in closed {
+            for (space, targets) in &channel.targets {
+                targets.keys().for_each(|target| self.forget(subscriber, space, target));
+            }
+        }
+    }
+
+    fn forget(&mut self, subscriber: Subscriber, space: &Name, target: &Target) {
+        let watched = self.spaces.get_mut(space).expect("a channel's targets are all indexed");
+        let subscribers = watched.subscribers.entry(target);
+        subscribers.remove(&subscriber);
+        if subscribers.is_empty() {
+            watched.subscribers.remove(target);
+        }
+        watched.bytes -= weight(target);
+        self.bytes -= weight(target);
+        if watched.subscribers.is_empty() {
+            self.spaces.remove(space);
+            self.stale.remove(space);
+        }
+    }
+}
