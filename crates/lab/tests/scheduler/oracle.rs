@@ -10,6 +10,7 @@ use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
 use tidewell_model::run::Host;
+use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave};
 use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Name, NodeId, Seq};
 
@@ -234,6 +235,13 @@ impl Replay<'_> {
             Selection::List { range, limit } => {
                 let ids = self.state.ids(&range.prefix).into_iter().filter(|id| range.contains(id));
                 ids.take(if docs.more { docs.docs.len() } else { *limit as usize }).collect()
+            }
+            Selection::Targets(targets) => {
+                let ids_of = |target: &Target| match target {
+                    Target::Id(id) => vec![id.clone()],
+                    Target::Prefix(prefix) => self.state.ids(prefix),
+                };
+                targets.iter().flat_map(ids_of).collect()
             }
         };
         assert!(ids.iter().eq(docs.docs.iter().map(|(id, _)| id)), "{place}: ids");

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_executor::Config;
 use tidewell_model::request::{LoadFault, Request, Selection};
 use tidewell_model::run::ListQuery;
+use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json};
 
@@ -118,6 +119,10 @@ impl Dice {
         }
         let mut ids = self.several(3, Self::readable);
         ids.push(id(&format!("@{}/x", self.pick(&PROGRAMS))));
+        if self.below(3) == 0 {
+            let prefixes = ["@p1/", ""].map(|prefix| Target::Prefix(prefix.into()));
+            return Selection::Targets(ids.into_iter().map(Target::Id).chain(prefixes).collect());
+        }
         Selection::Ids(ids)
     }
 
