@@ -1,6 +1,6 @@
 //! One thread's spaces: hands them their messages, timers and turns, and holds them to one budget.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -9,6 +9,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
+use crate::line::Line;
 use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
@@ -32,7 +33,7 @@ pub struct Executor<R: Runner> {
     slots: BTreeMap<SpaceId, Box<Slot>>,
     next_id: SpaceId,
     /// Spaces that may have work, in the order of their turns.
-    line: VecDeque<SpaceId>,
+    line: Line,
     to_flush: Vec<SpaceId>,
     timers: BTreeSet<(Millis, SpaceId)>,
     /// The space that eviction has got to.
@@ -51,7 +52,7 @@ impl<R: Runner> Executor<R> {
             ids: HashMap::default(),
             slots: BTreeMap::new(),
             next_id: 0,
-            line: VecDeque::new(),
+            line: Line::default(),
             to_flush: Vec::new(),
             timers: BTreeSet::new(),
             hand: 0,
@@ -121,11 +122,12 @@ impl<R: Runner> Executor<R> {
     /// Does one bounded step for the space whose turn it is. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.now = now.mono;
-        let Some(id) = self.line.pop_front() else { return false };
+        let Some(turn) = self.line.next() else { return false };
+        let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
             slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
             if slot.in_line {
-                self.line.push_back(id);
+                self.line.again(turn, slot.space.has_long_run());
             }
             self.account(id);
         }
@@ -205,7 +207,7 @@ impl<R: Runner> Executor<R> {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_line, true) {
-            self.line.push_back(id);
+            self.line.join(id);
         }
         self.account(id);
     }

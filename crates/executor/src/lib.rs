@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod engine;
 mod executor;
+mod line;
 mod loader;
 mod outbox;
 mod queue;

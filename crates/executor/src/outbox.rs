@@ -17,6 +17,8 @@ use crate::size::{MIB, Size};
 const TARGET_BYTES: usize = MIB;
 const SPACE_BYTES: usize = 8 * MIB;
 const ROWS_A_LOAD: u32 = 2048;
+/// The target's store serves no other space while it takes them in.
+const ROWS_A_DELIVERY: usize = 1024;
 const LOADS_AT_ONCE: usize = 8;
 const FIRST_RETRY: Millis = 20;
 const MAX_RETRY: Millis = 1_000;
@@ -184,7 +186,7 @@ impl Outbox {
         while let Some(name) = self.line.pop_front() {
             let target = &self.targets[&name];
             if !target.rows.is_empty() {
-                let rows = target.rows.iter().cloned().collect();
+                let rows = target.rows.iter().take(ROWS_A_DELIVERY).cloned().collect();
                 return Some(Errand::Deliver(name, rows));
             } else if target.delivered < target.last {
                 self.to_load.push_back(name);

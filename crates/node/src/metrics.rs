@@ -65,6 +65,11 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("pending_events", "Accepted events without an outcome", sum(|shard| shard.pending_events)),
         ("pending_effects", "Outbox rows not yet known as delivered", sum(|shard| shard.pending_effects)),
         ("stuck_spaces", "Spaces whose work is not moving", sum(|shard| shard.stuck_spaces)),
+        (
+            "strained_spaces",
+            "Spaces that get more events than they finish",
+            sum(|shard| shard.strained_spaces),
+        ),
         ("cache_bytes", "Rows that leaders keep in memory", sum(|shard| shard.cache_bytes)),
     ];
     write_rows(out, "store", &readings.counters.named(), &gauges)

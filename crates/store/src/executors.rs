@@ -24,10 +24,9 @@ const OWN_PAUSE: Millis = 400;
 const REMOTE_CANDIDATES: usize = 4;
 /// How many are probed to find those, when many are silent.
 const MAX_REMOTE_PROBES: usize = 32;
-/// Posts are refused once runnable events wait this long for a thread.
-const OVERLOADED_WAIT: Millis = 2_000;
 
 // The cost of a candidate, in thousandths of its capacity.
+const MAX_WAIT_COST: Millis = 2_000;
 const REMOTE_COST: u32 = 100;
 const GRANT_COST: u32 = 5;
 const DOUBT_COST: u32 = 100_000;
@@ -77,7 +76,7 @@ impl Peer {
     fn cost(&self, beat: Beat, now: Millis) -> u32 {
         let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
         u32::from(beat.busy_permille)
-            + beat.queue_wait.min(OVERLOADED_WAIT) as u32
+            + beat.queue_wait.min(MAX_WAIT_COST) as u32
             + self.grants.load(Relaxed) * GRANT_COST
             + if self.local { 0 } else { REMOTE_COST }
             + if doubtful { DOUBT_COST } else { 0 }
@@ -199,11 +198,6 @@ impl Executors {
         let busy = u32::from(beat.busy_permille);
         busy >= SHEDDING_BUSY
             && self.cheapest(now, Some(node)).is_some_and(|(_, cost)| cost + SHEDDING_MARGIN <= busy)
-    }
-
-    pub(crate) fn is_overloaded(&self, holder: Lessee, now: Millis) -> bool {
-        let beat = self.peers.get(&holder.node).and_then(|peer| peer.offer(now));
-        beat.is_some_and(|beat| beat.boot == holder.boot && beat.queue_wait >= OVERLOADED_WAIT)
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

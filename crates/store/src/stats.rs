@@ -50,6 +50,8 @@ pub struct Stats {
     pub pending_effects: u64,
     /// Spaces with work that no executor takes, or that has not moved for half a minute.
     pub stuck_spaces: u64,
+    /// Spaces whose posts are refused as soon as their events wait.
+    pub strained_spaces: u64,
     /// Requests a second, over the last few seconds.
     pub load: u64,
     /// The first hash of the upper part of a split that would halve the load.

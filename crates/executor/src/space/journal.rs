@@ -23,7 +23,8 @@ use crate::size::{MIB, Size};
 
 /// No handler runs while this much waits for a wave. One run may add its own limit of output.
 const OPEN_BYTES: usize = 4 * MIB;
-const OPEN_RUNS: usize = 2048;
+/// The store's thread serves no other space while it commits a wave.
+const OPEN_RUNS: usize = 512;
 
 pub struct Run {
     pub event: Arc<Event>,

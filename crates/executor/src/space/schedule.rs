@@ -61,6 +61,11 @@ impl Space {
         progress != Progress::None && self.opening.is_none()
     }
 
+    /// Whether one of its runs has used up a time slice and has yet to end.
+    pub fn has_long_run(&self) -> bool {
+        !self.preempted.is_empty()
+    }
+
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
         let closing_for = self.update_phase(cx);

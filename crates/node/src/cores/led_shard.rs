@@ -1,16 +1,11 @@
 //! A shard that this node leads: its rules, joined to its Raft group.
 
-use std::collections::VecDeque;
-
-use tidewell_model::request::Request;
 use tidewell_model::routing::Route;
-use tidewell_model::{ApiError, ErrorCode, Message, Millis, NodeId, Now};
+use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Now};
 use tidewell_replica::{Engine, Replicas};
 use tidewell_store::{Action, Context, Executors, Output, Shard};
 
-/// Clients' writes wait this long, and this many of them, for a congested log before they are refused.
-const MAX_DEFERRAL: Millis = 500;
-const MAX_DEFERRED: usize = 4_096;
+use super::intake::{Arrival, Intake};
 
 /// What every shard of a process works with.
 pub(super) struct Surroundings<E: Engine> {
@@ -23,45 +18,42 @@ pub(super) struct LedShard {
     pub rules: Shard,
     pub route: Route,
     pub out: Output,
-    deferred: VecDeque<(Millis, NodeId, Message)>,
+    intake: Intake,
 }
 
 impl LedShard {
     pub fn new(rules: Shard, route: Route) -> Self {
-        Self { rules, route, out: Output::default(), deferred: VecDeque::new() }
+        Self { rules, route, out: Output::default(), intake: Intake::default() }
     }
 
     pub fn handle<E: Engine>(&mut self, around: &mut Surroundings<E>, from: NodeId, message: Message) {
-        // Waves and deliveries finish work that was already accepted, so only new work has to wait.
-        let is_new_work =
-            matches!(message, Message::Call { request: Request::Post { .. } | Request::Commit(_), .. });
-        if !is_new_work || self.deferred.is_empty() && !self.is_congested(around) {
+        let message = match Arrival::of(from, message, around.now.mono) {
+            Ok(arrival) => {
+                self.intake.offer(arrival, self.is_congested(around)).map(|arrival| arrival.message)
+            }
+            Err(other) => Some(other),
+        };
+        if let Some(message) = message {
             self.run(around, |rules, context| rules.handle(context, from, message));
-        } else if self.deferred.len() < MAX_DEFERRED {
-            self.deferred.push_back((around.now.mono, from, message));
-        } else {
-            self.refuse(from, message);
         }
     }
 
     /// Gives back the deferred calls that may now go on, and refuses those that have waited too long.
     pub fn next_deferred<E: Engine>(&mut self, around: &mut Surroundings<E>) -> Option<(NodeId, Message)> {
-        while let Some(&(since, ..)) = self.deferred.front() {
-            let congested = self.is_congested(around);
-            if congested && around.now.mono < since + MAX_DEFERRAL {
-                break;
-            }
-            let (_, from, message) = self.deferred.pop_front()?;
-            if !congested {
-                return Some((from, message));
-            }
-            self.refuse(from, message);
-        }
-        None
+        self.intake.refuse_overdue(around.now.mono);
+        std::mem::take(&mut self.intake.refused).into_iter().for_each(|arrival| self.refuse(arrival));
+        let arrival =
+            (!self.intake.is_empty() && !self.is_congested(around)).then(|| self.intake.next())??;
+        Some((arrival.from, arrival.message))
     }
 
-    pub fn take_deferred(&mut self) -> impl Iterator<Item = (NodeId, Message)> + use<> {
-        std::mem::take(&mut self.deferred).into_iter().map(|(_, from, message)| (from, message))
+    pub fn take_deferred(&mut self) -> Option<(NodeId, Message)> {
+        self.intake.refused.pop().or_else(|| self.intake.pop()).map(|arrival| (arrival.from, arrival.message))
+    }
+
+    /// True if deferred calls can go on in the next round.
+    pub fn end_round(&mut self) -> bool {
+        self.intake.end_round()
     }
 
     /// Runs the rules, unless leadership has ended.
@@ -87,9 +79,13 @@ impl LedShard {
         around.replicas.leader(self.route.shard).is_some_and(|leader| leader.is_congested())
     }
 
-    fn refuse(&mut self, from: NodeId, message: Message) {
+    fn refuse(&mut self, Arrival { from, message, .. }: Arrival) {
+        self.rules.count_refusal();
         if let Message::Call { id, .. } = message {
-            let error = ApiError::new(ErrorCode::Overloaded, "this space's shard cannot write fast enough");
+            let error = ApiError::new(
+                ErrorCode::Overloaded,
+                "this space's shard cannot take posts and writes that fast",
+            );
             self.out.immediate.push(Action::Send(from, Message::Reply { id, result: Err(error.into()) }));
         }
     }

@@ -1,6 +1,8 @@
 //! How the cores fit together within one process. Like them it does no I/O, so the simulator runs
 //! exactly this.
 
+mod bulk;
+mod intake;
 pub mod lanes;
 mod led_shard;
 mod steering;

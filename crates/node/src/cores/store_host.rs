@@ -18,6 +18,7 @@ use tidewell_model::{Message, Millis, NodeId, Now, ShardId, SpaceHash, Text};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
 use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
 
+use super::bulk::Bulk;
 use super::led_shard::{LedShard, Surroundings};
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
@@ -34,6 +35,7 @@ pub struct StoreHost<E: Engine> {
     shard_config: tidewell_store::Config,
     around: Surroundings<E>,
     led: BTreeMap<ShardId, LedShard>,
+    bulk: Bulk,
     steering: Steering,
     stopping: bool,
     tick_at: Millis,
@@ -50,6 +52,7 @@ impl<E: Engine> StoreHost<E> {
             shard_config: config.shard,
             around: Surroundings { replicas, executors, now },
             led: BTreeMap::new(),
+            bulk: Bulk::default(),
             steering: Steering::new(config.shard.node, config.placement),
             stopping: false,
             tick_at: 0,
@@ -86,7 +89,10 @@ impl<E: Engine> StoreHost<E> {
             Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.around.replicas.receive(from, bytes),
             Message::Call { id, ref space, .. } => {
-                self.pass_to_shard(space.space_hash(), Some(id), from, message)
+                let hash = space.space_hash();
+                if let Some(message) = self.bulk.offer(hash, from, message) {
+                    self.pass_to_shard(hash, Some(id), from, message);
+                }
             }
             Message::ClearFaults { id, hash } => self.pass_to_shard(hash, Some(id), from, message),
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), None, from, message),
@@ -129,6 +135,7 @@ impl<E: Engine> StoreHost<E> {
             self.tick();
         }
         loop {
+            self.take_bulk();
             self.hand_over_outputs();
             let output = self.around.replicas.flush()?;
             let messages = output.messages.into_iter().map(|(to, bytes)| (to, Message::Replica(bytes)));
@@ -142,6 +149,8 @@ impl<E: Engine> StoreHost<E> {
             }
         }
         self.start_reads();
+        self.work.is_behind =
+            self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
         self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
     }
@@ -187,6 +196,16 @@ impl<E: Engine> StoreHost<E> {
                 led.route = Route { range: led.route.range, ..route };
             }
             led.run(&mut self.around, Shard::tick);
+        }
+    }
+
+    fn take_bulk(&mut self) {
+        while let Some(piece) = self
+            .bulk
+            .next(|hash| self.around.replicas.leader_of(hash).is_some_and(|leader| leader.is_congested()))
+        {
+            let call = if let Message::Call { id, .. } = piece.message { Some(id) } else { None };
+            self.pass_to_shard(piece.hash, call, piece.from, piece.message);
         }
     }
 
@@ -276,7 +295,7 @@ impl<E: Engine> StoreHost<E> {
         let Some(mut led) = self.led.remove(&group) else { return };
         tracing::info!(shard = group, "no longer leading");
         self.past_counters = self.past_counters + led.rules.stats().counters;
-        led.take_deferred().for_each(|(from, message)| self.receive(from, message));
+        std::iter::from_fn(|| led.take_deferred()).for_each(|(from, message)| self.receive(from, message));
         self.work.messages.extend(led.out.held.into_iter().filter_map(Action::abandon));
         self.work.messages.extend(led.rules.close());
     }

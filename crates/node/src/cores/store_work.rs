@@ -17,6 +17,8 @@ pub struct Work<Snapshot> {
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
+    /// Work was left for the next batch, which should not wait for an input.
+    pub is_behind: bool,
 }
 
 impl<Snapshot> Default for Work<Snapshot> {
@@ -27,6 +29,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             flush_engine: false,
             reads: Vec::new(),
             requests: Vec::new(),
+            is_behind: false,
         }
     }
 }

@@ -134,13 +134,13 @@ struct Driver {
 impl Driver {
     fn run(mut self) -> Result<(), WriteError> {
         let mut batch = Vec::new();
-        let mut readings_at = 0;
+        let (mut readings_at, mut patience) = (0, TICK);
         loop {
-            self.inbox.mailbox.take(&mut batch, TICK);
+            self.inbox.mailbox.take(&mut batch, patience);
             let now = self.clock.now();
             self.host.set_time(now);
             batch.drain(..).try_for_each(|input| self.take_in(input))?;
-            self.carry_out_work()?;
+            patience = self.carry_out_work()?;
             if self.has_map && now.mono >= readings_at {
                 readings_at = now.mono + READINGS_INTERVAL;
                 let readings = self.host.readings();
@@ -166,7 +166,8 @@ impl Driver {
         Ok(())
     }
 
-    fn carry_out_work(&mut self) -> Result<(), WriteError> {
+    /// Returns how long the next batch may wait for an input.
+    fn carry_out_work(&mut self) -> Result<Duration, WriteError> {
         let work = self.host.flush()?;
         work.log.into_iter().for_each(|batch| self.log_queue.put(batch));
         work.messages.into_iter().for_each(|(to, message)| self.switchboard.send(to, message));
@@ -178,6 +179,6 @@ impl Driver {
                 inbox.mailbox.put(result.map_or_else(Input::WriteFailed, |()| Input::EngineFlushed));
             });
         }
-        Ok(())
+        Ok(if work.is_behind { Duration::ZERO } else { TICK })
     }
 }

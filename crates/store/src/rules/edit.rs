@@ -31,6 +31,8 @@ pub struct Setting<'a> {
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
+    /// New events are refused once the oldest has waited this long.
+    pub wait_limit: Option<Millis>,
     pub executors: &'a Executors,
     pub is_watched: bool,
 }
@@ -52,6 +54,8 @@ pub struct Edit<'a> {
     /// Sends the holder a feed even if the seq has not risen.
     pub(super) repeat_feed: bool,
     pub(super) nudge: bool,
+    /// How long the oldest event that a wave has finished had waited.
+    pub longest_wait: Millis,
     before: Header,
     writes: Vec<RawWrite>,
     written_bytes: usize,
@@ -93,6 +97,7 @@ impl<'a> Edit<'a> {
             values: Vec::new(),
             repeat_feed: false,
             nudge: false,
+            longest_wait: 0,
             before: header,
             writes: Vec::new(),
             written_bytes: 0,

@@ -50,7 +50,6 @@ impl Edit<'_> {
     /// Refuses a client's request that would add to a backlog which is already too long.
     pub(super) fn check_backlog(&self) -> Result<()> {
         let header = &self.header;
-        let is_overloaded = |holder| self.setting.executors.is_overloaded(holder, self.setting.now.mono);
         let message = if header.pending_events >= limits::PENDING_EVENTS_FOR_POSTS {
             format!("the space has reached the limit of {} pending events", limits::PENDING_EVENTS_FOR_POSTS)
         } else if header.pending_effects() >= limits::OUTBOX_ROWS_FOR_POSTS {
@@ -58,8 +57,10 @@ impl Edit<'_> {
                 "the space has reached the limit of {} undelivered effects",
                 limits::OUTBOX_ROWS_FOR_POSTS
             )
-        } else if header.pending_events > 0 && header.lease.is_some_and(is_overloaded) {
-            "the space's executor is overloaded, and its events wait for seconds".to_owned()
+        } else if let Some(limit) = self.setting.wait_limit
+            && self.oldest_pending_ms()? >= limit
+        {
+            "the space gets more events than it can handle, and their wait has been growing".to_owned()
         } else {
             return Ok(());
         };

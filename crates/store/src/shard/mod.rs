@@ -12,6 +12,7 @@ mod leases;
 mod meter;
 mod outbound;
 mod residents;
+mod strain;
 mod turns;
 mod waiters;
 
@@ -27,6 +28,7 @@ use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
 use self::residents::Residents;
+use self::strain::Strain;
 use self::turns::Turns;
 use self::waiters::Waiters;
 use crate::context::Asker;
@@ -45,6 +47,7 @@ pub struct Shard {
     age_recorded: Millis,
     residents: Residents,
     leases: Leases,
+    strain: Strain,
     turns: Turns,
     waiters: Waiters,
     channels: Channels,
@@ -92,6 +95,7 @@ impl Shard {
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
             leases: Leases::default(),
+            strain: Strain::default(),
             turns: Turns::default(),
             waiters: Waiters::default(),
             channels: Channels::new(&(config.node, range.first, now.mono, now.wall)),
@@ -175,11 +179,17 @@ impl Shard {
     pub fn stats(&self) -> Stats {
         Stats {
             stuck_spaces: self.leases.stuck() as u64,
+            strained_spaces: self.strain.count() as u64,
             load: self.meter.rate(),
             split_at: self.meter.median_split(),
             cache_bytes: self.residents.bytes() as u64,
             ..self.totals
         }
+    }
+
+    /// The node has refused a request as overload before it reached the shard.
+    pub fn count_refusal(&mut self) {
+        self.totals.counters.overload_refusals += 1;
     }
 
     fn age(&self, now: Now) -> Millis {
@@ -204,6 +214,7 @@ impl Shard {
             age: self.age(context.now),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
+            wait_limit: self.strain.wait_limit(space, self.totals.pending_events, context.now.mono),
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
         };
@@ -212,7 +223,10 @@ impl Shard {
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
         let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
         let (value, edited) = match rule(&mut edit) {
-            Ok(value) => (value, edit.finish()),
+            Ok(value) => {
+                self.strain.on_commit(space, edit.longest_wait, self.totals.pending_events, context.now.mono);
+                (value, edit.finish())
+            }
             Err(problem) => {
                 edit.abort(&problem);
                 let cached = resident.cache.bytes();
@@ -252,6 +266,9 @@ impl Shard {
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
         self.leases.track(space, old, new, now);
+        if (old.lease, old.epoch) != (new.lease, new.epoch) {
+            self.strain.forget(space);
+        }
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);
         }

@@ -185,16 +185,25 @@ fn a_full_queue_refuses_new_posts_but_answers_repeats() {
 }
 
 #[test]
-fn an_overloaded_holder_gets_no_more_posts_until_it_recovers() {
+fn a_space_that_falls_behind_is_refused_until_it_catches_up_and_its_neighbour_is_not() {
     let world = &mut World::with_executors(Mode::Warm, 1);
-    world.install("a");
-    world.post("a");
-    for (queue_wait, is_accepted) in [(3_000, false), (50, true)] {
-        world.beats.get_mut(&executor(0)).unwrap().queue_wait = queue_wait;
+    ["a", "b"].iter().for_each(|space| _ = world.install(space));
+    let refused_at = (0..100).find(|_| {
+        world.post("b");
+        world.handle_next("b", Ok(json("1")), vec![]);
+        let is_refused = (0..2).any(|_| world.call("a", post("1", None, 0)).is_err());
         world.pass(250);
-        assert_eq!(world.call("a", post("1", None, 0)).is_ok(), is_accepted);
+        world.handle_next("a", Ok(json("1")), vec![]);
+        is_refused
+    });
+    assert!(refused_at.is_some_and(|round| round > 16), "only once the wait has passed seconds");
+    assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::Overloaded);
+    assert_eq!((world.shard.stats().counters.overload_refusals, world.shard.stats().strained_spaces), (2, 1));
+    (0..2).for_each(|_| _ = world.post("b"));
+    while !world.pending("a").is_empty() {
+        world.handle_next("a", Ok(json("1")), vec![]);
     }
-    assert_eq!(world.shard.stats().counters.overload_refusals, 1);
+    world.post("a");
 }
 
 #[test]
