@@ -81,11 +81,12 @@ pub struct Request {
     body: Vec<u8>,
     key: Option<String>,
     if_match: Option<u64>,
+    is_endless: bool,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Vec::new(), key: None, if_match: None }
+        Self { method, path: path.into(), body: Vec::new(), key: None, if_match: None, is_endless: false }
     }
 
     pub fn body(self, body: impl Into<Vec<u8>>) -> Self {
@@ -99,6 +100,11 @@ impl Request {
 
     pub fn if_match(self, version: Option<u64>) -> Self {
         Self { if_match: version, ..self }
+    }
+
+    /// The body of its answer is to be read as it arrives.
+    pub fn endless(self) -> Self {
+        Self { is_endless: true, ..self }
     }
 
     fn may_repeat(&self) -> bool {
@@ -119,6 +125,8 @@ pub fn encode(text: &str) -> impl Display {
 pub struct Reply {
     pub status: u16,
     pub text: String,
+    /// In place of the text, if an endless request succeeds.
+    pub stream: Option<ureq::BodyReader<'static>>,
 }
 
 impl Reply {
@@ -214,7 +222,7 @@ impl Client {
                 }
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };
-            self.current.set((self.current.get() + 1) % self.urls.len());
+            self.try_another_node();
             may_have_arrived |= failure.is_some();
             if !may_have_arrived {
                 refusals += 1;
@@ -229,6 +237,10 @@ impl Client {
         }
     }
 
+    pub fn try_another_node(&self) {
+        self.current.set((self.current.get() + 1) % self.urls.len());
+    }
+
     /// Asks one node, once.
     pub fn attempt(&self, url: &str, request: &Request) -> Result<Reply, ureq::Error> {
         let mut head = ureq::http::Request::builder()
@@ -241,8 +253,17 @@ impl Client {
         if let Some(version) = request.if_match {
             head = head.header("if-match", format!("\"{version}\""));
         }
-        let mut response = self.agent.run(head.body(&request.body)?)?;
-        let text = response.body_mut().with_config().read_to_string()?;
-        Ok(Reply { status: response.status().as_u16(), text })
+        let mut sent = head.body(&request.body)?;
+        if request.is_endless {
+            let config = self.agent.configure_request(sent).timeout_global(None);
+            sent = config.timeout_recv_response(Some(ATTEMPT_TIMEOUT)).build();
+        }
+        let (head, mut body) = self.agent.run(sent)?.into_parts();
+        let status = head.status.as_u16();
+        Ok(if request.is_endless && status == 200 {
+            Reply { status, text: String::new(), stream: Some(body.into_reader()) }
+        } else {
+            Reply { status, text: body.with_config().read_to_string()?, stream: None }
+        })
     }
 }

@@ -14,7 +14,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{deploy, docs, failures, logs, post, status, token, transfer};
+use crate::commands::{deploy, docs, failures, logs, post, status, token, transfer, watch};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,6 +38,8 @@ enum Command {
     Delete(docs::Delete),
     /// List the documents under a prefix
     List(docs::List),
+    /// Print documents and derived values whenever they change
+    Watch(watch::Watch),
     /// Print what a space's programs have logged
     Logs(logs::Logs),
     /// List, retry or dismiss failed events and undeliverable effects
@@ -82,6 +84,7 @@ fn run(command: Command) -> Result<()> {
         Command::Put(command) => command.run(),
         Command::Delete(command) => command.run(),
         Command::List(command) => command.run(),
+        Command::Watch(command) => command.run(),
         Command::Logs(command) => command.run(),
         Command::Failures(command) => command.run(),
         Command::Import(command) => command.run(),

@@ -138,10 +138,11 @@ fn even_null<'de, D: serde::Deserializer<'de>>(value: D) -> Result<Option<Box<Ra
 }
 
 impl Doc {
-    fn row(&self) -> [String; 3] {
+    pub fn row(&self) -> [String; 3] {
         let error = self.error.iter().map(|error| format!("error: {error}"));
         let content = self.value.iter().map(ToString::to_string).chain(error).collect();
-        [self.id.clone(), format!("v{}", self.version), content]
+        let version = if self.version == 0 { "absent".into() } else { format!("v{}", self.version) };
+        [self.id.clone(), version, content]
     }
 }
 

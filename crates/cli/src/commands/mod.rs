@@ -8,3 +8,4 @@ pub mod post;
 pub mod status;
 pub mod token;
 pub mod transfer;
+pub mod watch;

@@ -54,6 +54,12 @@ pub struct Args {
     /// Measures what each of these kinds of program costs at the last rate, in other spaces
     #[arg(long, value_delimiter = ',', global = true, conflicts_with = "fault")]
     runaways: Vec<Runaway>,
+    /// Keeps this many watchers connected, evenly over the spaces of `tidewell`
+    #[arg(long, default_value_t = 0, global = true)]
+    watchers: u32,
+    /// The most WebSockets for them to share
+    #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(1..), global = true)]
+    watch_connections: u32,
     /// The generator's cores [default: all but the servers']
     #[arg(long, global = true)]
     generator_cores: Option<Cores>,
@@ -212,6 +218,9 @@ impl Args {
         let mut size = workload.size();
         let run = Run::new(workload, client.clone(), seed);
         run.prepare().await?;
+        if self.watchers > 0 {
+            run.seat_watchers(self.watchers, self.watch_connections).await?;
+        }
 
         let mut stages = Vec::new();
         if let Choice::Cold { single } = self.workload {
@@ -237,6 +246,8 @@ impl Args {
             pinned_cores: self.server_cores.as_ref().map(Cores::count),
             generator_cores,
             connections,
+            watchers: self.watchers,
+            watch_connections: self.watchers.div_ceil(self.watchers.div_ceil(self.watch_connections).max(1)),
             uncached_share: service.map(|service| service.uncached_share()),
             stages,
         })

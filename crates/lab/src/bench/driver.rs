@@ -90,10 +90,13 @@ impl Run {
         self.for_each(refused, REFUSED_AT_ONCE, |run, op| async move { run.resolve(&op).await }).await?;
         progress.finish();
 
-        let tally = std::mem::take(&mut *flight.tally.lock());
+        let mut tally = std::mem::take(&mut *flight.tally.lock());
         tally.error.map_or(Ok(()), Err)?;
         let drained = if any_refused { Instant::now() } else { tally.last_answer.unwrap_or(start) };
         let drained_seconds = drained.saturating_duration_since(flight.window_start).as_secs_f64();
+        if let Some(audience) = self.audience.get() {
+            (tally.stage.update, tally.stage.updates) = audience.collect().await?;
+        }
         Ok(Stage {
             name: flight.plan.name.clone(),
             rate: flight.plan.rate,

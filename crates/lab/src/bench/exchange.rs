@@ -41,8 +41,12 @@ impl Run {
                 (self.client.send_retrying(&request).await?, true)
             }
         };
-        self.conclude(&op, &request, response).await?;
+        let record = self.conclude(&op, &request, response).await?;
         flight.answered(&op, due, repeated);
+        self.audience
+            .get()
+            .filter(|_| flight.is_measured(due))
+            .inspect(|audience| audience.note(&record, due));
 
         if op.probed && !repeated {
             flight.tally.lock().probed += stands_for;
@@ -55,7 +59,7 @@ impl Run {
     /// A refusal does not say whether the operation took effect, so it is repeated under its key.
     pub(super) async fn resolve(&self, op: &Op) -> Result<()> {
         let request = self.request(op);
-        self.conclude(op, &request, self.client.send_retrying(&request).await?).await
+        self.conclude(op, &request, self.client.send_retrying(&request).await?).await.map(drop)
     }
 
     fn request(&self, op: &Op) -> Request {
@@ -78,7 +82,7 @@ impl Run {
     }
 
     /// Waits for the commit if `response` is only an acceptance, and records the answer.
-    async fn conclude(&self, op: &Op, request: &Request, mut response: Response) -> Result<()> {
+    async fn conclude(&self, op: &Op, request: &Request, mut response: Response) -> Result<Record> {
         #[derive(Deserialize)]
         #[serde(rename_all = "camelCase")]
         struct Answer {
@@ -107,7 +111,7 @@ impl Run {
             _ => bail!("{request}: no result or commitSeq in {response}"),
         };
         self.records[op.space as usize].lock().push(record);
-        Ok(())
+        Ok(record)
     }
 
     /// Reads an effect's receipt until it exists. The wait is too long, if anything: never too short.

@@ -4,6 +4,7 @@
 //! against a cluster: [`Run::prepare`], then any number of [`Run::stage`]s, then [`Run::check`]. It
 //! goes on through the failure of nodes, so faults may be injected meanwhile.
 
+mod audience;
 mod command;
 mod cores;
 mod driver;
@@ -17,7 +18,7 @@ mod trouble;
 mod verify;
 pub mod workload;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -42,6 +43,7 @@ pub struct Run {
     draw: Mutex<Draw>,
     /// For each space.
     records: Vec<Mutex<Vec<Record>>>,
+    audience: OnceLock<audience::Audience>,
 }
 
 impl Run {
@@ -49,6 +51,7 @@ impl Run {
         Arc::new(Self {
             draw: Mutex::new(Draw::new(seed, workload.spaces(), workload.skew())),
             records: (0..workload.spaces().count).map(|_| Mutex::default()).collect(),
+            audience: OnceLock::new(),
             tag: rand::random(),
             workload,
             client,

@@ -24,6 +24,9 @@ pub struct Report {
     pub pinned_cores: Option<usize>,
     pub generator_cores: usize,
     pub connections: usize,
+    pub watchers: u32,
+    /// The WebSockets that they share.
+    pub watch_connections: u32,
     /// The share of events that named a document for the first time.
     pub uncached_share: Option<f64>,
     #[serde(skip)]
@@ -77,11 +80,15 @@ impl Report {
         let latencies = [
             ("post to commit", &stage.commit),
             ("post to effect", &stage.effect),
+            ("post to update", &stage.update),
             ("direct write", &stage.write),
             ("repeated misses", &stage.repeated),
         ];
         for (name, latency) in latencies.into_iter().filter(|(_, latency)| latency.count() > 0) {
             row(f, name, latency)?;
+        }
+        if stage.updates > 0 {
+            row(f, "updates", format_args!("{}, warm-up included", HumanCount(stage.updates)))?;
         }
         stage.findings.iter().try_for_each(|finding| row(f, finding.name, finding))?;
         row(f, "all answered", format_args!("after {:.3} s", stage.drained_seconds))?;
@@ -127,6 +134,9 @@ impl fmt::Display for Report {
         row(f, "scale", format_args!("{}, documents {}", shape.scale, shape.doc_scale))?;
         if let Some(share) = self.uncached_share {
             row(f, "uncached", format_args!("{:.1}% of events named a new document", 100.0 * share))?;
+        }
+        if self.watchers > 0 {
+            row(f, "watchers", format_args!("{} on {} WebSockets", self.watchers, self.watch_connections))?;
         }
         for stage in &self.stages {
             writeln!(f, "\n{}, for {:.1} s", stage.name, stage.seconds)?;

@@ -8,6 +8,7 @@ use super::{Finding, Latency};
 
 pub(super) const COMMIT_P99_MS: f64 = 50.0;
 const EFFECT_P99_MS: f64 = 100.0;
+const UPDATE_P99_MS: f64 = 100.0;
 /// A backlog that grows by less than this share of the rate is noise.
 const STEADY_GROWTH: f64 = 0.01;
 
@@ -31,6 +32,10 @@ pub struct Stage {
     pub write: Latency,
     /// A sample.
     pub effect: Latency,
+    /// For each event and each watcher of its program.
+    pub update: Latency,
+    /// All that watchers got, in the warm-up too.
+    pub updates: u64,
     /// The misses that were repeated at once, until their answer.
     pub repeated: Latency,
     /// Until the generator got round to it.
@@ -121,6 +126,7 @@ impl Stage {
     pub fn is_within_limits(&self) -> bool {
         self.commit.p99_within(COMMIT_P99_MS)
             && self.effect.p99_within(EFFECT_P99_MS)
+            && self.update.p99_within(UPDATE_P99_MS)
             && self.backlog_growth() <= (STEADY_GROWTH * self.rate).max(1.0)
     }
 }

@@ -14,7 +14,7 @@ use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
 };
 use crate::check::script::{self, COMMIT_RECEIPTS, Script, Tag};
-use crate::client::{Client, Docs, EventState, Method, Request, Response, escape};
+use crate::client::{Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -222,9 +222,10 @@ fn accepted(response: &Response) -> Option<Accepted> {
 
 fn cells_in(response: &Response) -> Option<(Seq, Vec<SeenDoc>)> {
     let Docs { seq, docs, .. } = response.json().ok()?;
-    let cells = docs.into_iter().map(|doc| {
-        let cell = serde_json::from_value(doc.value).ok().filter(|_| doc.error.is_none())?;
-        Some(SeenDoc(doc.id.into(), doc.version, cell))
-    });
-    Some((seq, cells.collect::<Option<_>>()?))
+    Some((seq, docs.into_iter().map(seen_doc).collect::<Option<_>>()?))
+}
+
+pub(super) fn seen_doc(doc: Doc) -> Option<SeenDoc> {
+    let cell = serde_json::from_value(doc.value).ok().filter(|_| doc.error.is_none())?;
+    Some(SeenDoc(doc.id.into(), doc.version, cell))
 }

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_model::Text;
 
 use super::clients::Clients;
-use crate::check::history::Selection;
+use crate::check::history::{Selection, Watched};
 use crate::check::script::{
     End, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, cold_cell, program_name,
 };
@@ -86,6 +86,18 @@ impl<'a> Dice<'a> {
             ids.push(format!("@{}/release", self.program(room)).into());
         }
         Selection::Ids(ids)
+    }
+
+    pub fn watched(&mut self) -> Watched {
+        let room = self.room();
+        let mut watched = Watched { ids: self.readables(room), prefixes: Vec::new() };
+        if self.percent(30) {
+            watched.ids.push(format!("{room}/count").into());
+        }
+        if self.percent(60) {
+            watched.prefixes.push(format!("{room}/cell/hot/").into());
+        }
+        watched
     }
 
     pub fn script(&mut self, space: &str, room: &str, hop: u32) -> Script {

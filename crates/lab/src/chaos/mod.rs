@@ -10,6 +10,7 @@ mod readout;
 mod recorder;
 mod run;
 mod trial;
+mod watchers;
 mod workload;
 
 use std::time::Duration;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use super::clients::Clients;
 use super::readout::read_out;
 use super::recorder::Recorder;
+use super::watchers::Watchers;
 use super::workload::Workload;
 use crate::check::history::Record;
 use crate::client::Client;
@@ -27,6 +28,7 @@ pub struct Load {
 pub struct Trial {
     pub clients: Arc<Clients>,
     workload: Workload,
+    watchers: Watchers,
 }
 
 impl Trial {
@@ -34,13 +36,14 @@ impl Trial {
         let spaces = (0..load.spaces).map(|index| format!("chaos-{}-{index}", load.seed).into()).collect();
         let clients = Arc::new(Clients::new(client, spaces, recorder));
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
-        Ok(Self { clients, workload })
+        Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })
     }
 
     /// Stops the clients, demands that everything drains, and returns the whole history.
     pub async fn finish(self) -> Result<Vec<Record>> {
         self.workload.stop().await?;
         read_out(&self.clients).await?;
+        self.watchers.finish().await?;
         self.clients.recorder.history()
     }
 }

@@ -43,6 +43,12 @@ pub enum Entry {
         seq: Seq,
         docs: Vec<SeenDoc>,
     },
+    /// What a watcher had after an update, absent documents left out. It was sent when the watch began.
+    Update {
+        watched: Watched,
+        seq: Seq,
+        docs: Vec<SeenDoc>,
+    },
     /// Without a seq it may take effect at any later time.
     Deploy {
         program: Text,
@@ -120,6 +126,12 @@ pub enum CommitAnswer {
 pub enum Selection {
     Ids(Vec<Text>),
     List(Range),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watched {
+    pub ids: Vec<Text>,
+    pub prefixes: Vec<Text>,
 }
 
 /// A document's id, version and value.

@@ -2,15 +2,15 @@
 //!
 //! A run goes on with what it really saw, right or wrong, so that one fault is reported once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::{Seq, Text};
 
 use super::effects::Sent;
-use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection};
+use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Watched};
 use super::index::{Index, Run};
 use super::releases::Releases;
-use super::script::{Cause, Cell, Script, Step, Tag, room_of, run_digest};
+use super::script::{Cause, Cell, Range, Script, Step, Tag, room_of, run_digest};
 use super::state::State;
 use super::timeline::Timeline;
 use super::triggers::Triggers;
@@ -20,6 +20,7 @@ enum Action<'a> {
     Commit(&'a Commit),
     Run(Run<'a>),
     Read(&'a Selection, &'a [SeenDoc]),
+    Update(&'a Watched, &'a [SeenDoc]),
 }
 
 struct Replay<'a, 'b> {
@@ -80,13 +81,14 @@ fn actions<'a>(records: &[&'a Record], verdict: &mut Verdict) -> Vec<(Seq, Actio
                 Some((committed, Action::Run(Run { space, committed, receipt })))
             }
             Entry::Read { selection, seq, docs } => Some((*seq, Action::Read(selection, docs))),
+            Entry::Update { watched, seq, docs } => Some((*seq, Action::Update(watched, docs))),
             _ => None,
         });
     }
     actions.sort_by_key(|(seq, action)| match action {
         Action::Commit(_) => (*seq, 0),
         Action::Run(run) => (*seq, run.receipt.number),
-        Action::Read(..) => (*seq, u32::MAX),
+        Action::Read(..) | Action::Update(..) => (*seq, u32::MAX),
     });
     actions
 }
@@ -127,6 +129,7 @@ impl<'a> Replay<'a, '_> {
             Action::Commit(commit) => self.commit(commit),
             Action::Run(run) => self.run(run),
             Action::Read(selection, docs) => self.read(selection, docs),
+            Action::Update(watched, docs) => self.update(watched, docs),
         }
     }
 
@@ -233,6 +236,25 @@ impl<'a> Replay<'a, '_> {
             let detail = format!("{selection:?} gave {docs:?}, not {ids:?}");
             return self.flag(Violation::WrongRead, format_args!("{detail}"));
         }
+        self.compare(docs, Violation::WrongRead);
+    }
+
+    fn update(&mut self, watched: &Watched, docs: &'a [SeenDoc]) {
+        self.verdict.count("updates of watchers");
+        let listed = watched
+            .prefixes
+            .iter()
+            .flat_map(|prefix| self.state.list(&Range::first(usize::MAX, prefix.as_str())));
+        let ids: BTreeSet<_> =
+            watched.ids.iter().filter(|id| self.state.get(id).is_some()).chain(listed).collect();
+        if !docs.iter().map(|SeenDoc(id, ..)| id).eq(ids.iter().copied()) {
+            let detail = format!("{watched:?} had {docs:?}, not {ids:?}");
+            return self.flag(Violation::WrongUpdate, format_args!("{detail}"));
+        }
+        self.compare(docs, Violation::WrongUpdate);
+    }
+
+    fn compare(&mut self, docs: &'a [SeenDoc], violation: Violation) {
         for SeenDoc(id, version, cell) in docs {
             if let Some(program) = id.strip_prefix('@').and_then(|id| id.strip_suffix("/release")) {
                 self.check_release(program, cell.unwrap_or(0));
@@ -243,7 +265,7 @@ impl<'a> Replay<'a, '_> {
                 if id.starts_with('@') { self.seq.min(*version) } else { self.state.version(id) };
             let (seen, expected) = ((*version, *cell), (right_version, self.state.get(id)));
             if seen != expected {
-                self.flag(Violation::WrongRead, format_args!("{id} was read as {seen:?}, not {expected:?}"));
+                self.flag(violation, format_args!("{id} was read as {seen:?}, not {expected:?}"));
             }
         }
     }

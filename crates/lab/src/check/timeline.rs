@@ -48,7 +48,7 @@ impl Timeline {
     pub fn check(&self, index: &Index, records: &[&Record], verdict: &mut Verdict) {
         for record in records {
             let (seq, least) = match (&record.entry, written(index, record)) {
-                (Entry::Read { seq, .. }, _) => (*seq, self.floor(record.sent)),
+                (Entry::Read { seq, .. } | Entry::Update { seq, .. }, _) => (*seq, self.floor(record.sent)),
                 (_, Some((sent, seq))) => (seq, self.floor(sent) + 1),
                 _ => continue,
             };
@@ -68,6 +68,7 @@ fn shown(record: &Record) -> Option<Seq> {
         }
         Entry::Post { answer, .. } => answer.as_ref().map(|answer| answer.seq),
         Entry::Commit { answer: CommitAnswer::Committed(seq), .. } | Entry::Read { seq, .. } => Some(*seq),
+        Entry::Update { seq, .. } => Some(*seq),
         Entry::Deploy { seq, .. } => *seq,
         _ => None,
     }

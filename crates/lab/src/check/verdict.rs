@@ -41,6 +41,8 @@ pub enum Violation {
     WrongCondition,
     /// A client's read is not the state at its seq.
     WrongRead,
+    /// An update left a watcher with something other than the state at its seq.
+    WrongUpdate,
     /// A request was ordered before one that had been answered when it began.
     RealTimeOrder,
     UnexpectedAnswer,

@@ -50,6 +50,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// What the space's `nth` watcher watches.
+    fn view(&self, _space: u32, _nth: u32) -> Option<View> {
+        None
+    }
+
     /// Replays a space's history, checking each result, and takes out of `found` every document and
     /// derived value that should be there, except for the library.
     fn check(&self, history: &History, found: &mut Found) -> anyhow::Result<()>;
@@ -137,6 +142,27 @@ pub struct Program {
     pub config: Value,
     /// The name of its derived value.
     pub derived: Option<&'static str>,
+}
+
+pub struct View {
+    pub programs: Vec<WatchedProgram>,
+    /// A document that clients write directly.
+    pub shared: String,
+}
+
+pub struct WatchedProgram {
+    pub number: u32,
+    /// The document that holds its [`Chain`].
+    pub doc: String,
+    /// The derived value that equals the chain's count.
+    pub total: Option<String>,
+}
+
+impl View {
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        let of_programs = self.programs.iter().flat_map(|program| program.total.iter().chain([&program.doc]));
+        of_programs.chain([&self.shared])
+    }
 }
 
 /// Its id needs no escaping in JSON.

@@ -273,6 +273,20 @@ impl Workload for Tidewell {
         Some((op.targets[effect]?, entry_id(op, Some(effect))))
     }
 
+    /// Each has a view of its own: one program of each family, and one shared document.
+    fn view(&self, space: u32, nth: u32) -> Option<View> {
+        let watched = |family: &Family| {
+            let programs = family.programs.start..family.programs.end.min(program_count(space));
+            let number = programs.start + nth % programs.len() as u32;
+            let total = family.derived.map(|derived| format!("@{}/{derived}", name(number)));
+            WatchedProgram { number, doc: name(number), total }
+        };
+        Some(View {
+            programs: [&APPROVAL, &INBOX, &COUNTER].map(watched).into(),
+            shared: subject_id(nth % SHARED),
+        })
+    }
+
     fn check(&self, history: &History, found: &mut Found) -> anyhow::Result<()> {
         check::space(self, history, found)
     }
