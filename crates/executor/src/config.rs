@@ -12,12 +12,21 @@ pub struct Config {
     /// Documents, ranges and pages that may be on their way from the store at once. Each space
     /// may have a handful beyond it, so that a shard that is down cannot hold up the others.
     pub loads_in_flight: usize,
+    /// The derived values that one wave carries. The rest follow in later ones.
+    pub derived_bytes: usize,
     /// How long a space has nothing to do before its lease is given back.
     pub idle_after: Millis,
 }
 
 impl Config {
     pub fn new(boot: BootId, lane: u16) -> Self {
-        Self { boot, lane, memory_budget: 256 << 20, loads_in_flight: 4096, idle_after: 30_000 }
+        Self {
+            boot,
+            lane,
+            memory_budget: 256 << 20,
+            loads_in_flight: 4096,
+            derived_bytes: 4 << 20,
+            idle_after: 30_000,
+        }
     }
 }

@@ -132,11 +132,7 @@ impl Node {
         let config = store_host::Config {
             machine: self.info.machine.clone(),
             replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
-            shard: tidewell_store::Config {
-                node,
-                retention: self.options.retention.as_millis() as u64,
-                cache_bytes: memory / 16,
-            },
+            shard: tidewell_store::Config::new(node, self.options.retention.as_millis() as u64, memory / 16),
             placement: tidewell_control::Policy::default(),
         };
         store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)

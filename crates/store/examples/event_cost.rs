@@ -96,7 +96,7 @@ fn event(round: u64) -> [Request; 2] {
 
 fn main() -> Result<(), ReadError> {
     let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
-    let mut shard = Shard::open(Config { node, retention: 1, cache_bytes: 256 << 20 }, range, &sink, now)?;
+    let mut shard = Shard::open(Config::new(node, 1, 256 << 20), range, &sink, now)?;
     let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
     let (executors, mut out) = (one_executor(node), Output::default());
     let spaces: Vec<Name> = (0..SPACES).map(|number| name(&format!("space-{number}"))).collect();

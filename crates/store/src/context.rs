@@ -6,6 +6,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
 use tidewell_model::{Message, Millis, NodeId, Now};
 
+use crate::rules::MAX_WRITTEN_BYTES;
 use crate::{Executors, HttpJob};
 
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +17,14 @@ pub struct Config {
     pub retention: Millis,
     /// The bound on the rows that this one shard keeps in memory.
     pub cache_bytes: usize,
+    /// A wave of several runs that writes more than this is refused, and comes again in parts.
+    pub wave_bytes: usize,
+}
+
+impl Config {
+    pub fn new(node: NodeId, retention: Millis, cache_bytes: usize) -> Self {
+        Self { node, retention, cache_bytes, wave_bytes: MAX_WRITTEN_BYTES }
+    }
 }
 
 pub struct Context<'a> {

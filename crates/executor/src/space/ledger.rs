@@ -9,10 +9,7 @@ use tidewell_model::{DocId, Seq};
 
 use super::Space;
 use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
-use crate::size::{MIB, Size};
-
-/// The values, inputs and logs in one wave. Nodes beyond that are marked stale and follow.
-pub const DERIVED_BYTES: usize = 4 * MIB;
+use crate::size::Size;
 
 #[derive(Default)]
 pub struct DerivedPart {
@@ -22,11 +19,13 @@ pub struct DerivedPart {
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
     bytes: usize,
+    max_bytes: usize,
 }
 
 impl Space {
-    pub(super) fn cut_derived(&mut self) -> DerivedPart {
-        let mut part = DerivedPart { stale_count: self.graph.dirty_count, ..DerivedPart::default() };
+    pub(super) fn cut_derived(&mut self, max_bytes: usize) -> DerivedPart {
+        let mut part =
+            DerivedPart { stale_count: self.graph.dirty_count, max_bytes, ..DerivedPart::default() };
         self.graph.unsent_bytes = 0;
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
@@ -34,7 +33,7 @@ impl Space {
             let has_content = before.value_changed || before.inputs_changed;
             let update = if self.cache[ix].node.is_none() {
                 self.removal(ix)
-            } else if has_content && part.bytes >= DERIVED_BYTES {
+            } else if has_content && part.bytes >= part.max_bytes {
                 self.postponement(ix, &mut part)
             } else {
                 self.update(ix, &mut part)
@@ -88,7 +87,7 @@ impl Space {
         let id = cell.id.clone();
         let value = cell.pending().filter(|_| before.value_changed).cloned().flatten();
         let logs = std::mem::take(&mut cell.node.as_mut()?.logs);
-        if !logs.is_empty() && part.bytes < DERIVED_BYTES {
+        if !logs.is_empty() && part.bytes < part.max_bytes {
             part.bytes += logs.size();
             part.logs.push((id.clone(), logs));
         }

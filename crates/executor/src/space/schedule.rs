@@ -9,7 +9,6 @@ use tidewell_model::run::Runner;
 
 use super::Space;
 use super::job::{Losses, Task};
-use super::ledger::DERIVED_BYTES;
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::loader::Priority;
@@ -80,7 +79,7 @@ impl Space {
             return self.step_job(cx, engine, job);
         }
         if closing_for.is_some() {
-            let may_derive = self.graph.unsent_bytes < DERIVED_BYTES && self.may_take_on_more(cx);
+            let may_derive = self.graph.unsent_bytes < cx.config.derived_bytes && self.may_take_on_more(cx);
             let more_to_do = (may_derive && self.derive_next()) || self.wake_parked_queries(true);
             return if more_to_do { Progress::Little } else { self.end_closing(cx) };
         }

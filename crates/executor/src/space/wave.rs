@@ -104,7 +104,7 @@ impl Space {
             }
             return;
         }
-        let derived = self.cut_derived();
+        let derived = self.cut_derived(cx.config.derived_bytes);
         self.board_queries(cx);
         let awaited = self.waves.send_by.take().is_some() | self.end_turn() | !self.queries.riding.is_empty();
         if !awaited && self.journal.open.is_empty() && derived.updates.is_empty() && derived.logs.is_empty() {

@@ -2,7 +2,7 @@
 //! disagree about it, whoever sends them and whenever. That shows a lost write at once, also one that no
 //! client happens to have seen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
 use tidewell_model::feed::{Feed, FeedItem};
@@ -23,6 +23,8 @@ pub struct Audit {
     holders: BTreeMap<(Name, Epoch), (NodeId, BootId)>,
     /// The event, change or wave that took each seq.
     seqs: BTreeMap<(Name, Seq), FeedItem>,
+    /// By epoch and number.
+    waves: BTreeSet<(Name, Epoch, u64)>,
     /// By source, target and number.
     rows: BTreeMap<(Name, Name, u64), OutboxRow>,
     pub hotspot: Option<Hotspot>,
@@ -36,6 +38,9 @@ impl Audit {
             Message::Call { space, request: Request::Deliver { source, rows }, .. } => {
                 self.read_rows(source, space, rows)
             }
+            Message::Call { space, request: Request::Wave(wave), .. } => {
+                self.waves.insert((space.clone(), wave.epoch, wave.number));
+            }
             _ => {}
         }
     }
@@ -48,7 +53,14 @@ impl Audit {
             let seq = match item {
                 FeedItem::Event(event) => event.seq,
                 FeedItem::Change(change) => change.seq,
-                FeedItem::Wave(fate) => fate.seq,
+                FeedItem::Wave(fate) => {
+                    let wave = (space.clone(), feed.epoch, fate.number);
+                    assert!(
+                        self.waves.contains(&wave),
+                        "a wave was judged that the holder never sent: {wave:?}"
+                    );
+                    fate.seq
+                }
                 FeedItem::Outbox { target, rows } => {
                     self.read_rows(space, target, rows);
                     continue;

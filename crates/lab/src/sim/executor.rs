@@ -34,6 +34,7 @@ impl SimExecutor {
             let config = Config {
                 memory_budget: knobs.executor_memory,
                 loads_in_flight: knobs.loads_in_flight,
+                derived_bytes: knobs.derived_bytes,
                 idle_after: knobs.idle_after,
                 ..Config::new(port.boot, lane as u16)
             };

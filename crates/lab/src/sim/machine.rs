@@ -33,6 +33,8 @@ pub struct Conditions {
     /// One handler thread stands still.
     pub thread_stalled: bool,
     pub clock_error_ms: i64,
+    /// Time that the monotonic clock has skipped.
+    pub aged: Millis,
     /// Added to all of the disk's work.
     pub disk_delay: Millis,
     pub log_is_full: bool,

@@ -11,6 +11,7 @@ mod faults;
 mod knobs;
 mod machine;
 mod process;
+mod replies;
 mod runner;
 mod store;
 mod summary;

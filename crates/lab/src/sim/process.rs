@@ -78,7 +78,7 @@ impl Backend for Port {
     fn now(&self) -> Now {
         let elapsed = self.world.elapsed();
         Now {
-            mono: (elapsed - self.started) * self.pace_percent / 100,
+            mono: (elapsed - self.started) * self.pace_percent / 100 + self.conditions().aged,
             wall: (EPOCH_MS + elapsed).saturating_add_signed(self.conditions().clock_error_ms),
         }
     }

@@ -10,6 +10,7 @@ use tidewell_control::{Activity, Atlas};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::message::ReadJob;
+use tidewell_model::request::Response;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_node::cores::store_host::{Config, StoreHost};
@@ -19,6 +20,7 @@ use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
 
 use super::copies::Copies;
 use super::process::{Duty, Port};
+use super::replies::stint;
 use super::world::Input;
 
 const READINGS_INTERVAL: Millis = 200;
@@ -94,6 +96,7 @@ impl SimStore {
                 node: port.me,
                 retention: RETENTION,
                 cache_bytes: knobs.shard_cache_bytes,
+                wave_bytes: knobs.wave_bytes,
             },
             placement: tidewell_control::Policy::default(),
         };
@@ -130,7 +133,12 @@ impl SimStore {
             }
             DiskWork::Read(snapshot, job) => {
                 let hash = job.space.space_hash();
-                let served = tidewell_store::serve(*job, &*snapshot, self.port.now());
+                let mut served = tidewell_store::serve(*job, &*snapshot, self.port.now());
+                if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = &mut served.message
+                    && self.port.world.knobs.stints_loads
+                {
+                    stint(reply, &mut *self.port.world.rng());
+                }
                 served.read_error.into_iter().for_each(|error| self.host.on_read_error(hash, &error));
                 let send_at = self.port.world.elapsed() + served.delay;
                 self.begin(send_at, DiskWork::Send(served.to, served.message.into()));

@@ -104,6 +104,7 @@ async fn simulate(seed: u64) -> Result<Passed> {
     }
     let checked = verdict.into_result()?.checked;
     injector.demand_equal_copies().await?;
+    injector.demand_expiry().await?;
     let mut counts = injector.done;
     counts.extend(checked.into_iter().map(|(what, count)| (what.to_owned(), count)));
     let (simulated, network) = (world.elapsed(), world.network());

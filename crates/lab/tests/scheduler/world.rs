@@ -96,7 +96,7 @@ fn clock(now: Millis) -> Now {
 }
 
 fn open_shard(tables: &MemoryTables, now: Millis) -> Shard {
-    let config = tidewell_store::Config { node: STORE, retention: 86_400_000, cache_bytes: 64 << 20 };
+    let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20);
     Shard::open(config, HashRange::ALL, tables, clock(now)).unwrap()
 }
 

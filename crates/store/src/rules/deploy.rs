@@ -7,7 +7,7 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{CodeRef, Response};
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
-use super::Edit;
+use super::{Edit, MAX_WRITTEN_BYTES};
 use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS};
 use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -89,7 +89,7 @@ impl Edit<'_> {
         }
         self.store_code(to)?;
         let seq = self.replace_programs(replacements)?;
-        self.check_size()?;
+        self.check_size(MAX_WRITTEN_BYTES)?;
         Ok(Response::Deployed { code: to.hash, seq })
     }
 

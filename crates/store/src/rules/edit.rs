@@ -20,7 +20,7 @@ use crate::format::{Family, Header, KeyPart, Reader, encode};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors};
 
-const MAX_WRITTEN_BYTES: usize = 32 << 20;
+pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
 /// What an edit needs to know of the world outside its space.
 #[derive(Clone, Copy)]
@@ -33,6 +33,7 @@ pub struct Setting<'a> {
     pub cache_bytes: usize,
     /// New events are refused once the oldest has waited this long.
     pub wait_limit: Option<Millis>,
+    pub wave_bytes: usize,
     pub executors: &'a Executors,
     pub is_watched: bool,
 }
@@ -178,11 +179,11 @@ impl<'a> Edit<'a> {
     }
 
     /// Whether the edit has outgrown what one request may add to a log entry, which must fit a message.
-    pub(super) fn check_size(&self) -> Result<()> {
-        if self.written_bytes <= MAX_WRITTEN_BYTES {
+    pub(super) fn check_size(&self, limit: usize) -> Result<()> {
+        if self.written_bytes <= limit {
             return Ok(());
         }
-        let message = format!("the request writes more than the limit of {} MiB", MAX_WRITTEN_BYTES >> 20);
+        let message = format!("the request writes more than the limit of {} MiB", limit >> 20);
         Err(Problem::refused(ErrorCode::LimitExceeded, message))
     }
 

@@ -23,7 +23,7 @@ mod wave;
 
 pub use cache::Cache;
 pub use deploy::no_such_program;
-pub use edit::{Edit, Setting};
+pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use expiry::Sweep;
 pub use outcomes::{find_event, no_such_event};
 pub use post::Post;

@@ -87,7 +87,7 @@ impl Edit<'_> {
         // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
         firings.check_limit()?;
         self.fire(firings)?;
-        self.check_size()
+        self.check_size(self.setting.wave_bytes)
     }
 
     fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq, firings: &mut Firings) -> Result<()> {

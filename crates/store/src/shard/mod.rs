@@ -215,6 +215,7 @@ impl Shard {
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             wait_limit: self.strain.wait_limit(space, self.totals.pending_events, context.now.mono),
+            wave_bytes: self.config.wave_bytes,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
         };

@@ -116,11 +116,7 @@ pub fn executor(index: usize) -> NodeId {
 }
 
 fn config(mode: Mode) -> Config {
-    Config {
-        node: STORE,
-        retention: RETENTION,
-        cache_bytes: if mode == Mode::Uncached { 0 } else { 64 << 20 },
-    }
+    Config::new(STORE, RETENTION, if mode == Mode::Uncached { 0 } else { 64 << 20 })
 }
 
 impl World {
