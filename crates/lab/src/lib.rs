@@ -4,5 +4,6 @@ pub mod bench;
 pub mod chaos;
 pub mod check;
 pub mod client;
+pub mod fleet;
 pub mod local;
 pub mod sim;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewell_lab::{bench, chaos, check, sim};
+use tidewell_lab::{bench, chaos, check, fleet, sim};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +18,9 @@ enum Command {
     Chaos(chaos::Args),
     /// Tests a record that `chaos` wrote against the promises
     Check(check::Args),
+    /// Runs one machine's part of a cluster of many under load, and merges their results
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Simulates whole clusters under faults, one for each seed, and checks every promise
     Sim(sim::Args),
 }
@@ -27,6 +30,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(&args),
         Command::Chaos(args) => chaos::run(&args),
         Command::Check(args) => check::run(&args),
+        Command::Fleet(command) => fleet::run(&command),
         Command::Sim(args) => sim::run(&args),
     };
     match outcome {

@@ -313,7 +313,7 @@ async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64
 }
 
 /// Raises the limit on open files, and returns how many connections it allows.
-fn make_room_for_connections() -> Result<usize> {
+pub(crate) fn make_room_for_connections() -> Result<usize> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let files = maximum.unwrap_or(u64::MAX).min(CONNECTIONS + SPARE_FILES);

@@ -29,7 +29,7 @@ const REFUSED_AT_ONCE: usize = 512;
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     pub name: String,
-    /// Events a second.
+    /// Events a second, of all the workload's shares together.
     pub rate: f64,
     pub warm_up: Duration,
     pub duration: Duration,
@@ -37,6 +37,10 @@ pub struct Plan {
     pub even: bool,
     /// Keeps every event's wait.
     pub traced: bool,
+    /// Times effects less often than the default, which would add much to a small load.
+    pub probe_interval: Duration,
+    /// How soon a silent node is given up, so that the operation is a miss and goes to another.
+    pub patience: Option<Duration>,
     /// Ends the stage early.
     pub stop: Arc<AtomicBool>,
     /// The processes whose CPU time and memory are measured.
@@ -68,10 +72,10 @@ pub(super) struct Tally {
 
 impl Run {
     /// Offers load by the plan. Returns once every operation that was sent has had its final answer.
-    pub async fn stage(self: &Arc<Self>, plan: Plan) -> Result<Stage> {
+    pub async fn stage(self: &Arc<Self>, mut plan: Plan) -> Result<Stage> {
         let progress =
             Progress::new(&plan.name, (plan.warm_up + plan.duration).as_secs().min(u32::MAX.into()));
-        self.draw.lock().set_rate(plan.rate);
+        plan.rate = self.draw.lock().set_rate(plan.rate);
         let start = Instant::now();
         let flight = Arc::new(Flight {
             window_start: start + plan.warm_up,
@@ -119,7 +123,8 @@ impl Run {
             op.probed = op.targets[0].is_some() && offset >= next_probe;
             let mut stands_for = 0;
             if op.probed {
-                (next_probe, stands_for) = (offset + PROBE_INTERVAL, std::mem::take(&mut unprobed));
+                (next_probe, stands_for) =
+                    (offset + plan.probe_interval.max(PROBE_INTERVAL), std::mem::take(&mut unprobed));
             }
             if !flight.sleep_until(start + offset) {
                 return;

@@ -9,7 +9,7 @@ use tidewell_model::Seq;
 use super::driver::Flight;
 use super::stage::Passage;
 use super::workload::{Chain, Kind, Op, Record};
-use super::{Latency, Run, Stage};
+use super::{Latency, Plan, Run, Stage};
 use crate::client::{Method, Request, Response};
 
 const WAIT: Duration = Duration::from_secs(10);
@@ -18,6 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(300);
 const PROBE_PATIENCE: Duration = Duration::from_secs(20);
 /// A probe's pause between reads, as a share of the wait so far.
 const PROBE_PAUSE: f64 = 0.1;
+const NODES_TRIED: usize = 16;
 
 enum FirstAttempt {
     Answered(Response),
@@ -30,7 +31,7 @@ impl Run {
     pub(super) async fn perform(&self, flight: &Flight, op: Op, due: Instant, stands_for: u64) -> Result<()> {
         flight.started(&op, due);
         let request = self.request(&op);
-        let (response, repeated) = match self.attempt(&request).await {
+        let (response, repeated) = match self.attempt(&flight.plan, &request).await {
             FirstAttempt::Answered(response) => (response, false),
             FirstAttempt::Overloaded => {
                 flight.refused(op, due);
@@ -50,7 +51,7 @@ impl Run {
 
         if op.probed && !repeated {
             flight.tally.lock().probed += stands_for;
-            let wait = self.probe(&op, due).await?;
+            let wait = self.probe(&flight.plan, &op, due).await?;
             flight.probed(due, wait, stands_for);
         }
         Ok(())
@@ -68,10 +69,16 @@ impl Run {
     }
 
     /// Like any client, it passes over nodes that cannot be reached.
-    async fn attempt(&self, request: &Request) -> FirstAttempt {
-        let (first, count) = (self.client.next_node(), self.client.node_count());
-        for node in first..first + count {
-            match self.client.send(node % count, request).await {
+    async fn attempt(&self, plan: &Plan, request: &Request) -> FirstAttempt {
+        // A node that lives answers, if only with an acceptance, well before the client gives it up.
+        let hurried = plan.patience.map(|patience| Request {
+            wait: request.wait.min(patience / 2),
+            patience: Some(patience),
+            ..request.clone()
+        });
+        let request = hurried.as_ref().unwrap_or(request);
+        for node in (0..self.client.node_count().min(NODES_TRIED)).map(self.client.itinerary(request)) {
+            match self.client.send(node, request).await {
                 Ok(response) if response.status == 429 => return FirstAttempt::Overloaded,
                 Ok(response) if !response.is_retryable() => return FirstAttempt::Answered(response),
                 Err(error) if !error.may_have_been_sent => {}
@@ -115,11 +122,11 @@ impl Run {
     }
 
     /// Reads an effect's receipt until it exists. The wait is too long, if anything: never too short.
-    async fn probe(&self, op: &Op, due: Instant) -> Result<Option<Duration>> {
+    async fn probe(&self, plan: &Plan, op: &Op, due: Instant) -> Result<Option<Duration>> {
         let (space, id) = self.workload.receipt(op).context("an event with effects has no receipt")?;
         let request = Request::doc(Method::GET, &self.space_name(space), &id);
         while due.elapsed() < PROBE_PATIENCE {
-            match self.attempt(&request).await {
+            match self.attempt(plan, &request).await {
                 FirstAttempt::Answered(response) if response.status != 404 => {
                     return response
                         .success()
@@ -217,7 +224,6 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::bench::Plan;
     use crate::bench::workload::{Cold, Shape};
     use crate::client::Client;
 

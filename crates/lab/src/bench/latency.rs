@@ -6,6 +6,8 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+const COARSE_BITS: u32 = 5;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "Stored", from = "Stored")]
 pub struct Latency {
@@ -31,6 +33,17 @@ impl Latency {
     pub fn merge(&mut self, other: &Self) {
         self.micros += &other.micros;
         self.misses += other.misses;
+    }
+
+    /// With each wait rounded up by at most 3%, which makes it small enough to keep thousands.
+    pub fn coarse(&self) -> Self {
+        let mut coarse = Self { misses: self.misses, ..Self::default() };
+        for bucket in self.micros.iter_recorded() {
+            let micros = bucket.value_iterated_to();
+            let dropped_bits = micros.checked_ilog2().unwrap_or(0).saturating_sub(COARSE_BITS);
+            coarse.record_micros(micros | ((1 << dropped_bits) - 1), bucket.count_at_value());
+        }
+        coarse
     }
 
     /// Misses included.
@@ -115,6 +128,17 @@ mod tests {
         assert_eq!(latency.quantile(0.98), Some(0.098));
         assert_eq!(latency.quantile(0.99), None);
         assert!(!latency.p99_within(50.0));
+    }
+
+    #[test]
+    fn a_coarse_histogram_is_small_and_never_flatters() {
+        let fine = waits(1..=100_000);
+        let coarse = fine.coarse();
+        assert!(coarse.micros.iter_recorded().count() < 500);
+        for quantile in [0.01, 0.5, 0.99, 1.0] {
+            let ratio = coarse.quantile(quantile).unwrap() / fine.quantile(quantile).unwrap();
+            assert!((1.0..1.032).contains(&ratio), "{quantile}: {ratio}");
+        }
     }
 
     #[test]

@@ -24,10 +24,12 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+pub(crate) use command::make_room_for_connections;
 pub use command::{Args, run};
 pub use driver::Plan;
 pub use latency::Latency;
 pub use report::Report;
+pub(crate) use report::{row, write_latencies};
 pub use stage::{Second, Stage};
 pub use trouble::{Finding, Runaway};
 pub use workload::Workload;

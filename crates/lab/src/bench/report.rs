@@ -77,16 +77,7 @@ impl Report {
         if !stage.burst {
             self.write_throughput(f, stage)?;
         }
-        let latencies = [
-            ("post to commit", &stage.commit),
-            ("post to effect", &stage.effect),
-            ("post to update", &stage.update),
-            ("direct write", &stage.write),
-            ("repeated misses", &stage.repeated),
-        ];
-        for (name, latency) in latencies.into_iter().filter(|(_, latency)| latency.count() > 0) {
-            row(f, name, latency)?;
-        }
+        write_latencies(f, stage)?;
         if stage.updates > 0 {
             row(f, "updates", format_args!("{}, warm-up included", HumanCount(stage.updates)))?;
         }
@@ -120,7 +111,19 @@ impl Report {
     }
 }
 
-fn row(f: &mut Formatter<'_>, name: &str, value: impl fmt::Display) -> fmt::Result {
+pub(crate) fn write_latencies(f: &mut Formatter<'_>, stage: &Stage) -> fmt::Result {
+    let latencies = [
+        ("post to commit", &stage.commit),
+        ("post to effect", &stage.effect),
+        ("post to update", &stage.update),
+        ("direct write", &stage.write),
+        ("repeated misses", &stage.repeated),
+    ];
+    let mut recorded = latencies.into_iter().filter(|(_, latency)| latency.count() > 0);
+    recorded.try_for_each(|(name, latency)| row(f, name, latency))
+}
+
+pub(crate) fn row(f: &mut Formatter<'_>, name: &str, value: impl fmt::Display) -> fmt::Result {
     writeln!(f, "  {name:17}{value}")
 }
 

@@ -77,7 +77,7 @@ pub struct NodeUsage {
 }
 
 /// The events that were answered in one second, repeated ones included.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Second {
     pub unix_ms: u64,
@@ -93,6 +93,10 @@ pub struct Second {
 }
 
 impl Stage {
+    pub fn latencies_mut(&mut self) -> [&mut Latency; 5] {
+        [&mut self.commit, &mut self.write, &mut self.effect, &mut self.repeated, &mut self.lag]
+    }
+
     pub fn throughput(&self) -> f64 {
         self.completed as f64 / self.seconds
     }

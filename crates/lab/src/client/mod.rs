@@ -5,6 +5,7 @@
 //! one answers for good, so they take only requests that are safe to repeat.
 
 mod api;
+mod homes;
 mod pool;
 mod request;
 mod socket;
@@ -19,6 +20,7 @@ use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use tokio::time::Instant;
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
+pub use homes::Homes;
 pub use hyper::Method;
 pub use pool::Connector;
 use pool::Pool;
@@ -53,6 +55,7 @@ impl Default for Limits {
 pub struct Client {
     pools: Arc<[Pool]>,
     next_node: Arc<AtomicUsize>,
+    homes: Option<Arc<Homes>>,
     authorization: HeaderValue,
     limits: Limits,
 }
@@ -72,6 +75,7 @@ impl Client {
         Ok(Self {
             pools,
             next_node: Arc::default(),
+            homes: None,
             authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
             limits,
         })
@@ -80,7 +84,12 @@ impl Client {
     /// A client of the same nodes, with other limits and connections of its own.
     pub fn limited(&self, limits: Limits) -> Self {
         let pools = self.pools.iter().map(|pool| pool.renewed(limits.connections_per_node)).collect();
-        Self { pools, next_node: Arc::default(), authorization: self.authorization.clone(), limits }
+        Self { pools, next_node: Arc::default(), limits, ..self.clone() }
+    }
+
+    /// Sends each space's requests to its own few nodes, instead of to all in turn.
+    pub fn with_homes(self, homes: Arc<Homes>) -> Self {
+        Self { homes: Some(homes), ..self }
     }
 
     /// A client of simulated nodes.
@@ -106,6 +115,15 @@ impl Client {
         self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len()
     }
 
+    /// Gives the node for each attempt at a request, counted from 0.
+    pub fn itinerary<'a>(&'a self, request: &'a Request) -> impl Fn(usize) -> usize + 'a {
+        let first = self.next_node();
+        move |attempt| match &self.homes {
+            Some(homes) => homes.choose(request.space(), attempt),
+            None => (first + attempt) % self.pools.len(),
+        }
+    }
+
     /// One attempt at one node. Any status is a `Response`.
     pub async fn send(&self, node: usize, request: &Request) -> Result<Response, TransportError> {
         let pool = &self.pools[node];
@@ -118,17 +136,22 @@ impl Client {
         for (name, value) in &request.headers {
             headers.insert(*name, HeaderValue::from_str(value).map_err(TransportError::unsent)?);
         }
-        pool.exchange(message, Instant::now() + self.limits.attempt_timeout + request.wait).await
+        let patience = request.patience.unwrap_or(self.limits.attempt_timeout + request.wait);
+        let outcome = pool.exchange(message, Instant::now() + patience).await;
+        if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
+            homes.shun(node);
+        }
+        outcome
     }
 
     /// Repeats `request` on each node in turn until the answer is neither a transport error nor
     /// retryable. Carrying it out twice must equal carrying it out once.
     pub async fn send_retrying(&self, request: &Request) -> anyhow::Result<Response> {
         let give_up = Instant::now() + self.limits.retry_for;
-        let mut node = self.next_node();
+        let (node_for, mut attempt) = (self.itinerary(request), 0);
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let last = match self.send(node, request).await {
+            let last = match self.send(node_for(attempt), request).await {
                 Ok(response) if !response.is_retryable() => return Ok(response),
                 Ok(response) => response.to_string(),
                 Err(error) => error.to_string(),
@@ -140,7 +163,7 @@ impl Client {
             let jitter = self.next_node.load(Ordering::Relaxed).wrapping_mul(37) % 100;
             tokio::time::sleep(backoff.mul_f64(0.5 + jitter as f64 / 100.0)).await;
             backoff = LONGEST_BACKOFF.min(backoff * 2);
-            node = (node + 1) % self.pools.len();
+            attempt += 1;
         }
     }
 }

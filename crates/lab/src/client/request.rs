@@ -21,11 +21,20 @@ pub struct Request {
     pub body: Bytes,
     /// How long the node may hold the request on purpose; sent as `wait=SECONDS`.
     pub wait: Duration,
+    /// Replaces the client's time limit for one attempt, `wait` included.
+    pub patience: Option<Duration>,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), headers: Vec::new(), body: Bytes::new(), wait: Duration::ZERO }
+        Self {
+            method,
+            path: path.into(),
+            headers: Vec::new(),
+            body: Bytes::new(),
+            wait: Duration::ZERO,
+            patience: None,
+        }
     }
 
     pub fn get(path: impl Into<String>) -> Self {
@@ -65,6 +74,10 @@ impl Request {
 
     pub fn wait(self, wait: Duration) -> Self {
         Self { wait, ..self }
+    }
+
+    pub(super) fn space(&self) -> Option<&str> {
+        self.path.strip_prefix("/v1/spaces/")?.split('/').next()
     }
 
     pub(super) fn uri(&self) -> Result<Uri, hyper::http::uri::InvalidUri> {

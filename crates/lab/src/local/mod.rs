@@ -5,7 +5,7 @@
 
 pub mod folder;
 mod ports;
-mod process;
+pub(crate) mod process;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -101,11 +101,7 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Runs `tidewell cluster up` and returns once the cluster serves.
     pub fn start(options: Options) -> Result<Self> {
-        let binary = match options.binary {
-            Some(path) => path,
-            None => std::env::current_exe()?.with_file_name("tidewell"),
-        };
-        ensure!(binary.is_file(), "{} is missing: build it with `cargo build`", binary.display());
+        let binary = find_binary(options.binary)?;
         let (dir, temporary) = match options.dir {
             Some(dir) => (std::path::absolute(dir)?, None),
             None => TempDir::with_prefix("tidewell-").map(|dir| (dir.path().to_owned(), Some(dir)))?,
@@ -305,11 +301,21 @@ impl Drop for LocalCluster {
     }
 }
 
+/// The given `tidewell`, or else the one beside the running executable.
+pub(crate) fn find_binary(given: Option<PathBuf>) -> Result<PathBuf> {
+    let binary = match given {
+        Some(path) => path,
+        None => std::env::current_exe()?.with_file_name("tidewell"),
+    };
+    ensure!(binary.is_file(), "{} is missing: build it with `cargo build`", binary.display());
+    Ok(binary)
+}
+
 fn read_lossy(path: &Path) -> String {
     String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
 }
 
-fn tail(path: &Path) -> String {
+pub(crate) fn tail(path: &Path) -> String {
     let log = read_lossy(path);
     let lines: Vec<_> = log.lines().collect();
     lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")

@@ -81,7 +81,12 @@ pub fn has_ended(pid: u32) -> bool {
 pub fn cpu_time(pid: u32) -> Option<Duration> {
     let fields = stat(pid)?;
     let ticks = fields[11].parse::<u64>().ok()? + fields[12].parse::<u64>().ok()?;
-    Some(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+    Some(duration_of(ticks))
+}
+
+/// Converts the kernel's unit of CPU time.
+pub fn duration_of(ticks: u64) -> Duration {
+    Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
 pub fn resident_bytes(pid: u32) -> Option<u64> {

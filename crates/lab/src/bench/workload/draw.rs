@@ -47,15 +47,17 @@ impl Draw {
             drawn: 0,
             spaces: spaces.clone(),
             skew,
-            ranks: ranks(spaces.count, skew, 1.0),
+            ranks: own_ranks(spaces, skew, 1.0).0,
         }
     }
 
-    /// Keeps each space under its cap at this total rate, or as near as even shares come.
-    pub fn set_rate(&mut self, events_per_second: f64) {
-        if let Some(cap) = self.spaces.rate_cap {
-            self.ranks = ranks(self.spaces.count, self.skew, cap / events_per_second);
-        }
+    /// Keeps each space under its cap at this total rate, or as near as even shares come. Returns
+    /// the part of the rate that falls to this share's spaces.
+    pub fn set_rate(&mut self, events_per_second: f64) -> f64 {
+        let largest_share = self.spaces.rate_cap.map_or(1.0, |cap| cap / events_per_second);
+        let (ranks, part) = own_ranks(&self.spaces, self.skew, largest_share);
+        self.ranks = ranks;
+        part * events_per_second
     }
 
     /// An operation at a place drawn by popularity, with no subject or effects yet.
@@ -83,8 +85,16 @@ impl Draw {
     }
 }
 
+/// Every share has one in `shares` of all ranks. Also returns the part of the whole that these weigh.
+fn own_ranks(spaces: &Spaces, skew: Skew, largest_share: f64) -> (WeightedIndex<f64>, f64) {
+    let all = weights(spaces.count * spaces.shares, skew, largest_share);
+    let own = all.iter().skip(spaces.share as usize).step_by(spaces.shares as usize);
+    let part = own.clone().sum::<f64>() / all.iter().sum::<f64>();
+    (WeightedIndex::new(own).expect("there is a place, and all weights are positive"), part)
+}
+
 /// The weight of each rank, with no space above `largest_share`. Ranks are dealt to spaces in turn.
-fn ranks(spaces: u32, skew: Skew, largest_share: f64) -> WeightedIndex<f64> {
+fn weights(spaces: u32, skew: Skew, largest_share: f64) -> Vec<f64> {
     let spaces = spaces as usize;
     let zipf = |rank: usize| ((rank + 1) as f64).powf(-skew.exponent);
     let all = 0..spaces * skew.per_space as usize;
@@ -102,8 +112,7 @@ fn ranks(spaces: u32, skew: Skew, largest_share: f64) -> WeightedIndex<f64> {
         }
         uncapped -= total;
     }
-    let weights = all.map(|rank| zipf(rank) * (ceiling / totals[rank % spaces]).min(1.0));
-    WeightedIndex::new(weights).expect("there is a place, and all weights are positive")
+    all.map(|rank| zipf(rank) * (ceiling / totals[rank % spaces]).min(1.0)).collect()
 }
 
 #[cfg(test)]
@@ -135,6 +144,19 @@ mod tests {
         assert_eq!(busiest(&mut draw).0, first);
         draw.clock = Duration::from_secs(60);
         assert_ne!(busiest(&mut draw).0, first);
+    }
+
+    #[test]
+    fn shares_deal_out_one_ranking() {
+        let shares = (0..10).map(|share| {
+            let spaces = Spaces::new("test", 100, &Shape { share, shares: 10, ..Shape::scaled(1.0) }, ());
+            let mut draw = Draw::new(7, &spaces, Skew { per_space: 1, exponent: ZIPF, rotates: false });
+            (draw.set_rate(1_000.0), busiest(&mut draw).1)
+        });
+        let shares: Vec<_> = shares.collect();
+        assert!((shares.iter().map(|(rate, _)| rate).sum::<f64>() - 1_000.0).abs() < 1e-6);
+        let (rate, busiest) = shares[0];
+        assert!((120.0..140.0).contains(&(rate * busiest)), "as popular as the first of 1,000");
     }
 
     #[test]

@@ -72,6 +72,9 @@ pub struct Shape {
     /// Gives this generator spaces of its own, apart from those with another share
     #[arg(long, default_value_t = 0, global = true)]
     pub share: u32,
+    /// How many shares there are. They deal out one ranking of popularity, and --rate is their sum
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), global = true)]
+    pub shares: u32,
     /// Sends each space's effects to only this many others [default: all]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..), global = true)]
     pub partners: Option<u32>,
@@ -82,7 +85,7 @@ pub struct Shape {
 
 impl Shape {
     pub fn scaled(scale: f64) -> Self {
-        Self { scale, doc_scale: 1.0, share: 0, partners: None, space_rate: None }
+        Self { scale, doc_scale: 1.0, share: 0, shares: 1, partners: None, space_rate: None }
     }
 
     /// At least two, so that there is always another.
@@ -91,7 +94,7 @@ impl Shape {
     }
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+pub(crate) fn positive(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()
         .filter(|number: &f64| number.is_finite() && *number > 0.0)
@@ -110,6 +113,8 @@ pub struct Size {
 pub struct Spaces {
     prefix: String,
     pub count: u32,
+    share: u32,
+    shares: u32,
     partners: u32,
     rate_cap: Option<f64>,
 }
@@ -121,6 +126,8 @@ impl Spaces {
         Self {
             prefix: format!("{workload}-{:08x}", fingerprint as u32),
             count,
+            share: shape.share % shape.shares,
+            shares: shape.shares,
             partners: shape.partners.unwrap_or(u32::MAX).min(count - 1),
             rate_cap: shape.space_rate,
         }

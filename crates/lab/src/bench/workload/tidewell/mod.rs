@@ -15,8 +15,7 @@ use serde_json::json;
 use super::draw::ZIPF;
 use super::*;
 
-const SPACES: u32 = 9_000;
-const DOCS_PER_SPACE: f64 = 40e6 / SPACES as f64;
+const DOCS_PER_SPACE: f64 = 40e6 / Tidewell::SPACES as f64;
 const UNCACHED_ONE_IN: u32 = 10;
 const WRITES_PER_EVENT: f64 = 0.1;
 const TEXT_LETTERS: usize = 48;
@@ -86,8 +85,11 @@ struct Unnamed {
 }
 
 impl Tidewell {
+    /// At full size.
+    pub const SPACES: u32 = 9_000;
+
     pub fn new(shape: &Shape) -> Self {
-        let count = shape.count(SPACES);
+        let count = shape.count(Self::SPACES);
         let documents = (DOCS_PER_SPACE * shape.doc_scale).ceil() as u32;
         let files = documents.saturating_sub(SHARED + program_count(1)).max(1);
         let templates = [APPROVAL.template, INBOX.template, COUNTER.template];
@@ -106,10 +108,12 @@ impl Tidewell {
         f64::from(unnamed.named.iter().sum::<u32>()) / f64::from(unnamed.events.max(1))
     }
 
-    /// Tells the sources of a family apart.
+    /// Tells the sources of a family apart. Shares have different ones, until all are in use.
     fn salt(&self, space: u32, program: u32) -> u32 {
         let family = family(program);
-        (space * family.programs.len() as u32 + program) % self.shape.count(family.sources)
+        let sources = self.shape.count(family.sources);
+        let own = (space * family.programs.len() as u32 + program) % sources;
+        self.shape.share.wrapping_mul(sources).wrapping_add(own) % sources.max(family.sources)
     }
 
     fn next_subject(&self, op: &Op, draw: &mut Draw) -> u32 {

@@ -1,0 +1,154 @@
+//! The names and addresses of all nodes, which every machine works out alike from the list of hosts.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use tidewell_gateway::{Claims, TokenKey};
+use tidewell_model::cluster::Role;
+
+use crate::client::Client;
+
+const FIRST_PORT: u16 = 7400;
+/// One for clients, and one for other nodes.
+const PORTS_PER_NODE: u16 = 2;
+const MOST_OF_A_ROLE: u16 = 16;
+const SEEDS: usize = 3;
+/// The machines that a client starts from.
+const ENTRIES: usize = 4;
+const TOKEN_SECONDS: u64 = 7 * 24 * 3_600;
+
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub name: String,
+    pub first_port: u16,
+}
+
+impl FromStr for Host {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, first_port) = match text.split_once(':') {
+            Some((name, port)) => (name, port.parse().context("expected HOST or HOST:PORT")?),
+            None => (text, FIRST_PORT),
+        };
+        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+        ensure!(is_plain && !name.is_empty(), "expected a host's name or IPv4 address");
+        ensure!(first_port < u16::MAX - 2 * MOST_OF_A_ROLE * PORTS_PER_NODE, "that port is too high");
+        Ok(Self { name: name.into(), first_port })
+    }
+}
+
+/// The nodes on each machine.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Crew {
+    /// Store nodes on each machine
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
+    pub stores: u16,
+    /// Executor nodes on each machine
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
+    pub executors: u16,
+}
+
+impl Crew {
+    pub fn size(self) -> u16 {
+        self.stores + self.executors
+    }
+
+    pub fn ports(self) -> u16 {
+        self.size() * PORTS_PER_NODE
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Layout {
+    /// Every server machine, in the same order everywhere, as in `--hosts web{0..99}`. A machine's nodes
+    /// take ports from 7400 up, or from the one given
+    #[arg(long, value_name = "HOST[:PORT]", required = true, num_args = 1.., value_delimiter = ',')]
+    pub hosts: Vec<Host>,
+    #[command(flatten)]
+    pub crew: Crew,
+    /// A file with the cluster's secret, the same on every machine
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: PathBuf,
+}
+
+/// Where one node runs.
+pub struct Seat<'a> {
+    pub name: String,
+    pub role: Role,
+    host: &'a str,
+    http_port: u16,
+}
+
+impl Seat<'_> {
+    pub fn url(&self) -> String {
+        format!("http://{}:{}", self.host, self.http_port)
+    }
+
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.http_port + 1)
+    }
+
+    /// For clients and for other nodes. A host that goes by its name listens on all its addresses.
+    pub fn listeners(&self) -> [String; 2] {
+        let ip = self.host.parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
+        [self.http_port, self.http_port + 1].map(|port| format!("{ip}:{port}"))
+    }
+}
+
+pub fn machine_name(index: usize) -> String {
+    format!("m{index}")
+}
+
+impl Layout {
+    pub fn machines(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// A machine's nodes, its stores first.
+    pub fn seats(&self, machine: usize) -> impl Iterator<Item = Seat<'_>> {
+        let (host, stores) = (&self.hosts[machine], self.crew.stores);
+        (0..self.crew.size()).map(move |slot| {
+            let (role, name) = match slot.checked_sub(stores) {
+                None => (Role::Store, format!("store-{}", slot + 1)),
+                Some(number) => (Role::Executor, format!("executor-{}", number + 1)),
+            };
+            let name = format!("{}-{name}", machine_name(machine));
+            Seat { name, role, host: &host.name, http_port: host.first_port + slot * PORTS_PER_NODE }
+        })
+    }
+
+    pub fn all_seats(&self) -> impl Iterator<Item = Seat<'_>> {
+        (0..self.machines()).flat_map(|machine| self.seats(machine))
+    }
+
+    /// A store on each of the first machines.
+    pub fn seeds(&self) -> Result<Vec<String>> {
+        ensure!(self.machines() >= SEEDS, "a fleet needs at least {SEEDS} hosts");
+        Ok((0..SEEDS).flat_map(|machine| self.seats(machine).next()).map(|seat| seat.address()).collect())
+    }
+
+    /// An executor on each of a few machines from this one on, as places in [`Self::all_seats`].
+    pub fn entries(&self, machine: usize) -> Vec<usize> {
+        let (size, count) = (usize::from(self.crew.size()), self.machines());
+        (machine..machine + ENTRIES.min(count)).map(|machine| machine % count * size + size - 1).collect()
+    }
+
+    /// A client of [`Self::entries`] alone.
+    pub fn entry_client(&self, machine: usize) -> Result<Client> {
+        let urls = self.urls();
+        let entries: Vec<_> = self.entries(machine).into_iter().map(|entry| &urls[entry]).collect();
+        Client::new(&entries, &self.token()?)
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.all_seats().map(|seat| seat.url()).collect()
+    }
+
+    pub fn token(&self) -> Result<String> {
+        let key = TokenKey::from_cluster_secret(&tidewell_node::read_secret(&self.secret_file)?);
+        Ok(key.sign(&Claims::admin(super::now() / 1_000 + TOKEN_SECONDS)))
+    }
+}

@@ -1,0 +1,285 @@
+//! `fleet prepare` and `fleet load`: one generator's share of the `tidewell` workload, and beside it a
+//! few clients whose every request is held against the promises.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use humantime::parse_duration;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::layout::Layout;
+use super::share::{Schedule, Share, Terms};
+use super::status::Observer;
+use super::{UnixMs, millis, parse_time, time_until};
+use crate::bench::workload::{Shape, Tidewell, positive};
+use crate::bench::{Plan, Run, Workload};
+use crate::chaos::{self, Recorder, Trial};
+use crate::check::{Verdict, check};
+use crate::client::{Client, Homes, Limits};
+
+const LOOKUPS_AT_ONCE: usize = 16;
+/// How often each space's leader is looked up again.
+const LOOKUP_EVERY: Duration = Duration::from_secs(15);
+/// For each server machine, one effect is timed in each such interval.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const TRIAL_SPACES_PER_MACHINE: f64 = 4.0;
+/// After the load, for all checks, and for all copies to be restored.
+const AFTERMATH: Duration = Duration::from_secs(300);
+const LATEST_START: Duration = Duration::from_secs(3_600);
+
+/// The size of the workload.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Size {
+    /// Spaces for each server machine
+    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub spaces: u32,
+    /// Multiplies the 4,444 documents of each space
+    #[arg(long, default_value_t = 0.05, value_parser = positive)]
+    pub doc_scale: f64,
+    /// The spaces that each sends effects to
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    pub partners: u32,
+    /// The most events a second for one space
+    #[arg(long, default_value_t = 250.0, value_parser = positive)]
+    pub space_rate: f64,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Generator {
+    #[command(flatten)]
+    pub layout: Layout,
+    /// This generator's number, from 0
+    #[arg(long)]
+    pub index: u32,
+    /// How many generators there are. They may run on any machines
+    #[arg(long)]
+    pub of: u32,
+    #[command(flatten)]
+    pub size: Size,
+}
+
+/// How the clients behave.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Conduct {
+    #[command(flatten)]
+    pub schedule: Schedule,
+    /// Recorded requests a second for each server machine, on top of the rate; 0 for none
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(..=1_000))]
+    pub trial_rate: u32,
+    /// How soon a client gives up on a silent node
+    #[arg(long, default_value = "2s", value_parser = parse_duration)]
+    pub patience: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Load {
+    #[command(flatten)]
+    pub generator: Generator,
+    /// When to begin, in seconds since 1970. It is the same everywhere, names the run and is its seed
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    pub start: UnixMs,
+    #[command(flatten)]
+    pub conduct: Conduct,
+    /// For this generator's result
+    #[arg(long)]
+    pub out: PathBuf,
+}
+
+/// A client that goes to each space's leader, and failing that to its other copies.
+struct Directory {
+    client: Client,
+    homes: Arc<Homes>,
+    places: HashMap<String, usize>,
+    spaces: Vec<String>,
+}
+
+impl Directory {
+    async fn look_up(&self, space: &str) -> Result<()> {
+        let status = self.client.status(space).await?;
+        let followers = status.replicas.iter().filter(|name| **name != status.leader);
+        let names = std::iter::once(&status.leader).chain(followers);
+        self.homes.set(space, names.filter_map(|name| self.places.get(name).copied()).collect());
+        Ok(())
+    }
+
+    async fn look_up_all(&self) -> Result<()> {
+        let spaces = stream::iter(&self.spaces).map(Ok);
+        spaces.try_for_each_concurrent(LOOKUPS_AT_ONCE, |space| self.look_up(space)).await
+    }
+
+    /// A task for each space, so that one that is out of reach holds up no other.
+    fn follow_leaders(self: Arc<Self>) -> JoinSet<()> {
+        let follow = |space: usize| {
+            let directory = self.clone();
+            async move {
+                sleep(LOOKUP_EVERY.mul_f64(rand::random())).await;
+                loop {
+                    // Until a look-up succeeds, the old home passes requests on.
+                    let _ = directory.look_up(&directory.spaces[space]).await;
+                    sleep(LOOKUP_EVERY).await;
+                }
+            }
+        };
+        (0..self.spaces.len()).map(follow).collect()
+    }
+}
+
+struct Prepared {
+    workload: Arc<Tidewell>,
+    run: Arc<Run>,
+    _following: JoinSet<()>,
+}
+
+impl Generator {
+    pub async fn prepare(&self) -> Result<()> {
+        self.prepared(0).await.map(drop)
+    }
+
+    /// How many server machines' worth of load it offers.
+    fn weight(&self) -> f64 {
+        self.layout.machines() as f64 / f64::from(self.of)
+    }
+
+    /// Generators start from different machines, so that none of those is swamped.
+    fn entry(&self) -> usize {
+        (f64::from(self.index) * self.weight()) as usize
+    }
+
+    async fn prepared(&self, seed: u64) -> Result<Prepared> {
+        ensure!(self.index < self.of, "--index must be below --of");
+        let (layout, size) = (&self.layout, self.size);
+        let workload = Arc::new(Tidewell::new(&Shape {
+            scale: f64::from(size.spaces) * self.weight() / f64::from(Tidewell::SPACES),
+            doc_scale: size.doc_scale,
+            share: self.index,
+            shares: self.of,
+            partners: Some(size.partners),
+            space_rate: Some(size.space_rate),
+        }));
+        let homes = Arc::new(Homes::new(layout.entries(self.entry())));
+        let limits = Limits { connections_per_node: 1_024, ..Limits::default() };
+        let client = Client::with_limits(&layout.urls(), &layout.token()?, limits)?.with_homes(homes.clone());
+        let directory = Arc::new(Directory {
+            client: client.clone(),
+            homes,
+            places: layout.all_seats().map(|seat| seat.name).zip(0..).collect(),
+            spaces: (0..workload.spaces().count).map(|space| workload.spaces().name(space)).collect(),
+        });
+        directory.look_up_all().await.context("finding the spaces' leaders")?;
+        let _following = directory.follow_leaders();
+        let run = Run::new(workload.clone(), client, seed);
+        run.prepare().await?;
+        Ok(Prepared { workload, run, _following })
+    }
+}
+
+impl Load {
+    pub async fn run(&self) -> Result<()> {
+        let share = self.measure().await?;
+        if !share.problems.is_empty() {
+            bail!("{}", share.problems.join("\n"));
+        }
+        println!("every answer was right");
+        Ok(())
+    }
+
+    /// Writes the result as it grows, whatever goes wrong.
+    pub(super) async fn measure(&self) -> Result<Share> {
+        let Generator { layout, index, of, .. } = &self.generator;
+        let schedule = self.conduct.schedule.clone();
+        let end = schedule.end(self.start);
+        ensure!(!time_until(end).is_zero(), "a run with that --start would be over by now");
+        ensure!(time_until(self.start) < LATEST_START, "--start is more than an hour away");
+        let give_up = end + millis(AFTERMATH);
+        let terms = Terms { start: self.start, schedule, machines: layout.machines(), generators: *of };
+        let mut share = Share { terms, index: *index, ..Share::default() };
+
+        let observer = (*index == 0).then(|| Observer::new(layout)).transpose()?;
+        let statuses = observer.map(|it| tokio::spawn(async move { it.record(end, give_up).await }));
+        let work = timeout(time_until(give_up), self.work(&mut share)).await;
+        if let Err(error) = work.context("the load did not end in time").flatten() {
+            share.add_problem(&error);
+        }
+        share.finished = true;
+        share.write(&self.out)?;
+        if let Some(statuses) = statuses {
+            share.statuses = statuses.await?;
+            share.write(&self.out)?;
+        }
+        Ok(share)
+    }
+
+    async fn work(&self, share: &mut Share) -> Result<()> {
+        let seed = self.start * u64::from(self.generator.of) + u64::from(self.generator.index);
+        let Prepared { workload, run, _following } = self.generator.prepared(seed).await?;
+        let size = workload.size();
+        (share.spaces, share.programs, share.documents) = (size.spaces, size.programs, size.documents);
+        let trial = self.start_trial(seed).await.context("starting the recorded clients")?;
+
+        let offered = self.offer(&run, share).await;
+        share.uncached = workload.uncached_share();
+        share.write(&self.out)?;
+        let (answers, verdict) = tokio::join!(
+            async {
+                offered?;
+                run.check().await
+            },
+            judge(trial)
+        );
+        match verdict {
+            Ok(verdict) => {
+                share.checked =
+                    verdict.checked.iter().map(|(what, count)| ((*what).into(), *count)).collect();
+                verdict.into_result().err().iter().for_each(|error| share.add_problem(error));
+            }
+            Err(error) => share.add_problem(&error.context("reading out the recorded clients' spaces")),
+        }
+        answers
+    }
+
+    async fn start_trial(&self, seed: u64) -> Result<Option<Trial>> {
+        if self.conduct.trial_rate == 0 {
+            return Ok(None);
+        }
+        let generator = &self.generator;
+        let load = chaos::Load {
+            seed,
+            spaces: (TRIAL_SPACES_PER_MACHINE * generator.weight()).ceil() as u16,
+            rate: (f64::from(self.conduct.trial_rate) * generator.weight()).ceil() as u32,
+        };
+        let client = generator.layout.entry_client(generator.entry())?;
+        Trial::start(client, load, Recorder::in_memory()).await.map(Some)
+    }
+
+    /// A generator that is late loses its warm-up first, so that all stages still end together.
+    async fn offer(&self, run: &Arc<Run>, share: &mut Share) -> Result<()> {
+        let schedule = &self.conduct.schedule;
+        for (stage, &rate) in schedule.rates.iter().enumerate() {
+            let (from, to) = schedule.window(self.start, stage);
+            sleep(time_until(from).saturating_sub(schedule.warm_up)).await;
+            let warm_up = time_until(from);
+            let plan = Plan {
+                name: format!("{rate} events/s a machine"),
+                rate: f64::from(rate) * self.generator.layout.machines() as f64,
+                warm_up,
+                duration: time_until(to).saturating_sub(warm_up),
+                probe_interval: PROBE_INTERVAL.div_f64(self.generator.weight()),
+                patience: Some(self.conduct.patience),
+                ..Plan::default()
+            };
+            share.add_stage(run.stage(plan).await?);
+        }
+        Ok(())
+    }
+}
+
+async fn judge(trial: Option<Trial>) -> Result<Verdict> {
+    let Some(trial) = trial else { return Ok(Verdict::default()) };
+    let history = trial.finish().await?;
+    Ok(tokio::task::spawn_blocking(move || check(&history)).await?)
+}
