@@ -53,8 +53,9 @@ Leases also move from a holder that is over 85% busy to one that is 30 points le
 shard, and none that is younger than 30 s, since each move costs a cold cache.
 
 Beats can arrive out of order. A late one from before a drain would hand work back to the executor that is
-leaving, and one from before a restart would move leases to a dead process. So draining sticks to its boot
-id, and the previous boot id is ignored while the new one answers.
+leaving, and one from before a restart would move leases to a dead process. So a drain outlasts its last
+beat by a second, and the previous boot id is ignored while the new one answers. At first a drain stuck to
+its boot id for good, which [the simulator](simulator.md) showed to be wrong.
 
 ## Refusing early
 

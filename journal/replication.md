@@ -46,7 +46,7 @@ starved does not conclude that everyone else fell silent.
 
 **The log is cut by flushes, not by sizes.** Each flush of the engine leaves a checkpoint in every group. A
 group keeps one flush's worth behind the newest, eight for a lagging member, and 32 while a copy is catching
-up from it. Nothing has to know the size of an entry on disk, and a restart reads only unapplied entries.
+up from it, or more while that is smaller than the group's state ([why](simulator.md)). Nothing has to know the size of an entry on disk, and a restart reads only unapplied entries.
 
 **Snapshots are pulled.** The receiver asks for one checksummed chunk at a time, from a view that the source
 holds open. That is all the flow control, and the source need not be the leader, which

@@ -1,16 +1,35 @@
-use rayon::prelude::*;
-use tidewell_lab::sim::run_seed;
+use std::time::Duration;
+
+use tidewell_lab::sim::{Batch, Passed, Summary, run_seed};
+
+/// Every seed that has ever failed. Any change to a core changes what a seed does, so each bug also has
+/// a test of its own, which `journal/simulator.md` names.
+const ONCE_FAILED: &[u64] = &[370, 560, 600, 719, 885, 1421, 1461, 1602, 1668, 1739, 1999, 2052];
+
+fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {
+    let threads = std::thread::available_parallelism().unwrap().min(4.try_into().unwrap());
+    let summary =
+        Batch { threads, timeout: Duration::from_secs(600), fail_fast: false }.run(seeds.collect(), run);
+    assert!(summary.failed.is_empty(), "{summary}");
+    summary
+}
 
 #[test]
-fn the_first_seeds_keep_every_promise() {
-    (0..120).into_par_iter().for_each(|seed| {
-        run_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    });
+fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
+    let summary = run_all(0..100, run_seed);
+    assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
+}
+
+#[test]
+fn the_seeds_that_once_failed_pass() {
+    run_all(ONCE_FAILED.iter().copied(), run_seed);
 }
 
 #[test]
 fn a_seed_repeats_itself_message_for_message() {
-    (0..10).into_par_iter().for_each(|seed| {
-        assert_eq!(run_seed(seed).unwrap(), run_seed(seed).unwrap(), "seed {seed}");
+    run_all(0..10, |seed| {
+        let passed = run_seed(seed)?;
+        anyhow::ensure!(run_seed(seed)? == passed, "the second run differs");
+        Ok(passed)
     });
 }

@@ -71,9 +71,13 @@ impl Cluster {
 
     pub fn founded(machines: &[&str]) -> Self {
         let mut cluster = Self::with_seeds(machines);
-        cluster.seeds.clone().iter().for_each(|seed| cluster.start(seed));
-        cluster.run(3_000);
+        cluster.found(3_000);
         cluster
+    }
+
+    pub fn found(&mut self, length: Millis) {
+        self.seeds.clone().iter().for_each(|seed| self.start(seed));
+        self.run(length);
     }
 
     /// Always with an empty disk.
@@ -160,7 +164,7 @@ impl Cluster {
         }
     }
 
-    fn describe(&self, Group { route, learners }: &Group) -> ShardReport {
+    pub fn describe(&self, Group { route, learners }: &Group) -> ShardReport {
         let those = |test: &dyn Fn(&NodeId) -> bool| route.replicas.iter().copied().filter(test).collect();
         let spaces = self.spaces.range(route.range.first..=route.range.last);
         let spaces: Vec<_> = spaces.filter(|_| route.shard != CONTROL_GROUP).collect();

@@ -1,0 +1,71 @@
+# Making the simulator find bugs
+
+## The problem
+
+The first simulator passed its first 200 seeds at once. Either the system was right or the simulator was
+gentle, and reading it showed ways in which it was. Faults struck a random node at a random time, which seldom
+is the leader, and almost never the millisecond after an acknowledgement. Every fault was healed before a disk
+was damaged. No read or write ever failed, and no thread stood still on its own.
+
+## What was added, and why
+
+| Addition | Reason |
+|---|---|
+| Victims from the last feed | A feed names a busy space's leader and holder, at no cost. |
+| Traps | A crash "just after a wave" cannot be timed from outside. The node freezes itself inside `send`, and the injector then decides what to do to it. |
+| Marks, which traps also wait for | One list gives both the coverage report and the delicate moments. A new mark is aimed at with no change to the simulator. |
+| Damage under other faults | The fault model only forbids two damaged disks at once. |
+| An audit of messages | The clients' record shows a lost write only if somebody saw it. With feeds sent before their commit, the audit failed 33 of 100 seeds, and the other checks 6. |
+| Short pages and small waves | The marks showed that 2,200 seeds had never paged through anything or overfilled a wave. Cutting replies short outside the store needs no setting in it, since the protocol leaves page sizes to the store. |
+
+Reasoned about and not built: switches inside the cores that take a rare branch at random. They reach more,
+but production would carry branches that only a test may take.
+
+## Bugs that it found
+
+The sharper faults failed 12 of their first 2,200 seeds, in three ways. None gave a wrong answer; each left
+something stuck for good. After the changes below, the same 2,200 passed.
+
+| First seed | What happened | Change | Test |
+|---|---|---|---|
+| 600 | A handler thread stood still for over 3 s, so its executor asked for its leases to be moved. Stores remembered that until the process restarted, as a guard against late beats. With one executor, nothing ever ran again. | A drain outlasts its last beat by a second. | `an_executor_that_has_stopped_draining_gets_leases_again` |
+| 560 | A copy pulled a snapshot from a follower, which kept its log meanwhile. The entries after it were to come from the leader, which did not. So it needed another snapshot, for as long as the load lasted. Keeping 32 flushes' worth was also too little for a slow transfer, since flushes count the whole process's writes. | The puller tells the source of its entries to keep them, and they are kept while they are smaller than the state. | `the_log_is_kept_for_a_snapshot_that_outlasts_many_flushes` |
+| 370 | Two founders elected a leader before the third had recovered, and one of the two was then wiped. The group waited for an operator. | None in the product. To the copy that is left, this looks exactly like two wiped disks that took acknowledged writes with them, so waiting is right. The fault model now says that a new cluster's copies count as emptied until they have caught up, and the simulator keeps to that. | |
+
+A wrong first fix for 560 had every probe of a recovering copy hold the log. An existing test of the log's
+bound refused it: each plain restart then kept far more log than it needed.
+
+## Bugs put in on purpose
+
+Each was switched on alone, at commit a9c9a65, and run from seed 0. "Without the audit" repeats the run with
+the audit of messages off.
+
+| Bug | The change | Seeds it took | Failed | Shown as | Without the audit |
+|---|---|---|---|---|---|
+| No epoch check | `Shard::wave` judges a wave whatever `is_leased_at` says | 3 | 23 of 200 | The spaces never drain | |
+| No read check | `Edit::admit` skips `conflicts` | 1 | 24 of 30 | `WrongRunRead` | |
+| No target mark | `Edit::deliver` takes the mark to be one below the first row | 1 | 25 of 30 | `EffectDoubled`, `UnstableId` | |
+| A placeholder on a miss | `View::read` answers "absent" in place of blocking | 1 | 30 of 30 | `WrongRunRead`, `WrongRead` | |
+| Draining before commit | `cut_wave` of a single run delivers its first effect under the target's next number | 1 | 26 of 60 | Two effects have one id | 18; `PhantomEffect` |
+| The same, from the store | `Shard::edit` sends the feed at once instead of holding it | 10 | 33 of 100 | A seq was given twice | 6; `WrongRelease` |
+| Acknowledging before fsync | The driver reports each log batch as synced when it is written | 27 | 11 of 200 | A seq was given twice | 7; `EffectLost` and others |
+| The same, followers only | `Appended` waits for the vote's sync instead of the entries' | 30 | 1 of 300 | A seq was given twice | The same seed; `EventLost` |
+| Voting before recovery | `Group::open` activates a copy whose disk looks valid | 42 | 13 of 200 | A seq was given twice | 13; `CommitLost` in some, the first never heals |
+| The same, half-way | Recovery goes on after one answer instead of all | 9 | 34 of 200 | A seq was given twice | 16 of 100; `EventLost` |
+
+Two of these say something about the design.
+
+**Followers that acknowledge early are nearly harmless.** A leader answers only once it has synced the entry
+itself, and a restarted follower copies the best log before it votes. The write is lost only if the leader's
+disk is damaged too, which is why one seed in 300 showed it.
+
+**Without the epoch check, no seed doubled a run.** A former holder's wave must also carry the next number and
+name events that are still pending. It mostly gets `Invalid`, and that verdict confuses the real holder for
+good.
+
+## Cost
+
+A seed took about 0.4 s of one core in the dev profile. The only peak in the profile, about 7%, was the
+in-memory engine scanning all its rows for each estimate of a shard's size; it now keeps sums. The rest is
+flat: allocation and copying a third, the runtime's timers a tenth, the programs a tenth. With placement, the
+audit and the final expiry, a seed takes about 0.6 s.
