@@ -42,6 +42,11 @@ pub trait Engine: View {
     /// Applies a batch in order and atomically.
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError>;
 
+    /// Whether it takes writes faster than it can store them, so that they will soon have to wait.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     /// The last record of every group.
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
 
+use crate::Engine;
 use crate::command::Territory;
 use crate::group::Leadership;
 
@@ -42,9 +43,15 @@ impl<E, T> Leader<'_, E, T> {
         self.leadership.holds.push(item);
     }
 
-    /// Too much is waiting to commit. New work must be refused or delayed: nothing else bounds it.
-    pub fn is_congested(&self) -> bool {
-        self.leadership.pending.bytes() >= self.max_pending_bytes || self.leadership.holds.len() >= MAX_HELD
+    /// Too much is waiting to commit, or to be stored. New work must be refused or delayed: nothing else
+    /// bounds it.
+    pub fn is_congested(&self) -> bool
+    where
+        E: Engine,
+    {
+        self.leadership.pending.bytes() >= self.max_pending_bytes
+            || self.leadership.holds.len() >= MAX_HELD
+            || self.engine.is_behind()
     }
 
     fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {

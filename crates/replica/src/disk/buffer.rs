@@ -1,49 +1,74 @@
-//! Recent writes, sorted, in memory: the newest value of each row, and older ones while snapshots need them.
+//! Recent writes, in memory, in the order in which they came.
 //!
-//! Batches are numbered, and a snapshot is such a number. A value that a snapshot can see moves to a queue
-//! when it is overwritten, linked from its successor, and leaves the queue's front once every snapshot is at
-//! least as new as the overwrite. So taking a snapshot copies nothing, and a write searches one tree once.
+//! Nothing is ever overwritten, so a snapshot is just a batch's number. Nearly all reads ask for one row, and
+//! most rows are never read here at all, so a write searches for nothing: it joins the chain of its key's
+//! hash, and the list of its space. A scan sorts the end of that list, which is kept short by moving its keys
+//! into a tree now and then.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::num::NonZeroU32;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::RangeBounds;
 
 use bytes::Bytes;
-use tidewell_model::ShardId;
 use tidewell_model::storage::{Scan, Table};
+use tidewell_model::{HashMap, ShardId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::key::Key;
+use super::key::{Key, head_of};
 use crate::EngineWrite;
+use crate::command::TABLES;
 
-const TABLES: [Table; 5] = [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
+/// The most that a scan has to sort in one space.
+const MAX_UNSORTED: usize = 256;
 /// A tree's nodes are about two thirds full.
-const ROW_BYTES: usize = size_of::<(Key, Version)>() * 3 / 2;
+const SORTED_KEY_BYTES: usize = size_of::<Key>() * 3 / 2;
+const SPACE_BYTES: usize = size_of::<(u64, SpaceKeys)>() * 2;
 /// Every read checks every cleared range. Charging this much for one keeps them few.
 const RANGE_BYTES: usize = 256 << 10;
+/// A small row's size, so that a chain holds about one.
+const BYTES_PER_CHAIN: usize = 192;
 
 pub type BatchNumber = u64;
 
 /// A key and its value, or `None` if it was deleted.
 pub type Row = (Key, Option<Bytes>);
 
+/// A place in [`Buffer::versions`], counted from 1.
+type Link = Option<NonZeroU32>;
+
+#[derive(Clone, Copy)]
 struct Version {
     written: BatchNumber,
-    value: Option<Bytes>,
-    /// Counted from the first value that ever entered [`Overwritten::queue`].
-    previous: Option<u32>,
+    /// Where the key starts in [`Buffer::text`]. The value follows it.
+    start: usize,
+    key_len: u32,
+    value_len: u32,
+    is_deletion: bool,
+    table: Table,
+    hash: u32,
+    earlier_of_hash: Link,
 }
 
 impl Version {
-    fn value_bytes(&self) -> usize {
-        self.value.as_ref().map_or(0, Bytes::len)
+    fn key<'a>(&self, text: &'a [u8]) -> &'a [u8] {
+        &text[self.start..][..self.key_len as usize]
     }
 }
 
+/// The keys of one table that start with the same eight bytes.
 #[derive(Default)]
-struct Overwritten {
-    /// Each with the batch that overwrote it.
-    queue: VecDeque<(BatchNumber, Version)>,
-    popped: u32,
+struct SpaceKeys {
+    /// Places in [`Buffer::versions`], oldest first. The keys of each full [`MAX_UNSORTED`] are in `sorted`.
+    versions: Vec<u32>,
+    sorted: BTreeSet<Key>,
+}
+
+#[derive(Default)]
+struct Spaces {
+    by_head: HashMap<u64, SpaceKeys>,
+    heads: BTreeSet<u64>,
 }
 
 /// Hides the rows in older layers.
@@ -61,57 +86,78 @@ impl ClearedRange {
     }
 }
 
-#[derive(Default)]
 pub struct Buffer {
-    tables: [BTreeMap<Key, Version>; TABLES.len()],
-    overwritten: Overwritten,
+    text: Vec<u8>,
+    versions: Vec<Version>,
+    /// Each chain's newest version. Their number is a power of two.
+    chains: Vec<Link>,
+    /// Random, because users choose the keys.
+    seed: u64,
+    spaces: [Spaces; TABLES.len()],
     cleared: Vec<ClearedRange>,
     pub records: BTreeMap<ShardId, Bytes>,
-    bytes: usize,
-}
-
-/// The oldest and the newest of the snapshots that read this buffer while it is written.
-#[derive(Clone, Copy)]
-pub struct Readers {
-    pub oldest: BatchNumber,
-    pub newest: BatchNumber,
+    /// How many versions can be found. Between writes, all.
+    indexed: usize,
+    index_bytes: usize,
 }
 
 impl Buffer {
-    /// About how much memory it holds.
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// It may grow beyond `bytes`, at the cost of a copy.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self {
+            text: Vec::with_capacity(bytes + bytes / 4),
+            versions: Vec::with_capacity(bytes / size_of::<Version>() / 2),
+            chains: vec![None; (bytes / BYTES_PER_CHAIN).next_power_of_two()],
+            seed: rand::random(),
+            spaces: Default::default(),
+            cleared: Vec::new(),
+            records: BTreeMap::new(),
+            indexed: 0,
+            index_bytes: 0,
+        }
     }
 
-    pub fn write(&mut self, batch: &[EngineWrite<'_>], number: BatchNumber, readers: Option<Readers>) {
-        self.forget_overwritten(readers.map_or(number, |readers| readers.oldest));
-        let version = |value| Version { written: number, value, previous: None };
+    /// An empty buffer in the same memory, which the kernel then need not clear and map again.
+    pub fn recycle(self) -> Self {
+        let Self { mut text, mut versions, mut chains, .. } = self;
+        text.clear();
+        versions.clear();
+        chains.fill(None);
+        Self { text, versions, chains, ..Self::with_capacity(0) }
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        self.text.len() + size_of_val(&self.versions[..]) + size_of_val(&self.chains[..]) + self.index_bytes
+    }
+
+    pub fn write(&mut self, batch: &[EngineWrite<'_>], number: BatchNumber) {
         for write in batch {
             match *write {
-                EngineWrite::Put { table, key, value } => {
-                    self.set(table, Key::new(key), version(Some(Bytes::copy_from_slice(value))), readers);
-                }
-                EngineWrite::Delete { table, key } => self.set(table, Key::new(key), version(None), readers),
+                EngineWrite::Put { table, key, value } => self.append(table, key, Some(value), number),
+                EngineWrite::Delete { table, key } => self.append(table, key, None, number),
                 EngineWrite::DeleteRange { table, start, end } => {
+                    self.index();
                     let scan = Scan { table, start, end, reverse: false };
-                    for (key, _) in self.rows(scan, None, number, usize::MAX) {
-                        self.set(table, key, version(None), readers);
+                    for (key, value) in self.rows(scan, None, number, usize::MAX) {
+                        value.inspect(|_| self.append(table, &key, None, number));
                     }
                     let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
                     self.cleared.push(ClearedRange { written: number, table, start, end });
-                    self.bytes += RANGE_BYTES;
+                    self.index_bytes += RANGE_BYTES;
                 }
                 EngineWrite::Record { group, record } => {
                     self.records.insert(group, Bytes::copy_from_slice(record));
                 }
             }
         }
+        self.index();
     }
 
     /// `None` if older layers must be asked; `Some(None)` if the row was deleted.
     pub fn get(&self, table: Table, key: &[u8], as_of: BatchNumber) -> Option<Option<Bytes>> {
-        match self.tables[table as usize].get(&Key::new(key)).and_then(|newest| self.seen(newest, as_of)) {
-            Some(version) => Some(version.value.clone()),
+        match self.find(table, key, as_of) {
+            Some(version) => Some(self.value(version).map(Bytes::copy_from_slice)),
             None => self.cleared(table, as_of).any(|range| range.contains(key)).then_some(None),
         }
     }
@@ -126,10 +172,27 @@ impl Buffer {
         if let Some(after) = after {
             *(if scan.reverse { &mut bounds.1 } else { &mut bounds.0 }) = Excluded(after);
         }
-        let rows = self.tables[scan.table as usize]
-            .range(bounds)
-            .filter_map(|(key, newest)| Some((key.clone(), self.seen(newest, as_of)?.value.clone())));
-        if scan.reverse { rows.rev().take(limit).collect() } else { rows.take(limit).collect() }
+        let head = |bound: &Bound<Key>| match bound {
+            Included(key) | Excluded(key) => Included(head_of(key)),
+            Unbounded => Unbounded,
+        };
+        let spaces = &self.spaces[scan.table as usize];
+        let rows_of = |head| {
+            let space = &spaces.by_head[head];
+            let is_seen = |key: &&Key| self.find(scan.table, key, as_of).is_some();
+            let sorted = directed(space.sorted.range(bounds.clone()), scan.reverse).filter(is_seen);
+            let mut keys: Vec<Key> = sorted.take(limit).cloned().collect();
+            let unsorted = self.at(space.versions.as_chunks::<MAX_UNSORTED>().1);
+            let unsorted =
+                unsorted.filter(|version| version.written <= as_of).map(|it| Key::new(self.key(it)));
+            keys.extend(unsorted.filter(|key| bounds.contains(key)));
+            keys.sort();
+            keys.dedup();
+            directed(keys.into_iter(), scan.reverse)
+        };
+        let row = |key: Key| self.get(scan.table, &key, as_of).map(|value| (key, value));
+        let heads = spaces.heads.range((head(&bounds.0), head(&bounds.1)));
+        directed(heads, scan.reverse).flat_map(rows_of).filter_map(row).take(limit).collect()
     }
 
     pub fn cleared(&self, table: Table, as_of: BatchNumber) -> impl Iterator<Item = &ClearedRange> {
@@ -143,52 +206,103 @@ impl Buffer {
             start: &range.start,
             end: range.end.as_deref(),
         });
-        let rows = TABLES.into_iter().flat_map(|table| {
-            self.tables[table as usize].iter().map(move |(key, newest)| match &newest.value {
-                Some(value) => EngineWrite::Put { table, key, value },
-                None => EngineWrite::Delete { table, key },
+        let spaces =
+            self.spaces.iter().flat_map(|spaces| spaces.heads.iter().map(|head| &spaces.by_head[head]));
+        let rows = spaces.flat_map(|space| {
+            // Short loops let the processor fetch many rows at once, where a sort would wait for each.
+            let versions: Vec<Version> = self.at(&space.versions).rev().copied().collect();
+            let mut rows: Vec<_> = versions.into_iter().map(|it| (Key::new(self.key(&it)), it)).collect();
+            // The sort is stable, so each key's newest version stays first.
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+            rows.dedup_by(|a, b| a.0 == b.0);
+            rows.into_iter().map(|(_, version)| match (self.key(&version), self.value(&version)) {
+                (key, Some(value)) => EngineWrite::Put { table: version.table, key, value },
+                (key, None) => EngineWrite::Delete { table: version.table, key },
             })
         });
         let records = self.records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
         ranges.chain(rows).chain(records)
     }
 
-    fn set(&mut self, table: Table, key: Key, version: Version, readers: Option<Readers>) {
-        self.bytes += version.value_bytes();
-        match self.tables[table as usize].entry(key) {
-            Entry::Vacant(vacant) => {
-                self.bytes += ROW_BYTES + vacant.key().heap_bytes();
-                vacant.insert(version);
-            }
-            Entry::Occupied(occupied) => {
-                let newest = occupied.into_mut();
-                let old = std::mem::replace(newest, version);
-                if readers.is_some_and(|readers| old.written <= readers.newest) {
-                    let Overwritten { queue, popped } = &mut self.overwritten;
-                    newest.previous = Some(popped.wrapping_add(queue.len() as u32));
-                    queue.push_back((newest.written, old));
-                    self.bytes += ROW_BYTES;
-                } else {
-                    newest.previous = old.previous;
-                    self.bytes -= old.value_bytes();
+    fn append(&mut self, table: Table, key: &[u8], value: Option<&[u8]>, written: BatchNumber) {
+        self.versions.push(Version {
+            written,
+            start: self.text.len(),
+            key_len: key.len() as u32,
+            value_len: value.map_or(0, <[u8]>::len) as u32,
+            is_deletion: value.is_none(),
+            table,
+            hash: self.hash(table, key),
+            earlier_of_hash: None,
+        });
+        self.text.extend_from_slice(key);
+        self.text.extend_from_slice(value.unwrap_or_default());
+    }
+
+    /// Makes the appended versions findable, in short loops whose misses of the CPU's cache overlap.
+    fn index(&mut self) {
+        let new = std::mem::replace(&mut self.indexed, self.versions.len())..self.versions.len();
+        for at in new.clone() {
+            let chain = self.chain(self.versions[at].hash);
+            self.versions[at].earlier_of_hash = self.chains[chain];
+            self.chains[chain] = NonZeroU32::new(at as u32 + 1);
+        }
+        for at in new {
+            let key = |at: usize| self.versions[at].key(&self.text);
+            let (head, spaces) = (head_of(key(at)), &mut self.spaces[self.versions[at].table as usize]);
+            let space = spaces.by_head.entry(head).or_insert_with(|| {
+                spaces.heads.insert(head);
+                self.index_bytes += SPACE_BYTES;
+                SpaceKeys { versions: Vec::with_capacity(16), sorted: BTreeSet::new() }
+            });
+            space.versions.push(at as u32);
+            self.index_bytes += 2 * size_of::<u32>();
+            if let ([.., filled], []) = space.versions.as_chunks::<MAX_UNSORTED>() {
+                let keys: Vec<_> = filled.iter().map(|&at| Key::new(key(at as usize))).collect();
+                for key in keys {
+                    let bytes = SORTED_KEY_BYTES + key.heap_bytes();
+                    self.index_bytes += if space.sorted.insert(key) { bytes } else { 0 };
                 }
             }
         }
     }
 
-    fn forget_overwritten(&mut self, oldest_reader: BatchNumber) {
-        let Overwritten { queue, popped } = &mut self.overwritten;
-        while let Some((_, old)) = queue.pop_front_if(|(overwritten, _)| *overwritten <= oldest_reader) {
-            *popped = popped.wrapping_add(1);
-            self.bytes -= ROW_BYTES + old.value_bytes();
-        }
+    fn find(&self, table: Table, key: &[u8], as_of: BatchNumber) -> Option<&Version> {
+        let hash = self.hash(table, key);
+        let newest = self.follow(self.chains[self.chain(hash)]);
+        successors(newest, |version| self.follow(version.earlier_of_hash)).find(|version| {
+            (version.hash, version.table) == (hash, table)
+                && version.written <= as_of
+                && self.key(version) == key
+        })
     }
 
-    fn seen<'a>(&'a self, mut version: &'a Version, as_of: BatchNumber) -> Option<&'a Version> {
-        while version.written > as_of {
-            let position = version.previous?.wrapping_sub(self.overwritten.popped);
-            version = &self.overwritten.queue[position as usize].1;
-        }
-        Some(version)
+    fn at(&self, places: &[u32]) -> impl DoubleEndedIterator<Item = &Version> {
+        places.iter().map(|&at| &self.versions[at as usize])
     }
+
+    fn hash(&self, table: Table, key: &[u8]) -> u32 {
+        xxh3_64_with_seed(key, self.seed ^ table as u64) as u32
+    }
+
+    fn chain(&self, hash: u32) -> usize {
+        hash as usize & (self.chains.len() - 1)
+    }
+
+    fn follow(&self, link: Link) -> Option<&Version> {
+        link.map(|link| &self.versions[link.get() as usize - 1])
+    }
+
+    fn key(&self, version: &Version) -> &[u8] {
+        version.key(&self.text)
+    }
+
+    fn value(&self, version: &Version) -> Option<&[u8]> {
+        let value = &self.text[version.start + version.key_len as usize..][..version.value_len as usize];
+        (!version.is_deletion).then_some(value)
+    }
+}
+
+fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
 }

@@ -1,7 +1,7 @@
 //! The engine: write-back buffers in front of RocksDB.
 //!
-//! The log is the source of truth, so applied writes may wait in memory. There, rewrites of a row replace
-//! each other and short-lived rows cancel out. What is left reaches RocksDB sorted and on another thread.
+//! The log is the source of truth, so applied writes may wait in memory. Another thread sorts a full buffer,
+//! leaves out the rows that were rewritten or soon deleted, and gives the rest to RocksDB as one file.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use crossbeam_channel::Receiver;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
-use super::buffer::BatchNumber;
-use super::layers::{DiskSnapshot, Layers};
+use super::buffer::{BatchNumber, Buffer};
+use super::layers::{DiskSnapshot, Layers, SharedBuffer};
 use super::rocks::Rocks;
 use super::tuning::Budget;
 use super::worker::Worker;
@@ -22,6 +22,8 @@ use crate::{Engine, EngineWrite, WriteError};
 
 pub struct DiskEngine {
     layers: Arc<Layers>,
+    /// A retired buffer, to be used again.
+    spare: Option<Buffer>,
     last_batch: BatchNumber,
     buffer_bytes: usize,
     write_back: Worker<Job>,
@@ -40,7 +42,11 @@ impl DiskEngine {
         let rocks = Arc::new(Rocks::open(folder, fresh, &budget)?);
         let (write_back, written) = write_back::start(rocks.clone())?;
         Ok(DiskEngine {
-            layers: Arc::new(Layers { buffers: vec![Arc::default()], base: Arc::new(rocks.snapshot()) }),
+            layers: Arc::new(Layers {
+                buffers: vec![shared(Buffer::with_capacity(budget.buffer_bytes))],
+                base: Arc::new(rocks.snapshot()),
+            }),
+            spare: None,
             last_batch: 0,
             buffer_bytes: budget.buffer_bytes,
             write_back,
@@ -58,7 +64,9 @@ impl DiskEngine {
 
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
-        Arc::make_mut(&mut self.layers).buffers.insert(0, Arc::default());
+        let empty =
+            self.spare.take().map_or_else(|| Buffer::with_capacity(self.buffer_bytes), Buffer::recycle);
+        Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
@@ -69,7 +77,7 @@ impl DiskEngine {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok(base) => {
                     let layers = Arc::make_mut(&mut self.layers);
-                    layers.buffers.pop();
+                    self.spare = layers.buffers.pop().and_then(Arc::into_inner).map(SharedBuffer::into_inner);
                     layers.base = Arc::new(base);
                 }
                 Err(failure) => self.failure = Some(failure),
@@ -77,6 +85,10 @@ impl DiskEngine {
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
+}
+
+fn shared(buffer: Buffer) -> Arc<SharedBuffer> {
+    Arc::new(SharedBuffer::new(buffer))
 }
 
 impl View for DiskEngine {
@@ -93,15 +105,14 @@ impl Engine for DiskEngine {
     type Snapshot = DiskSnapshot;
 
     fn snapshot(&self) -> DiskSnapshot {
-        DiskSnapshot::new(self.layers.clone(), self.last_batch)
+        DiskSnapshot { layers: self.layers.clone(), batch: self.last_batch }
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
         self.retire_buffers()?;
         self.last_batch += 1;
-        let newest = &self.layers.buffers[0];
-        let mut contents = newest.contents.write();
-        contents.write(batch, self.last_batch, newest.readers());
+        let mut contents = self.layers.buffers[0].write();
+        contents.write(batch, self.last_batch);
         let full = contents.bytes() > self.buffer_bytes;
         drop(contents);
         if full {
@@ -110,10 +121,15 @@ impl Engine for DiskEngine {
         Ok(())
     }
 
+    fn is_behind(&self) -> bool {
+        self.layers.buffers.len() - self.written.len() >= Budget::BUFFERS
+            && self.layers.buffers[0].read().bytes() > self.buffer_bytes / 4
+    }
+
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         let mut records = BTreeMap::from_iter(self.rocks.records()?);
         for buffer in self.layers.buffers.iter().rev() {
-            records.extend(buffer.contents.read().records.clone());
+            records.extend(buffer.read().records.clone());
         }
         Ok(records.into_iter().collect())
     }

@@ -13,11 +13,15 @@ pub struct Key {
     bytes: SmallVec<[u8; 32]>,
 }
 
+/// A key's first eight bytes, which order keys as far as they differ.
+pub fn head_of(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
 impl Key {
     pub fn new(bytes: &[u8]) -> Key {
-        let mut head = [0; 8];
-        head.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
-        Key { head: u64::from_be_bytes(head), bytes: SmallVec::from_slice(bytes) }
+        Key { head: head_of(bytes), bytes: SmallVec::from_slice(bytes) }
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -3,34 +3,21 @@
 //! Only the newest buffer is still written. Readers lock a buffer for a few rows at a time, and never while
 //! they call out or read the disk, so they do not hold up the writer.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
-use super::buffer::{BatchNumber, Buffer, Readers, Row};
+use super::buffer::{BatchNumber, Buffer, Row};
 use super::key::Key;
 use super::rocks::RocksSnapshot;
 
-const ROWS_PER_LOCK: usize = 32;
+const ROWS_PER_LOCK: usize = 64;
 
 type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
-#[derive(Default)]
-pub struct SharedBuffer {
-    pub contents: RwLock<Buffer>,
-    /// How many snapshots there are of each batch written here.
-    snapshots: Mutex<BTreeMap<BatchNumber, usize>>,
-}
-
-impl SharedBuffer {
-    pub fn readers(&self) -> Option<Readers> {
-        let snapshots = self.snapshots.lock();
-        Some(Readers { oldest: *snapshots.keys().next()?, newest: *snapshots.keys().next_back()? })
-    }
-}
+pub type SharedBuffer = RwLock<Buffer>;
 
 #[derive(Clone)]
 pub struct Layers {
@@ -48,25 +35,9 @@ impl Layers {
 
 /// Keeps the buffers of its time in memory for as long as it lives.
 pub struct DiskSnapshot {
-    layers: Arc<Layers>,
-    batch: BatchNumber,
-}
-
-impl DiskSnapshot {
-    /// `batch` is the last that was written.
-    pub(super) fn new(layers: Arc<Layers>, batch: BatchNumber) -> DiskSnapshot {
-        *layers.buffers[0].snapshots.lock().entry(batch).or_default() += 1;
-        DiskSnapshot { layers, batch }
-    }
-}
-
-impl Drop for DiskSnapshot {
-    fn drop(&mut self) {
-        let mut snapshots = self.layers.buffers[0].snapshots.lock();
-        if let Some(count @ 2..) = snapshots.remove(&self.batch) {
-            snapshots.insert(self.batch, count - 1);
-        }
-    }
+    pub(super) layers: Arc<Layers>,
+    /// The last that it sees.
+    pub(super) batch: BatchNumber,
 }
 
 impl View for DiskSnapshot {
@@ -88,15 +59,14 @@ pub struct Stack<'a> {
 
 impl View for Stack<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let buffered =
-            self.buffers.iter().find_map(|buffer| buffer.contents.read().get(table, key, self.as_of));
+        let buffered = self.buffers.iter().find_map(|buffer| buffer.read().get(table, key, self.as_of));
         buffered.map_or_else(|| self.base.get(table, key), Ok)
     }
 
     /// Merges the top buffer's rows into a scan of all that lies under it.
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
         let Some((top, buffers)) = self.buffers.split_first() else { return self.base.scan(scan, visit) };
-        let cleared: Vec<_> = top.contents.read().cleared(scan.table, self.as_of).cloned().collect();
+        let cleared: Vec<_> = top.read().cleared(scan.table, self.as_of).cloned().collect();
         let mut newer = BufferRows::new(top, scan, self.as_of).peekable();
         let mut wants_more = true;
         Stack { buffers, ..*self }.scan(scan, &mut |key, value| {
@@ -134,7 +104,7 @@ impl<'a> BufferRows<'a> {
 
     fn fetch(&mut self) {
         let after = self.resume_after.take();
-        let rows = self.buffer.contents.read().rows(self.scan, after, self.as_of, ROWS_PER_LOCK);
+        let rows = self.buffer.read().rows(self.scan, after, self.as_of, ROWS_PER_LOCK);
         self.resume_after = rows.get(ROWS_PER_LOCK - 1).map(|(key, _)| key.clone());
         self.fetched = rows.into_iter();
     }

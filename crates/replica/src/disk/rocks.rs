@@ -1,19 +1,51 @@
-//! RocksDB, without its write-ahead log: a column family for each table, and one for the groups' records.
+//! RocksDB, as a keeper of sorted files. Nothing goes through its write-ahead log or its memtables.
+//!
+//! All tables share one key space, so that one file holds all of a buffer and is added atomically. A key
+//! starts with the number of its section: a table's, or that of the groups' records.
 
+use std::fs::{self, File};
+use std::io::{self, BufReader};
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, ReadOptions, Snapshot, WriteBatch};
+use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties};
+use smallvec::SmallVec;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
-use super::tuning::{Budget, Tuning};
+use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
+use crate::command::{TABLES, table_number};
 use crate::{EngineWrite, WriteError};
 
-/// In the order of [`Table`], and then the records.
-const COLUMNS: [&str; 6] = ["spaces", "data", "queues", "history", "control", "default"];
-const RECORDS: usize = 5;
+const RECORDS: u8 = TABLES.len() as u8;
+const NEW_FILE: &str = "incoming";
+const COMPACTION_POLL: Duration = Duration::from_millis(5);
+
+type StoredKey = SmallVec<[u8; 96]>;
+
+fn stored_key(section: u8, key: &[u8]) -> StoredKey {
+    let mut stored = StoredKey::from_slice(&[section]);
+    stored.extend_from_slice(key);
+    stored
+}
+
+fn row_key(table: Table, key: &[u8]) -> StoredKey {
+    stored_key(table_number(table) as u8, key)
+}
+
+/// `None` is the end of the table.
+fn end_key(table: Table, end: Option<&[u8]>) -> StoredKey {
+    end.map_or_else(|| stored_key(table_number(table) as u8 + 1, &[]), |end| row_key(table, end))
+}
+
+fn bounded(mut options: ReadOptions, start: &[u8], end: &[u8]) -> ReadOptions {
+    options.set_iterate_lower_bound(start);
+    options.set_iterate_upper_bound(end);
+    options
+}
 
 pub struct Rocks {
     db: DB,
@@ -22,65 +54,60 @@ pub struct Rocks {
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
-        let tuning = Tuning::new(budget);
-        let columns = COLUMNS.map(|name| {
-            ColumnFamilyDescriptor::new(name, tuning.column(name == COLUMNS[Table::History as usize]))
-        });
-        let db = DB::open_cf_descriptors(&tuning.database(fresh), folder.state_path(), columns);
+        let db = DB::open(&tuning::database(budget, fresh), folder.state_path());
         let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone() };
         // Other copies can stand in for a damaged row, but no group starts without its record.
         let unreadable = rocks.record_rows().find_map(Result::err);
         unreadable.map_or(Ok(rocks), |error| Err(open_error(error)))
     }
 
-    /// Applies one batch, which must begin with its range deletions.
+    /// Applies one batch, durably. Its rows must be in order, and its range deletions spare them.
     pub fn write<'a>(&self, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), WriteError> {
-        let columns: [_; 6] = std::array::from_fn(|column| self.column(column));
-        let mut batch = WriteBatch::default();
-        for write in writes {
-            match write {
-                EngineWrite::Put { table, key, value } => batch.put_cf(columns[table as usize], key, value),
-                EngineWrite::Delete { table, key } => batch.delete_cf(columns[table as usize], key),
-                EngineWrite::DeleteRange { table, start, end } => {
-                    let end = end.map_or_else(|| self.end_of(table), |end| Ok(end.to_vec()))?;
-                    if start < &end[..] {
-                        batch.delete_range_cf(columns[table as usize], start, &end[..]);
-                    }
-                }
-                EngineWrite::Record { group, record } => {
-                    batch.put_cf(columns[RECORDS], group.to_be_bytes(), record)
-                }
-            }
+        let mut writes = writes.filter(|write| !is_empty_range(write)).peekable();
+        if writes.peek().is_none() {
+            return Ok(());
         }
-        self.db.write_without_wal(batch).map_err(|error| self.write_error(error))
+        let io_error = |error: io::Error| WriteError(format!("state: {error}"));
+        let path = self.folder.state_path().join(NEW_FILE);
+        // One that a crash left may be a link to a file that is in use, and must not be written over.
+        if fs::exists(&path).map_err(io_error)? {
+            fs::remove_file(&path).map_err(io_error)?;
+        }
+        write_file(&path, writes).map_err(|error| self.write_error(error))?;
+        // The writer drops its file from the page cache, but these are the rows most likely to be read.
+        File::open(&path)
+            .and_then(|file| io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut io::sink()))
+            .map_err(io_error)?;
+        self.wait_for_compaction();
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))
     }
 
-    /// A key above all that `table` holds.
-    fn end_of(&self, table: Table) -> Result<Vec<u8>, WriteError> {
-        let mut rows = self.db.raw_iterator_cf(self.column(table as usize));
-        rows.seek_to_last();
-        rows.status().map_err(|error| self.write_error(error))?;
-        Ok([rows.key().unwrap_or_default(), &[0]].concat())
+    /// RocksDB holds back only the writes that go to its memtables.
+    fn wait_for_compaction(&self) {
+        let count =
+            |name: &properties::PropName| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        while count(&properties::num_files_at_level(0)) >= tuning::MAX_FIRST_LEVEL_FILES
+            && count(properties::BACKGROUND_ERRORS) == 0
+        {
+            std::thread::sleep(COMPACTION_POLL);
+        }
     }
 
     /// Tells whether `table` may hold each of a rising series of keys. A key that falls before the next stored
     /// row costs one comparison.
     pub fn probe(&self, table: Table) -> impl FnMut(&[u8]) -> bool {
-        let mut rows = self.db.raw_iterator_cf(self.column(table as usize));
+        let mut options = bounded(ReadOptions::default(), &row_key(table, &[]), &end_key(table, None));
+        options.fill_cache(false);
+        let mut rows = self.db.raw_iterator_opt(options);
         let mut started = false;
         move |key| {
-            if !std::mem::replace(&mut started, true) || rows.key().is_some_and(|stored| stored < key) {
-                rows.seek(key);
+            if !std::mem::replace(&mut started, true) || rows.key().is_some_and(|stored| &stored[1..] < key) {
+                rows.seek(row_key(table, key));
             }
-            rows.key().map_or_else(|| rows.status().is_err(), |stored| stored == key)
+            rows.key().map_or_else(|| rows.status().is_err(), |stored| &stored[1..] == key)
         }
-    }
-
-    /// Returns once all that was written before is on the disk.
-    pub fn flush(&self) -> Result<(), WriteError> {
-        let columns: [_; 6] = std::array::from_fn(|column| self.column(column));
-        let columns: Vec<_> = columns.iter().collect();
-        self.db.flush_cfs_opt(&columns, &Default::default()).map_err(|error| self.write_error(error))
     }
 
     pub fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
@@ -88,65 +115,28 @@ impl Rocks {
             .map(|row| {
                 let (key, record) = row.map_err(read_error)?;
                 let group =
-                    key[..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
+                    key[1..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
                 Ok((ShardId::from_be_bytes(group), record.into()))
             })
             .collect()
     }
 
     fn record_rows(&self) -> rocksdb::DBIterator<'_> {
-        self.db.iterator_cf(self.column(RECORDS), rocksdb::IteratorMode::Start)
+        let options = bounded(ReadOptions::default(), &[RECORDS], &[RECORDS + 1]);
+        self.db.iterator_opt(rocksdb::IteratorMode::Start, options)
     }
 
-    /// Counts what has been flushed.
+    /// Counts what has left the buffers.
     pub fn size(&self, range: HashRange) -> u64 {
-        let start = range.first.to_be_bytes();
         let end = [range.last.to_be_bytes(), [0xff; 8]].concat();
-        let size = |table| {
-            self.db
-                .get_approximate_sizes_cf(self.column(table as usize), &[rocksdb::Range::new(&start, &end)])
-                [0]
-        };
-        Table::OF_SHARDS.into_iter().map(size).sum()
+        let spans =
+            Table::OF_SHARDS.map(|table| (row_key(table, &range.first.to_be_bytes()), row_key(table, &end)));
+        let ranges = spans.each_ref().map(|(start, end)| rocksdb::Range::new(start, end));
+        self.db.get_approximate_sizes(&ranges).into_iter().sum()
     }
 
     pub fn snapshot(self: &Arc<Self>) -> RocksSnapshot {
         RocksSnapshot::new(self.clone(), |rocks| rocks.db.snapshot())
-    }
-
-    fn get_with(&self, options: &ReadOptions, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let value =
-            self.db.get_pinned_cf_opt(self.column(table as usize), key, options).map_err(read_error)?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
-    }
-
-    fn scan_with(
-        &self,
-        mut options: ReadOptions,
-        scan: Scan<'_>,
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<(), ReadError> {
-        match scan.end {
-            Some(end) if end <= scan.start => return Ok(()),
-            Some(end) => options.set_iterate_upper_bound(end),
-            None => {}
-        }
-        options.set_iterate_lower_bound(scan.start);
-        let mut rows = self.db.raw_iterator_cf_opt(self.column(scan.table as usize), options);
-        if scan.reverse {
-            rows.seek_to_last()
-        } else {
-            rows.seek(scan.start)
-        }
-        while rows.item().is_some_and(|(key, value)| visit(key, value)) {
-            if scan.reverse { rows.prev() } else { rows.next() }
-        }
-        // An iterator that fails just looks exhausted.
-        rows.status().map_err(read_error)
-    }
-
-    fn column(&self, column: usize) -> &ColumnFamily {
-        self.db.cf_handle(COLUMNS[column]).expect("all columns were opened")
     }
 
     /// A compaction that meets a damaged block makes all later writes fail.
@@ -158,14 +148,27 @@ impl Rocks {
     }
 }
 
-impl View for Rocks {
-    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.get_with(&ReadOptions::default(), table, key)
-    }
+fn is_empty_range(write: &EngineWrite<'_>) -> bool {
+    matches!(*write, EngineWrite::DeleteRange { start, end: Some(end), .. } if end <= start)
+}
 
-    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.scan_with(ReadOptions::default(), scan, visit)
+fn write_file<'a>(path: &Path, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), rocksdb::Error> {
+    let options = tuning::new_file();
+    let mut file = SstFileWriter::create(&options);
+    file.open(path)?;
+    for write in writes {
+        match write {
+            EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
+            EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),
+            EngineWrite::DeleteRange { table, start, end } => {
+                file.delete_range(row_key(table, start), end_key(table, end))
+            }
+            EngineWrite::Record { group, record } => {
+                file.put(stored_key(RECORDS, &group.to_be_bytes()), record)
+            }
+        }?;
     }
+    file.finish()
 }
 
 self_cell::self_cell!(
@@ -186,11 +189,26 @@ impl RocksSnapshot {
 
 impl View for RocksSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.borrow_owner().get_with(&self.options(), table, key)
+        let value = self.borrow_owner().db.get_pinned_opt(row_key(table, key), &self.options());
+        Ok(value.map_err(read_error)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.borrow_owner().scan_with(self.options(), scan, visit)
+        let (start, end) = (row_key(scan.table, scan.start), end_key(scan.table, scan.end));
+        if end <= start {
+            return Ok(());
+        }
+        let mut rows = self.borrow_owner().db.raw_iterator_opt(bounded(self.options(), &start, &end));
+        if scan.reverse {
+            rows.seek_to_last()
+        } else {
+            rows.seek(start)
+        }
+        while rows.item().is_some_and(|(key, value)| visit(&key[1..], value)) {
+            if scan.reverse { rows.prev() } else { rows.next() }
+        }
+        // An iterator that fails just looks exhausted.
+        rows.status().map_err(read_error)
     }
 }
 
@@ -198,9 +216,9 @@ fn read_error(error: rocksdb::Error) -> ReadError {
     ReadError(error.into_string())
 }
 
-/// RocksDB reports a missing file or column as a bad argument or an I/O error.
+/// RocksDB reports a missing file as a bad argument or an I/O error.
 fn open_error(error: rocksdb::Error) -> OpenError {
-    let lacks = ["does not exist", "No such file", "Column family not found"];
+    let lacks = ["does not exist", "No such file"];
     let damaged = matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotSupported)
         || lacks.iter().any(|words| error.as_ref().contains(words));
     if damaged { OpenError::Corrupt(format!("state: {error}")) } else { std::io::Error::other(error).into() }
