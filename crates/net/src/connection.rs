@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::handshake::Session;
+use crate::pace::Pace;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, Verdict};
 use crate::transport::Shared;
@@ -68,6 +69,7 @@ impl Connection {
 
     async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> Result<(), Error> {
         let counters = &self.shared.counters;
+        let mut pace = Pace::new(counters.messages_sent.get());
         loop {
             self.pulse.wake_writer.notified().await;
             if self.closing.load(Relaxed) {
@@ -82,6 +84,8 @@ impl Connection {
                 stream.write_all(frames.bytes()).await?;
                 stream.flush().await?;
                 self.pulse.wrote_messages();
+                drop(frames);
+                pace.rest(counters.messages_sent.get()).await;
             } else if self.pulse.take_debt() {
                 stream.write_all(&frame::EMPTY).await?;
                 stream.flush().await?;

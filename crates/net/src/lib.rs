@@ -10,6 +10,7 @@ mod counters;
 mod dial;
 mod frame;
 mod handshake;
+mod pace;
 mod peer;
 mod pulse;
 mod tls;
