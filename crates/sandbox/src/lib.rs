@@ -49,6 +49,10 @@ impl Config {
     pub fn new(secret: [u8; 32], threads: usize) -> Self {
         Self { secret, threads, code_cache_bytes: 128 << 20, paused_bytes: 256 << 20 }
     }
+
+    fn paused_bytes_per_runner(&self) -> usize {
+        self.paused_bytes / self.threads.max(1)
+    }
 }
 
 /// What all of a process's runs share. Clones are cheap.

@@ -118,8 +118,7 @@ impl Runner for SandboxRunner {
     type Paused = Paused;
 
     fn has_room(&self) -> bool {
-        let config = &self.shared.config;
-        self.paused_bytes.load(Relaxed) <= config.paused_bytes / config.threads.max(1)
+        self.paused_bytes.load(Relaxed) <= self.shared.config.paused_bytes_per_runner()
     }
 
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Paused> {

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use super::Machine;
 use crate::Shared;
 
-const MAX_IDLE: usize = 64;
 /// Up to this many idle machines may have held larger runs, which are likely to recur.
 const MAX_IDLE_LARGE: usize = 2;
 const SMALL_TOUCHED_BYTES: usize = 256 << 10;
@@ -56,7 +55,8 @@ impl Pool {
         let is_large = |machine: &Machine| machine.touched_bytes > SMALL_TOUCHED_BYTES;
         let fits =
             !is_large(&machine) || idle.iter().filter(|other| is_large(other)).count() < MAX_IDLE_LARGE;
-        if fits && idle.len() < MAX_IDLE {
+        // Making a machine costs ten runs, so all that the paused runs' memory has room for are kept.
+        if fits && idle.len() <= self.shared.config.paused_bytes_per_runner() / SMALL_TOUCHED_BYTES {
             idle.push(machine);
         }
     }
