@@ -48,7 +48,7 @@ pub struct Up {
     /// The first port. Each node takes two [default: 7400]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     port: Option<u16>,
-    /// How many cores each node plans threads for
+    /// How many cores each node plans threads for [default: twice its share of the cores, at most 8]
     #[arg(long)]
     threads: Option<NonZeroU16>,
     /// Each node's budget for caches and buffers, as in 512MiB
@@ -126,7 +126,10 @@ impl Up {
             ("--listen", address(index, 1)),
         ];
         flags.extend((0..layout.stores).map(|store| ("--seed", address(store, 1))));
-        flags.extend(self.threads.map(|threads| ("--threads", threads.to_string())));
+        flags.push((
+            "--threads",
+            self.threads.map_or_else(|| cores_of_a_node(layout), |given| given.get().into()).to_string(),
+        ));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));
@@ -168,6 +171,12 @@ impl Up {
             self.dir.display()
         ))
     }
+}
+
+/// The nodes share this machine, and threads that queue for its cores cost more than they add.
+fn cores_of_a_node(layout: Layout) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (2 * cores).div_ceil(usize::from(layout.stores + layout.executors)).min(cores).min(8)
 }
 
 fn utf8(path: PathBuf) -> Result<String> {

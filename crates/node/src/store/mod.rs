@@ -126,7 +126,7 @@ struct Driver {
     inbox: Arc<StoreInbox>,
     switchboard: Arc<Switchboard>,
     log_queue: Arc<Mailbox<LogBatch>>,
-    readers: Readers,
+    readers: Arc<Readers>,
     requester: Arc<Requester>,
     has_map: bool,
 }

@@ -1,9 +1,13 @@
 //! The threads that answer reads from snapshots, so that a cold disk never holds up the core.
+//!
+//! Most reads take microseconds, which is less than waking a thread. So threads are woken one after another,
+//! each by the one before and only if reads still wait by then.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossbeam_channel::Sender;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_model::message::ReadJob;
 use tidewell_model::storage::View;
 use tidewell_store::serve;
@@ -18,8 +22,17 @@ const QUEUE_SLOTS: usize = 16_384;
 
 type Snapshot = Arc<dyn View + Send + Sync>;
 
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<(Snapshot, ReadJob)>,
+    /// A thread has been woken, and has yet to run.
+    is_waking: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Readers {
-    queue: Sender<(Snapshot, ReadJob)>,
+    queue: Mutex<Queue>,
+    wanted: Condvar,
 }
 
 impl Readers {
@@ -28,13 +41,14 @@ impl Readers {
         switchboard: &Arc<Switchboard>,
         inbox: &Arc<StoreInbox>,
         clock: Clock,
-    ) -> std::io::Result<Self> {
-        let (queue, jobs) = crossbeam_channel::bounded::<(Snapshot, ReadJob)>(QUEUE_SLOTS);
+    ) -> std::io::Result<Arc<Self>> {
+        let readers = Arc::new(Self::default());
         for _ in 0..count {
-            let (jobs, switchboard, inbox) = (jobs.clone(), switchboard.clone(), inbox.clone());
+            let (readers, switchboard, inbox) = (readers.clone(), switchboard.clone(), inbox.clone());
             let runtime = Handle::current();
             std::thread::Builder::new().name("reader".into()).spawn(move || {
-                for (snapshot, job) in jobs {
+                loop {
+                    let (snapshot, job) = readers.next();
                     let hash = job.space.space_hash();
                     let served = serve(job, &*snapshot, clock.now());
                     if let Some(error) = served.read_error {
@@ -52,12 +66,31 @@ impl Readers {
                 }
             })?;
         }
-        Ok(Self { queue })
+        Ok(readers)
     }
 
     pub fn read(&self, snapshot: Snapshot, jobs: Vec<ReadJob>) {
-        for job in jobs {
-            let _ = self.queue.try_send((snapshot.clone(), job));
+        let mut queue = self.queue.lock();
+        let room = QUEUE_SLOTS - queue.jobs.len();
+        queue.jobs.extend(jobs.into_iter().take(room).map(|job| (snapshot.clone(), job)));
+        self.call_for_help(&mut queue);
+    }
+
+    fn next(&self) -> (Snapshot, ReadJob) {
+        let mut queue = self.queue.lock();
+        loop {
+            if let Some(job) = queue.jobs.pop_front() {
+                self.call_for_help(&mut queue);
+                return job;
+            }
+            self.wanted.wait(&mut queue);
+            queue.is_waking = false;
+        }
+    }
+
+    fn call_for_help(&self, queue: &mut MutexGuard<'_, Queue>) {
+        if !queue.jobs.is_empty() && !queue.is_waking {
+            queue.is_waking = self.wanted.notify_one();
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::wire::{Beat, RaftMessage};
 use crate::{Event, raft_codec};
 
 /// With this many entries of writes in flight, further writes gather in one.
-const MAX_ENTRIES_IN_FLIGHT: usize = 16;
+const MAX_ENTRIES_IN_FLIGHT: usize = 4;
 /// An entry of this size takes the writes of no further handle, so that it always fits in a message.
 const FULL_ENTRY_BYTES: usize = 2 << 20;
 
