@@ -12,6 +12,7 @@ mod engine;
 mod group;
 mod group_log;
 mod holds;
+mod key;
 mod layout;
 mod leader;
 mod log;

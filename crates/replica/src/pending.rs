@@ -10,10 +10,11 @@ use bytes::Bytes;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
 use crate::command::{Row, RowWriter, TABLES, table_number};
+use crate::key::Key;
 
 #[derive(Default)]
 struct Layer {
-    tables: [BTreeMap<Bytes, Option<Bytes>>; TABLES.len()],
+    tables: [BTreeMap<Key, Option<Bytes>>; TABLES.len()],
     bytes: usize,
 }
 
@@ -29,7 +30,7 @@ impl Pending {
     pub fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
         let row_bytes = Row { table, key: &key, value: None }.encoded_len();
         self.open.bytes += value.as_ref().map_or(0, Bytes::len);
-        match self.open.tables[table_number(table)].insert(key, value) {
+        match self.open.tables[table_number(table)].insert(Key::new(&key), value) {
             Some(replaced) => self.open.bytes -= replaced.map_or(0, |value| value.len()),
             None => self.open.bytes += row_bytes,
         }
@@ -67,13 +68,14 @@ impl Pending {
         }
     }
 
-    fn oldest_first(&self, table: Table) -> impl DoubleEndedIterator<Item = &BTreeMap<Bytes, Option<Bytes>>> {
+    fn oldest_first(&self, table: Table) -> impl DoubleEndedIterator<Item = &BTreeMap<Key, Option<Bytes>>> {
         let table = table_number(table);
         self.sealed.iter().map(|(_, layer)| layer).chain([&self.open]).map(move |layer| &layer.tables[table])
     }
 
     pub fn get(&self, below: &impl View, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        match self.oldest_first(table).rev().find_map(|rows| rows.get(key)) {
+        let sought = Key::new(key);
+        match self.oldest_first(table).rev().find_map(|rows| rows.get(&sought)) {
             Some(value) => Ok(value.clone()),
             None => below.get(table, key),
         }
@@ -107,7 +109,7 @@ impl Pending {
     }
 }
 
-type LayerRange<'a> = std::collections::btree_map::Range<'a, Bytes, Option<Bytes>>;
+type LayerRange<'a> = std::collections::btree_map::Range<'a, Key, Option<Bytes>>;
 type LayerRow<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// The layers' rows in a scan's order, each key once with its newest value.
@@ -119,12 +121,15 @@ struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     fn new(
-        oldest_first: impl DoubleEndedIterator<Item = &'a BTreeMap<Bytes, Option<Bytes>>>,
+        oldest_first: impl DoubleEndedIterator<Item = &'a BTreeMap<Key, Option<Bytes>>>,
         scan: Scan<'_>,
     ) -> Self {
-        let bounds = (Bound::Included(scan.start), scan.end.map_or(Bound::Unbounded, Bound::Excluded));
+        let bounds = (
+            Bound::Included(Key::new(scan.start)),
+            scan.end.map(Key::new).map_or(Bound::Unbounded, Bound::Excluded),
+        );
         let layers = oldest_first.rev().filter_map(|rows| {
-            let mut rest = rows.range::<[u8], _>(bounds);
+            let mut rest = rows.range(bounds.clone());
             Some((next_row(&mut rest, scan.reverse)?, rest))
         });
         Self { layers: layers.collect(), reverse: scan.reverse }

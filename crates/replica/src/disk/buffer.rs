@@ -16,9 +16,9 @@ use tidewell_model::storage::{Scan, Table};
 use tidewell_model::{HashMap, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::key::{Key, head_of};
 use crate::EngineWrite;
 use crate::command::TABLES;
+use crate::key::{Key, head_of};
 
 /// The most that a scan has to sort in one space.
 const MAX_UNSORTED: usize = 256;
@@ -305,4 +305,45 @@ impl Buffer {
 
 fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key_of((space, row): (u8, u8)) -> Vec<u8> {
+        [&[space; 8][..], &[row]].concat()
+    }
+
+    proptest! {
+        /// With enough writes to a space that most of its keys have moved into its tree.
+        #[test]
+        fn scans_in_pieces_see_each_batch_as_it_was(
+            writes in vec(((0..3u8, any::<u8>()), any::<Option<u8>>()), 0..8 * MAX_UNSORTED),
+            (start, end) in ((0..2u8, any::<u8>()), (1..4u8, any::<u8>())),
+            (as_of, piece, reverse) in (0..8 * MAX_UNSORTED, 1..100usize, any::<bool>()),
+        ) {
+            let (mut buffer, mut expected) = (Buffer::with_capacity(4096), BTreeMap::new());
+            let (table, start, end) = (Table::Data, key_of(start), key_of(end));
+            for (number, (key, value)) in (1..).zip(writes) {
+                let (key, value) = (key_of(key), value.map(|value| Bytes::from(vec![value])));
+                let write = match &value {
+                    Some(value) => EngineWrite::Put { table, key: &key, value },
+                    None => EngineWrite::Delete { table, key: &key },
+                };
+                buffer.write(&[write], number);
+                if number <= as_of as u64 && start <= key && key < end {
+                    expected.insert(key, value);
+                }
+            }
+            let scan = Scan { table, start: &start, end: Some(&end), reverse };
+            let fetch = |after| Some(buffer.rows(scan, after, as_of as u64, piece));
+            let pieces = successors(fetch(None), |rows| fetch(Some(rows.last()?.0.clone())));
+            let found: Vec<_> = pieces.flatten().map(|(key, value)| (key.to_vec(), value)).collect();
+            prop_assert_eq!(found, directed(expected.into_iter(), reverse).collect::<Vec<_>>());
+        }
+    }
 }

@@ -10,8 +10,8 @@ use parking_lot::RwLock;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
 use super::buffer::{BatchNumber, Buffer, Row};
-use super::key::Key;
 use super::rocks::RocksSnapshot;
+use crate::key::Key;
 
 const ROWS_PER_LOCK: usize = 64;
 

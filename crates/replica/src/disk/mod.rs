@@ -8,7 +8,6 @@
 mod buffer;
 mod engine;
 mod folder;
-mod key;
 mod layers;
 mod log;
 mod rocks;

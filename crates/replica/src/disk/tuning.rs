@@ -40,7 +40,6 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.set_max_bytes_for_level_base(768 * MIB as u64);
     // The first two levels are soon rewritten, so compressing them saves little.
     options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
-    options.set_bottommost_compression_type(Lz4);
     // Spreads a large file's write-out, which would otherwise hold up the log's syncs.
     options.set_bytes_per_sync(MIB as u64);
     options.set_avoid_unnecessary_blocking_io(true);

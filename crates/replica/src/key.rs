@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 pub struct Key {
     /// The first eight bytes, which are a space's hash and settle most comparisons.
     head: u64,
-    bytes: SmallVec<[u8; 32]>,
+    bytes: SmallVec<[u8; 48]>,
 }
 
 /// A key's first eight bytes, which order keys as far as they differ.
@@ -20,6 +20,7 @@ pub fn head_of(key: &[u8]) -> u64 {
 }
 
 impl Key {
+    #[inline]
     pub fn new(bytes: &[u8]) -> Key {
         Key { head: head_of(bytes), bytes: SmallVec::from_slice(bytes) }
     }
