@@ -308,7 +308,8 @@ pub(crate) fn find_binary(given: Option<PathBuf>) -> Result<PathBuf> {
         None => std::env::current_exe()?.with_file_name("tidewell"),
     };
     ensure!(binary.is_file(), "{} is missing: build it with `cargo build`", binary.display());
-    Ok(binary)
+    // A bare name would be looked for on the PATH.
+    Ok(std::path::absolute(binary)?)
 }
 
 fn read_lossy(path: &Path) -> String {
