@@ -60,8 +60,9 @@ itself, and a restarted follower copies the best log before it votes. The write 
 disk is damaged too, which is why one seed in 300 showed it.
 
 **Without the epoch check, no seed doubled a run.** A former holder's wave must also carry the next number and
-name events that are still pending. It mostly gets `Invalid`, and that verdict confuses the real holder for
-good.
+name events that are still pending, and the spaces got stuck before any did. Being stuck says little about the
+cause, so the audit now refuses a verdict on a wave that the holder never sent. With that, at commit 7eda533,
+the first seed shows the bug, and 17 of 40 do.
 
 ## Cost
 
