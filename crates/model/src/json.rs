@@ -10,6 +10,8 @@ use serde_json::value::RawValue;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits;
 
+const DAMAGED: &str = r#"{"error":{"code":"invalid_value","message":"the stored value is not JSON"}}"#;
+
 /// Valid JSON with no white space, and with strings escaped as `JSON.stringify` does it.
 /// Numbers and key order are as their writer gave them.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -108,8 +110,10 @@ impl fmt::Debug for Json {
 impl Serialize for Json {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            let raw: &RawValue = serde_json::from_slice(&self.0).map_err(serde::ser::Error::custom)?;
-            raw.serialize(serializer)
+            // Text from a disk or a peer is not parsed on arrival. Were bad text an error here, one such
+            // row would stop every node in turn that had to show it.
+            let raw = serde_json::from_slice::<&RawValue>(&self.0).or_else(|_| serde_json::from_str(DAMAGED));
+            raw.map_err(serde::ser::Error::custom)?.serialize(serializer)
         } else {
             serializer.serialize_bytes(&self.0)
         }
@@ -137,6 +141,12 @@ mod tests {
     fn keeps_key_order_and_large_integers() {
         let compact = r#"{"b":18446744073709551617,"a":[1.5," x "]}"#;
         assert_eq!(parse("{ \"b\": 18446744073709551617,\r\n \"a\": [1.5, \" x \"] }").unwrap(), compact);
+    }
+
+    #[test]
+    fn damaged_text_is_shown_as_an_error_and_stops_nothing() {
+        let values = [Json::from_compact(&b"{\xff"[..]), Json::NULL];
+        assert_eq!(Json::of(&values).to_string(), format!("[{DAMAGED},null]"));
     }
 
     #[test]

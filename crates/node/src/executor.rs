@@ -25,7 +25,6 @@ const WORK_SLICE: Duration = Duration::from_micros(1_000);
 /// How often a thread leaves its vitals.
 const VITALS_INTERVAL: Duration = Duration::from_millis(100);
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 #[derive(Default)]
 struct Thread {
     inbox: Mailbox<LaneInput>,

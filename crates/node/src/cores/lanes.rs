@@ -12,6 +12,7 @@ use tidewell_model::{Message, Millis, NodeId, Now};
 /// How long a thread with no spaces sleeps.
 pub const IDLE_PATIENCE: Duration = Duration::from_millis(100);
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum LaneInput {
     Message(NodeId, Message),
     Map(Arc<MapChange>),

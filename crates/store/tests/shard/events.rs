@@ -187,7 +187,7 @@ fn a_full_queue_refuses_new_posts_but_answers_repeats() {
 #[test]
 fn a_space_that_falls_behind_is_refused_until_it_catches_up_and_its_neighbour_is_not() {
     let world = &mut World::with_executors(Mode::Warm, 1);
-    ["a", "b"].iter().for_each(|space| _ = world.install(space));
+    ["a", "b"].iter().for_each(|space| world.install(space));
     let refused_at = (0..100).find(|_| {
         world.post("b");
         world.handle_next("b", Ok(json("1")), vec![]);
