@@ -35,4 +35,6 @@ pub struct CompileError {
     pub error: ApiError,
     /// Line and column in the source, from 1.
     pub position: Option<(u32, u32)>,
+    /// The file that `position` is in, if the source says where it came from.
+    pub file: Option<String>,
 }

@@ -52,7 +52,7 @@ impl Backend for NodeBackend {
                 true => (ErrorCode::Unavailable, None),
                 false => (ErrorCode::CompileError, Some((error.line, error.column))),
             };
-            CompileError { error: ApiError::new(code, error.message), position }
+            CompileError { error: ApiError::new(code, error.message), file: error.file, position }
         })
     }
 }

@@ -6,12 +6,17 @@ use tidewell_model::program::Code;
 
 use crate::abi::MODULE_NAME;
 
-const SOURCE_NAME: &str = "program.ts";
+/// The file of a source that does not say where it came from.
+pub const SOURCE_NAME: &str = "program.ts";
 const MAX_FRAMES: usize = 16;
 
 /// Keeps the frames that are in the program. `None` if there are none.
 pub fn in_source(code: &Code, trace: &str) -> Option<String> {
-    let mut frames = trace.lines().filter_map(|frame| split(frame, MODULE_NAME)).take(MAX_FRAMES).peekable();
+    let frames = trace.lines().filter_map(split);
+    let frames = frames.filter_map(|(before, line, column, after)| {
+        Some((before.strip_suffix(MODULE_NAME)?, line, column, after))
+    });
+    let mut frames = frames.take(MAX_FRAMES).peekable();
     frames.peek()?;
     let map = SourceMap::from_json_string(&code.source_map).ok()?;
     let table = map.generate_lookup_table();
@@ -22,21 +27,25 @@ pub fn in_source(code: &Code, trace: &str) -> Option<String> {
         let text = lines.get(line as usize)?;
         let units = text[..text.floor_char_boundary(bytes)].encode_utf16().count();
         let token = map.lookup_token_approx(&table, line, units as u32)?;
-        let (line, column) = (token.get_src_line() + 1, token.get_src_col() + 1);
-        Some(format!("{}{SOURCE_NAME}:{line}:{column}{after}", excerpt(before)))
+        let (line, column) = (token.get_src_line().checked_add(1)?, token.get_src_col().checked_add(1)?);
+        let file = map.get_source(token.get_source_id()?)?;
+        Some(format!("{}{file}:{line}:{column}{after}", excerpt(before)))
     });
     Some(frames.collect::<Vec<_>>().join("\n")).filter(|stack| !stack.is_empty())
 }
 
-/// The line and column of the innermost frame of a stack that `in_source` made.
-pub fn position(stack: &str) -> Option<(u32, u32)> {
-    split(stack.lines().next()?, SOURCE_NAME).map(|(_, line, column, _)| (line, column))
+/// The file, if it is known, and the line and column of the innermost frame of a stack that
+/// `in_source` made.
+pub fn position(stack: &str) -> Option<(Option<String>, u32, u32)> {
+    let (before, line, column, after) = split(stack.lines().next()?)?;
+    let (_, file) = before.split_once(if after.is_empty() { "at " } else { " (" })?;
+    Some(((file != SOURCE_NAME).then(|| file.to_owned()), line, column))
 }
 
-/// Splits a frame such as `    at add (file:3:14)` around its place.
-fn split<'a>(frame: &'a str, file: &str) -> Option<(&'a str, u32, u32, &'a str)> {
+/// Splits a frame such as `    at add (file:3:14)` around its line and column.
+fn split(frame: &str) -> Option<(&str, u32, u32, &str)> {
     let (frame, after) = frame.strip_suffix(')').map_or((frame, ""), |frame| (frame, ")"));
     let (frame, column) = frame.rsplit_once(':')?;
     let (frame, line) = frame.rsplit_once(':')?;
-    Some((frame.strip_suffix(file)?, line.parse().ok()?, column.parse().ok()?, after))
+    Some((frame, line.parse().ok()?, column.parse().ok()?, after))
 }

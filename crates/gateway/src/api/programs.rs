@@ -165,6 +165,10 @@ async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, 
     Ok(compiled.await?.inspect(|code| gateway.compiler.remembered.insert(key, code.clone())))
 }
 
-fn compile_error_reply(CompileError { error, position }: &CompileError) -> Reply {
-    error_reply_with(error, position.map(|(line, column)| json!({ "line": line, "column": column })))
+fn compile_error_reply(CompileError { error, file, position }: &CompileError) -> Reply {
+    let place = position.map(|(line, column)| match file {
+        Some(file) => json!({ "file": file, "line": line, "column": column }),
+        None => json!({ "line": line, "column": column }),
+    });
+    error_reply_with(error, place)
 }

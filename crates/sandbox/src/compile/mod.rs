@@ -1,5 +1,6 @@
 //! From a user's source to `Code`.
 
+mod origin;
 mod strip;
 mod worker;
 
@@ -22,6 +23,8 @@ use crate::{Sandbox, stack};
 #[error("line {line}, column {column}: {message}")]
 pub struct CompileError {
     pub message: String,
+    /// For a source that says where it came from, the file that `line` and `column` are in.
+    pub file: Option<String>,
     pub line: u32,
     pub column: u32,
     /// The fault is the node's, and says nothing about the source.
@@ -30,7 +33,7 @@ pub struct CompileError {
 
 impl CompileError {
     fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into(), line: 1, column: 1, retryable: false }
+        Self { message: message.into(), file: None, line: 1, column: 1, retryable: false }
     }
 }
 
@@ -60,8 +63,8 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
         }
     };
     outcome.map_err(|error| {
-        let (line, column) = error.stack.as_deref().and_then(stack::position).unwrap_or((1, 1));
-        CompileError { line, column, ..CompileError::new(error.message) }
+        let (file, line, column) = error.stack.as_deref().and_then(stack::position).unwrap_or((None, 1, 1));
+        CompileError { file, line, column, ..CompileError::new(error.message) }
     })
 }
 

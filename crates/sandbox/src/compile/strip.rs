@@ -18,6 +18,8 @@ use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
 
 use super::CompileError;
+use super::origin::Origin;
+use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
 const MAX_TREE_DEPTH: usize = 2048;
@@ -34,7 +36,12 @@ pub fn too_deep() -> String {
 
 pub fn strip(source: &str) -> Result<Stripped, CompileError> {
     let source = source.strip_prefix('\u{feff}').unwrap_or(source);
-    let path = Path::new("program.ts");
+    let origin = Origin::of(source)?;
+    transform(source, &origin).map_err(|error| origin.locate(error))
+}
+
+fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError> {
+    let path = Path::new(SOURCE_NAME);
     let arena = Allocator::default();
     let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
     let parsed =
@@ -62,9 +69,8 @@ pub fn strip(source: &str) -> Result<Stripped, CompileError> {
         ..CodegenOptions::default()
     };
     let output = Codegen::new().with_options(options).build(&program);
-    let mut map = output.map.expect("a source map was asked for");
-    map.set_source_contents(Vec::new());
-    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code })
+    let map = output.map.expect("a source map was asked for");
+    Ok(Stripped { source_map: origin.extend(map), javascript: output.code })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

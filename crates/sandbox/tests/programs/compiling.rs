@@ -1,5 +1,7 @@
 //! What a deploy accepts and refuses.
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use tidewell_model::limits::SOURCE_BYTES;
 
 use crate::support::*;
@@ -29,6 +31,33 @@ fn a_bad_source_is_refused_with_its_place() {
             error.message.contains(words) && error.line == line && !error.retryable,
             "{source:.80}: {error:?}"
         );
+    }
+}
+
+/// Line 2 of `bundle` is line 10 of `lib/a (1).ts`, line 3 is line 20 of `main.ts`, and line 1 has no origin.
+fn with_map(bundle: &str) -> String {
+    let map = r#"{"version":3,"names":[],"sources":["lib/a (1).ts","main.ts"],"mappings":";AASA;ACUA"}"#;
+    format!("{bundle}\n//# sourceMappingURL=data:application/json;base64,{}\n", STANDARD.encode(map))
+}
+
+#[test]
+fn errors_in_a_bundle_name_the_files_that_it_was_made_from() {
+    let code = compile(&with_map(
+        "const added = (f) => [f()];\nconst fail = () => { throw new Error('no'); };\n\
+         export default { on: { go() { added(fail); } } };",
+    ));
+    let stack = Space::new().handle(&code).outcome.unwrap_err().stack.unwrap();
+    assert_eq!(stack, "    at fail (lib/a (1).ts:10:1)\n    at go (main.ts:20:1)");
+
+    for (source, file, line) in [
+        (with_map("\nthrow new Error('at the top');"), Some("lib/a (1).ts"), 10),
+        (with_map("\n\nimport('x');"), Some("main.ts"), 20),
+        (with_map("import('x');"), None, 1),
+        ("\nthrow new Error('named');\n//# sourceURL=src/p.ts".into(), Some("src/p.ts"), 2),
+        ("\n\n//# sourceMappingURL=data:application/json;base64,e30".into(), None, 3),
+    ] {
+        let error = SANDBOX.compile(&source).unwrap_err();
+        assert_eq!((error.file.as_deref(), error.line), (file, line), "{source}: {error:?}");
     }
 }
 
