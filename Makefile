@@ -1,4 +1,4 @@
-.PHONY: run build test lint format test-packages
+.PHONY: run build dist test lint format test-packages
 .NOTPARALLEL:
 
 # Builds, then runs the examples on a local cluster.
@@ -9,10 +9,15 @@ build:
 	scripts/install-packages build
 	cargo build --release --locked
 
+# Leaves a release archive, and the npm package that is also in it, in dist/.
+dist: build node_modules
+	scripts/package target/release
+
 # Every step uses the dev profile and the whole workspace, so RocksDB is compiled only once.
 test: lint
 	cargo test --workspace --locked --no-fail-fast
 	examples/run target/debug/tidewell
+	npm test
 
 lint: node_modules
 	cargo fmt --all --check

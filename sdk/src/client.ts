@@ -73,8 +73,10 @@ export class Client {
     const remote: RemoteProgram = {
       name,
       id,
-      call: async (stream, payload, options) => this.#call(eventRequest(name, stream, payload, options), options),
-      post: async (stream, payload, options) => this.#post(eventRequest(name, stream, payload, options), options),
+      call: async (stream, payload, options) =>
+        this.#call(eventRequest(name, stream, payload, options), options),
+      post: async (stream, payload, options) =>
+        this.#post(eventRequest(name, stream, payload, options), options),
       from: (snapshot, derived) => derivedIn(snapshot, id(derived)),
       get: async (derived, options) => derivedIn(await this.read([id(derived)], options), id(derived)),
       watch: (derived, listener, options) => this.#watchDerived(id(derived), listener, options),
@@ -106,7 +108,10 @@ export class Client {
     let after: string | null = options.after ?? "";
     while (after !== null) {
       const query = new URLSearchParams({ prefix, after, limit: `${options.pageSize ?? ""}` });
-      const page: { docs: Doc[]; next: string | null } = await this.#request({ path: `docs?${query}` }, options);
+      const page: { docs: Doc[]; next: string | null } = await this.#request(
+        { path: `docs?${query}` },
+        options,
+      );
       for (const doc of page.docs) yield { id: doc.id, version: doc.version, value: valueIn(doc) };
       after = page.next;
     }
@@ -139,7 +144,11 @@ export class Client {
    * Calls `listener` with the current state, and then with newer ones, through any failure of nodes.
    * It may skip states, but never the last, and never goes backwards. Returns a function that stops it.
    */
-  watch(selection: Selection, listener: (snapshot: Snapshot) => void, options: WatchOptions = {}): () => void {
+  watch(
+    selection: Selection,
+    listener: (snapshot: Snapshot) => void,
+    options: WatchOptions = {},
+  ): () => void {
     const live = this.#live;
     if (!live) {
       throw new TypeError('watches need a WebSocket: give the client `WebSocket` from the package "ws"');
@@ -182,9 +191,11 @@ export class Client {
     let state: EventState = known ?? (await this.#transport.request(request, deadline, signal));
     while (state.status === "accepted") {
       // Any other error would invite the caller to post the event again.
-      state = await this.#transport.request({ ...request, waitMs: WAIT_SLICE_MS }, deadline, signal).catch((cause) => {
-        throw new PendingError(id, cause);
-      });
+      state = await this.#transport
+        .request({ ...request, waitMs: WAIT_SLICE_MS }, deadline, signal)
+        .catch((cause) => {
+          throw new PendingError(id, cause);
+        });
     }
     if (state.status === "done") return state.result;
     throw new (state.error.code === "rejected" ? RejectedError : EventFailedError)(id, state.error);
@@ -207,7 +218,12 @@ export class Client {
 
 type EventRequest = Request & { key: string };
 
-function eventRequest(program: string, stream: string, payload: unknown, options?: WriteOptions): EventRequest {
+function eventRequest(
+  program: string,
+  stream: string,
+  payload: unknown,
+  options?: WriteOptions,
+): EventRequest {
   return {
     path: `programs/${program}/streams/${checkedName(stream)}`,
     body: stringify(payload),
@@ -217,7 +233,10 @@ function eventRequest(program: string, stream: string, payload: unknown, options
 
 function derivedIn(snapshot: Snapshot, id: string): Untyped {
   if (snapshot.docs.has(id)) return snapshot.get(id);
-  throw refusal(404, { code: "not_found", message: `there is no derived value ${id}; is its program deployed?` });
+  throw refusal(404, {
+    code: "not_found",
+    message: `there is no derived value ${id}; is its program deployed?`,
+  });
 }
 
 function expected(id: string, { ifVersion }: VersionOptions): Commit["expect"] {
@@ -227,5 +246,7 @@ function expected(id: string, { ifVersion }: VersionOptions): Commit["expect"] {
 /** Names go into paths as they are. */
 function checkedName(name: string): string {
   if (typeof name === "string" && /^\w[\w.-]{0,127}$/.test(name)) return name;
-  throw new TypeError(`${JSON.stringify(name)} is not a name: use up to 128 letters, digits, "_", "." and "-"`);
+  throw new TypeError(
+    `${JSON.stringify(name)} is not a name: use up to 128 letters, digits, "_", "." and "-"`,
+  );
 }

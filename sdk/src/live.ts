@@ -40,6 +40,7 @@ interface Link {
   token?: string;
   /** Whether the node has accepted a token. */
   isAdmitted?: boolean;
+  isProbed?: boolean;
   /** The watches that have been sent, by id. */
   sent: Map<number, Watch>;
   stopWatchdog?: () => void;
@@ -61,7 +62,9 @@ export class Live {
     private readonly tokens: Tokens,
     private readonly space: string,
     private readonly Socket: WebSocketClass,
-  ) {}
+  ) {
+    nodes.onFailure = (url) => this.#probe(url);
+  }
 
   add(watch: Watch): void {
     this.#watches.set(watch, {});
@@ -130,6 +133,7 @@ export class Live {
 
   #receive(link: Link, text: string): void {
     this.#expectWithin(link, SILENCE_MS);
+    link.isProbed = false;
     const message = parse(text);
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
@@ -140,7 +144,11 @@ export class Live {
     else this.#drop(link, new TidewellError("stale", `${link.url} has an older state than was shown`));
   }
 
-  #ended(link: Link, watch: Watch, { id, status, body }: { id: number; status: number; body: Untyped }): void {
+  #ended(
+    link: Link,
+    watch: Watch,
+    { id, status, body }: { id: number; status: number; body: Untyped },
+  ): void {
     const error = refusal(status, body.error);
     link.sent.delete(id);
     if (status === 503) {
@@ -168,9 +176,20 @@ export class Live {
     }
   }
 
+  /** A node that has failed a request must answer here too, without waiting for its heartbeat. */
+  #probe(url: string): void {
+    const link = this.#link;
+    if (link?.url !== url || !link.isAdmitted || link.isProbed) return;
+    link.isProbed = true;
+    link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: link.token }));
+    this.#expectWithin(link, CONNECT_MS);
+  }
+
   #expectWithin(link: Link, ms: number): void {
     link.stopWatchdog?.();
-    link.stopWatchdog = after(ms, () => this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`)));
+    link.stopWatchdog = after(ms, () =>
+      this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`)),
+    );
   }
 
   /** Gives up a link, and tries the next node after a pause. */

@@ -1,7 +1,9 @@
 /** The nodes that a client knows. It stays with one until that fails it. */
 export class Nodes {
   readonly #urls: string[];
-  #index = 0;
+  #index: number;
+  /** Hears of each node that fails. */
+  onFailure: ((url: string) => void) | undefined;
 
   constructor(urls: string | readonly string[]) {
     this.#urls = [urls].flat().flatMap((list) => list.split(",").map(nodeUrl));
@@ -16,6 +18,7 @@ export class Nodes {
   /** Moves on once, however many requests `url` has failed. */
   leave(url: string): void {
     if (url === this.current) this.#index = (this.#index + 1) % this.#urls.length;
+    this.onFailure?.(url);
   }
 }
 

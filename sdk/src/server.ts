@@ -2,12 +2,7 @@
 import { SignJWT } from "jose";
 
 export type Right =
-  | "read"
-  | "write"
-  | "post"
-  | "deploy"
-  | "operate"
-  | `${"read" | "write" | "post"}:${string}`;
+  "read" | "write" | "post" | "deploy" | "operate" | `${"read" | "write" | "post"}:${string}`;
 
 export interface Grant {
   /** What `tidewell token --signing-key` prints. */
@@ -22,7 +17,13 @@ export interface Grant {
 }
 
 /** Signs a token for one user in one space. */
-export async function signToken({ signingKey, space, user, can, expiresInSeconds = 900 }: Grant): Promise<string> {
+export async function signToken({
+  signingKey,
+  space,
+  user,
+  can,
+  expiresInSeconds = 900,
+}: Grant): Promise<string> {
   const key = signingKey?.trim();
   if (!/^[0-9a-f]{64}$/.test(key)) {
     throw new TypeError("`signingKey` must be what `tidewell token --signing-key` prints");

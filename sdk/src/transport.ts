@@ -104,7 +104,12 @@ export class Transport {
     const { path, body, waitMs } = request;
     const query = waitMs === undefined ? "" : `?wait=${(waitMs / 1000).toFixed(3)}`;
     const method = body === undefined ? "GET" : "POST";
-    const response = await send(`${url}/v1/spaces/${space}/${path}${query}`, { method, headers, body, signal });
+    const response = await send(`${url}/v1/spaces/${space}/${path}${query}`, {
+      method,
+      headers,
+      body,
+      signal,
+    });
     const text = await response.text();
     const isJson = response.headers.get("content-type")?.startsWith("application/json");
     const retryAfterMs = Number(response.headers.get("retry-after")) * 1000 || 0;

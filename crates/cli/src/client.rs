@@ -48,8 +48,7 @@ impl Connection {
         let urls: Vec<_> = urls.filter(|url| !url.is_empty()).collect();
         if urls.is_empty() {
             let cluster = Folder::new(&self.dir)?.read_cluster_file()?;
-            let urls = cluster.nodes.into_iter().map(|node| node.url).collect();
-            return Client::new(urls, token.unwrap_or(&cluster.token));
+            return Client::new(cluster.urls(), token.unwrap_or(&cluster.token));
         }
         // The local admin token is not sent to a URL that may be another cluster's.
         Client::new(
@@ -62,7 +61,7 @@ impl Connection {
 /// A connection, and the space that a command works in.
 #[derive(clap::Args)]
 pub struct InSpace {
-    /// The space to work in
+    /// The space to work in. In a project's folder, the project's by default
     #[arg(long, short, env = "TIDEWELL_SPACE")]
     pub space: Name,
     #[command(flatten)]
@@ -151,6 +150,7 @@ pub struct Refusal {
     pub code: String,
     pub message: String,
     pub stack: Option<String>,
+    pub file: Option<String>,
     pub line: Option<u32>,
     pub column: Option<u32>,
 }

@@ -2,19 +2,22 @@
 
 mod client;
 mod commands;
+mod dev;
 mod input;
 mod local;
 mod output;
+mod project;
 mod records;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{deploy, docs, failures, logs, post, status, token, transfer, watch};
+use crate::commands::{deploy, docs, failures, logs, post, programs, status, token, transfer, watch};
+use crate::project::Project;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,11 +26,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(
     version,
-    after_help = "Start with `tidewell cluster up`, then deploy and post from another terminal."
+    after_help = "Start with `tidewell init NAME`, which makes a project for `tidewell dev` to run."
 )]
 enum Command {
-    /// Install a program from a TypeScript or JavaScript file
+    /// Make a small project: a program, and a live page for it
+    Init(project::init::Init),
+    /// Run a project on a local cluster, deploy it on each save, and serve its page
+    Dev(dev::Dev),
+    /// Install a project's programs, or one from a TypeScript or JavaScript file
     Deploy(deploy::Deploy),
+    /// Move all of a space's programs that share some code to a new source, in one commit
+    Upgrade(deploy::Upgrade),
+    /// List or remove a space's programs
+    Programs(programs::Programs),
     /// Post an event to a stream, and print its handler's result
     Post(post::Post),
     /// Print a document or a derived value
@@ -66,7 +77,7 @@ enum Cluster {
 }
 
 fn main() -> ExitCode {
-    match run(Command::parse()) {
+    match parse().and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
         Err(error) => {
@@ -76,9 +87,37 @@ fn main() -> ExitCode {
     }
 }
 
+/// In a project's folder, the project's space is the default wherever `TIDEWELL_SPACE` would be.
+fn parse() -> Result<Command> {
+    let project = Project::find();
+    let mut syntax = Command::command();
+    if let Ok(Some(project)) = &project {
+        let space: &str = project.space.to_string().leak();
+        let with_default = |option: Arg| match option.get_env().is_some_and(|name| name == "TIDEWELL_SPACE") {
+            true => option.default_value(space).required(false),
+            false => option,
+        };
+        syntax = syntax.mut_subcommands(|command| command.mut_args(with_default));
+    }
+    match syntax.try_get_matches().and_then(|matches| Command::from_arg_matches(&matches)) {
+        Ok(command) => Ok(command),
+        Err(error) => {
+            // A broken project file is the likelier reason for a missing space.
+            if error.kind() == clap::error::ErrorKind::MissingRequiredArgument {
+                project?;
+            }
+            error.exit()
+        }
+    }
+}
+
 fn run(command: Command) -> Result<()> {
     match command {
+        Command::Init(command) => command.run(),
+        Command::Dev(command) => command.run(),
         Command::Deploy(command) => command.run(),
+        Command::Upgrade(command) => command.run(),
+        Command::Programs(command) => command.run(),
         Command::Post(command) => command.run(),
         Command::Get(command) => command.run(),
         Command::Put(command) => command.run(),

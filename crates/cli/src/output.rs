@@ -38,6 +38,11 @@ pub fn one_line(text: &str) -> String {
     escape(text, char::is_control)
 }
 
+/// The same, with further lines indented, so that none can pass for an entry of its own.
+pub fn indented(text: &str) -> String {
+    printable(text).replace('\n', "\n    ")
+}
+
 fn escape(text: &str, is_unsafe: impl Fn(char) -> bool) -> String {
     text.chars().fold(String::new(), |mut shown, character| {
         if is_unsafe(character) {

@@ -1,85 +1,152 @@
-//! `tidewell deploy`.
+//! `tidewell deploy` and `tidewell upgrade`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewell_model::{Json, Name, limits};
+use serde_json::json;
+use tidewell_model::{CodeHash, Json, Name, Seq, limits};
 use ureq::http::Method;
 
-use crate::client::{InSpace, Refusal};
+use crate::client::{Client, InSpace, Request};
+use crate::project::{Project, Source};
 use crate::{input, output};
 
 #[derive(clap::Args)]
-#[command(after_help = "Example: tidewell deploy --space demo counter.ts --config '{\"doc\": \"count\"}'")]
+#[command(after_help = "Examples:
+  tidewell deploy
+  tidewell deploy --space demo counter.ts --config '{\"doc\": \"count\"}'")]
 pub struct Deploy {
-    /// The program's source
-    file: PathBuf,
+    /// One program's source [default: every program in this folder's tidewell.json]
+    file: Option<PathBuf>,
     /// The program's name [default: the file's, without its extension]
-    #[arg(long, visible_alias = "name")]
+    #[arg(long, visible_alias = "name", requires = "file")]
     program: Option<Name>,
     /// Its config: JSON, @FILE or - [default: what it has now]
-    #[arg(long, value_name = "JSON")]
+    #[arg(long, value_name = "JSON", requires = "file")]
     config: Option<String>,
     /// Other spaces whose effects it takes: SPACE, SPACE/PROGRAM or *, separated by commas; '' for none
     /// [default: what it has now]
-    #[arg(long, value_name = "SENDERS")]
+    #[arg(long, value_name = "SENDERS", requires = "file")]
     accept_from: Option<String>,
     #[command(flatten)]
     place: InSpace,
 }
 
-#[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-struct Body<'a> {
-    source: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    config: Option<Json>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    accept_from: Option<Vec<&'a str>>,
-}
-
-#[derive(Deserialize)]
-struct Deployed {
-    code: String,
-}
-
 impl Deploy {
     pub fn run(self) -> Result<()> {
-        let body = Json::of(&self.body()?).into_bytes();
-        let program = self.program_name()?;
-        let request = self.place.request(Method::PUT, format!("programs/{program}")).body(body);
-        let reply = self.place.connection.open()?.call(&request).map_err(|error| self.locate(error))?;
-        if self.place.connection.json {
-            return output::line(reply.text);
+        let programs = match &self.file {
+            Some(file) => vec![self.program(file)?],
+            None => Project::load()?.programs(&self.place.space)?,
+        };
+        ensure!(!programs.is_empty(), "the project lists no programs");
+        let client = self.place.connection.open()?;
+        for (done, program) in programs.iter().enumerate() {
+            let deployed = program.source.install(|source| program.send(&client, program.body(source)));
+            let deployed = deployed.map_err(|error| match programs.len() {
+                1 => error,
+                all => error.context(format!("stopped at {}, after {done} of {all} programs", program.name)),
+            })?;
+            program.report(&deployed, self.place.connection.json)?;
         }
-        let Deployed { code } = reply.parse()?;
-        output::line(format!("Deployed {}/{program} with code {code:.12}", self.place.space))
+        Ok(())
     }
 
-    fn body(&self) -> Result<Body<'_>> {
+    fn program(&self, file: &Path) -> Result<Program> {
+        let stem = file.file_stem().unwrap_or_default().to_string_lossy();
+        let name = self.program.clone().map_or_else(|| Name::new(&stem), Ok);
         let config =
             self.config.as_deref().map(|text| input::json(text, "the config", limits::PAYLOAD_BYTES));
         let senders = self.accept_from.as_deref().map(|text| text.split(',').map(str::trim));
-        Ok(Body {
-            source: input::text(&self.file)?,
+        Ok(Program {
+            space: self.place.space.clone(),
+            name: name.context("name the program with --program")?,
+            source: Source::alone(file),
             config: config.transpose()?,
-            accept_from: senders.map(|senders| senders.filter(|sender| !sender.is_empty()).collect()),
+            accept_from: senders.map(|all| all.filter(|it| !it.is_empty()).map(String::from).collect()),
         })
     }
+}
 
-    fn program_name(&self) -> Result<Name> {
-        let stem = self.file.file_stem().unwrap_or_default().to_string_lossy();
-        self.program.clone().map_or_else(|| Name::new(&stem), Ok).context("name the program with --program")
+/// A program as it is to be deployed. What is `None` stays as it is.
+pub struct Program {
+    pub space: Name,
+    pub name: Name,
+    pub source: Source,
+    pub config: Option<Json>,
+    pub accept_from: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+pub struct Deployed {
+    code: String,
+    seq: Seq,
+}
+
+impl Program {
+    pub fn body(&self, source: String) -> Json {
+        #[derive(Serialize)]
+        #[serde(rename_all = "camelCase")]
+        struct Body<'a> {
+            source: String,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            config: &'a Option<Json>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            accept_from: &'a Option<Vec<String>>,
+        }
+        Json::of(&Body { source, config: &self.config, accept_from: &self.accept_from })
     }
 
-    /// Points at the source in the form that editors follow.
-    fn locate(&self, error: anyhow::Error) -> anyhow::Error {
-        match error.downcast_ref() {
-            Some(&Refusal { line: Some(line), column: Some(column), .. }) => {
-                error.context(format!("{}:{line}:{column}", self.file.display()))
-            }
-            _ => error,
+    pub fn send(&self, client: &Client, body: Json) -> Result<Deployed> {
+        let path = format!("/v1/spaces/{}/programs/{}", self.space, self.name);
+        client.call(&Request::new(Method::PUT, path).body(body.into_bytes()))?.parse()
+    }
+
+    pub fn report(&self, Deployed { code, seq }: &Deployed, as_json: bool) -> Result<()> {
+        let Self { space, name, .. } = self;
+        if as_json {
+            return output::line(json!({ "space": space, "program": name, "code": code, "seq": seq }));
         }
+        output::line(format!("Deployed {space}/{name} with code {code:.12}"))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: tidewell upgrade --space demo --from inbox-1 inbox.ts")]
+pub struct Upgrade {
+    /// The new source
+    file: PathBuf,
+    /// The code to replace: the name of any program that runs it, or its whole hash
+    #[arg(long, value_name = "PROGRAM|CODE")]
+    from: Name,
+    #[command(flatten)]
+    place: InSpace,
+}
+
+impl Upgrade {
+    pub fn run(self) -> Result<()> {
+        let client = self.place.connection.open()?;
+        let from = self.old_code(&client)?;
+        let reply = Source::alone(&self.file).install(|source| {
+            let body = json!({ "from": from, "source": source }).to_string();
+            client.call(&self.place.request(Method::POST, "upgrade").body(body))
+        })?;
+        if self.place.connection.json {
+            return output::line(reply.text);
+        }
+        let Deployed { code, .. } = reply.parse()?;
+        output::line(format!("Moved the programs of {} from code {from:.12} to {code:.12}", self.place.space))
+    }
+
+    fn old_code(&self, client: &Client) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Installed {
+            code: String,
+        }
+        if self.from.parse::<CodeHash>().is_ok() {
+            return Ok(self.from.to_string());
+        }
+        let reply = client.call(&self.place.request(Method::GET, format!("programs/{}", self.from)));
+        Ok(reply.context("--from takes a program's name, or a whole hash")?.parse::<Installed>()?.code)
     }
 }

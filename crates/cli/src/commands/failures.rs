@@ -1,12 +1,14 @@
 //! `tidewell failures`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewell_model::UnixMs;
+use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
-use crate::client::{Client, InSpace, Refusal, encode};
+use crate::client::{Client, InSpace, Refusal, Request, encode};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -42,6 +44,7 @@ struct Failure {
     target: Option<String>,
     program: String,
     stream: String,
+    attempt: u32,
     failed_at: UnixMs,
     error: Refusal,
 }
@@ -68,8 +71,7 @@ impl Failures {
     fn list(&self, client: &Client) -> Result<()> {
         let mut next = Some(0);
         while let Some(after) = next {
-            let request = self.place.request(Method::GET, format!("failures?after={after}"));
-            let page: Page = client.call(&request)?.parse()?;
+            let page = read_page(client, &self.place.space, after)?;
             if self.place.connection.json {
                 page.failures.iter().try_for_each(output::line)?;
             } else if page.failures.is_empty() && after == 0 {
@@ -83,8 +85,60 @@ impl Failures {
     }
 }
 
+fn read_page(client: &Client, space: &Name, after: u64) -> Result<Page> {
+    client.call(&Request::new(Method::GET, format!("/v1/spaces/{space}/failures?after={after}")))?.parse()
+}
+
 fn row(failure: &RawValue) -> Result<[String; 5]> {
-    let Failure { id, target, program, stream, failed_at, error } = serde_json::from_str(failure.get())?;
-    let address = target.into_iter().chain([program, stream]).collect::<Vec<_>>().join("/");
-    Ok([id, output::time(failed_at), address, error.code, error.message])
+    let failure: Failure = serde_json::from_str(failure.get())?;
+    let address = failure.address();
+    Ok([failure.id, output::time(failure.failed_at), address, failure.error.code, failure.error.message])
+}
+
+impl Failure {
+    fn address(&self) -> String {
+        self.target.iter().chain([&self.program, &self.stream]).cloned().collect::<Vec<_>>().join("/")
+    }
+}
+
+/// As an entry among logs, with its stack.
+pub fn print_in_full(failure: &RawValue, as_json: bool) -> Result<()> {
+    if as_json {
+        return output::line(failure);
+    }
+    let failure: Failure = serde_json::from_str(failure.get())?;
+    let text = output::indented(&format!("{}, event {}: {}", failure.address(), failure.id, failure.error));
+    output::line(format!("{} failed {text}", output::time(failure.failed_at)))
+}
+
+/// The last page of a space's failures, which is where new ones appear.
+#[derive(Default)]
+pub struct Seen {
+    after: u64,
+    attempts: BTreeSet<(String, u32)>,
+}
+
+impl Seen {
+    /// Visits those that are new since the last call.
+    pub fn update(
+        &mut self,
+        client: &Client,
+        space: &Name,
+        visit: impl Fn(&RawValue) -> Result<()>,
+    ) -> Result<()> {
+        let earlier = std::mem::take(&mut self.attempts);
+        loop {
+            let page = read_page(client, space, self.after)?;
+            for failure in &page.failures {
+                let Failure { id, attempt, .. } = serde_json::from_str(failure.get())?;
+                let attempt = (id, attempt);
+                if !earlier.contains(&attempt) {
+                    visit(failure)?;
+                }
+                self.attempts.insert(attempt);
+            }
+            let Some(next) = page.next else { return Ok(()) };
+            *self = Self { after: next, ..Self::default() };
+        }
+    }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::{Json, Name, UnixMs};
 use ureq::http::Method;
 
-use crate::client::InSpace;
+use crate::client::{Client, InSpace, Request};
 use crate::output;
 
 const POLL: Duration = Duration::from_millis(500);
@@ -31,7 +31,7 @@ struct Page {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Line {
+pub struct Line {
     number: u64,
     at: UnixMs,
     program: Name,
@@ -43,29 +43,45 @@ struct Line {
 impl Logs {
     pub fn run(self) -> Result<()> {
         let client = self.place.connection.open()?;
+        let print = |line: &Line| match &self.program {
+            Some(program) if *program != line.program => Ok(()),
+            _ => line.print(self.place.connection.json),
+        };
         let mut after = 0;
         loop {
-            let page: Page =
-                client.call(&self.place.request(Method::GET, format!("logs?after={after}")))?.parse()?;
-            after = page.logs.last().map_or(after, |line| line.number);
-            page.logs.iter().try_for_each(|line| self.print(line))?;
-            match page.next {
-                Some(_) => {}
-                None if self.follow => std::thread::sleep(POLL),
-                None => return Ok(()),
+            after = read(&client, &self.place.space, after, print)?;
+            if !self.follow {
+                return Ok(());
             }
+            std::thread::sleep(POLL);
         }
     }
+}
 
-    fn print(&self, line: &Line) -> Result<()> {
-        if self.program.as_ref().is_some_and(|program| *program != line.program) {
-            return Ok(());
+/// Visits the lines after that number, and returns the number of the last.
+pub fn read(
+    client: &Client,
+    space: &Name,
+    mut after: u64,
+    visit: impl Fn(&Line) -> Result<()>,
+) -> Result<u64> {
+    loop {
+        let request = Request::new(Method::GET, format!("/v1/spaces/{space}/logs?after={after}"));
+        let page: Page = client.call(&request)?.parse()?;
+        after = page.logs.last().map_or(after, |line| line.number);
+        page.logs.iter().try_for_each(&visit)?;
+        if page.next.is_none() {
+            return Ok(after);
         }
-        if self.place.connection.json {
-            return output::line(Json::of(line));
+    }
+}
+
+impl Line {
+    pub fn print(&self, as_json: bool) -> Result<()> {
+        if as_json {
+            return output::line(Json::of(self));
         }
-        // Further lines are indented, so that none can pass for an entry of its own.
-        let text = output::printable(&line.text).replace('\n', "\n    ");
-        output::line(format!("{} {:5} {}: {text}", output::time(line.at), line.level, line.program))
+        let text = output::indented(&self.text);
+        output::line(format!("{} {:5} {}: {text}", output::time(self.at), self.level, self.program))
     }
 }

@@ -5,6 +5,7 @@ pub mod docs;
 pub mod failures;
 pub mod logs;
 pub mod post;
+pub mod programs;
 pub mod status;
 pub mod token;
 pub mod transfer;

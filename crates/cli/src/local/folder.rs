@@ -24,6 +24,12 @@ pub struct ClusterFile {
     pub nodes: Vec<Node>,
 }
 
+impl ClusterFile {
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Node {
     pub name: String,
@@ -118,7 +124,7 @@ impl Folder {
     pub fn read_cluster_file(&self) -> Result<ClusterFile> {
         self.read(CLUSTER_FILE)?.with_context(|| {
             format!(
-                "{} has no cluster: start one with `tidewell cluster up`, give its --dir, \
+                "{} has no cluster: start one with `tidewell dev` or `tidewell cluster up`, give its --dir, \
                  or set TIDEWELL_URL and TIDEWELL_TOKEN",
                 self.0.display()
             )

@@ -20,8 +20,8 @@ use tidewell_gateway::AllowedOrigin;
 use tidewell_gateway::Claims;
 use tidewell_model::cluster::Role;
 
-pub use self::folder::Folder;
-use self::folder::{ClusterFile, Layout, Node};
+pub use self::folder::{ClusterFile, Folder};
+use self::folder::{Layout, Node};
 use self::processes::Processes;
 use crate::commands::token::{expiry, read_key};
 use crate::output;
@@ -60,6 +60,9 @@ pub struct Up {
     /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it
     #[arg(long = "allow-origin", value_name = "ORIGIN")]
     allowed_origins: Vec<AllowedOrigin>,
+    /// A host that programs may send HTTP requests to, on any port unless one is given; repeat it
+    #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
+    allowed_hosts: Vec<String>,
     /// Let the admin token inject faults through /v1/faults
     #[arg(long)]
     allow_faults: bool,
@@ -132,6 +135,7 @@ impl Up {
         ));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
+        flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
         flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));
 
         let mut command = vec![utf8(std::env::current_exe()?)?, "node".into()];

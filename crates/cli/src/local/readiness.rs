@@ -24,7 +24,7 @@ pub fn wait_until_ready(
     processes: &mut Processes,
     stopped: &dyn Fn() -> bool,
 ) -> Result<()> {
-    let client = Client::new(cluster.nodes.iter().map(|node| node.url.clone()).collect(), &cluster.token)?;
+    let client = Client::new(cluster.urls(), &cluster.token)?;
     let progress = output::progress("Starting nodes", Some(cluster.nodes.len()));
     let deadline = Instant::now() + START_TIMEOUT;
     for node in progress.wrap_iter(cluster.nodes.iter()) {

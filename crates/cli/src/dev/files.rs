@@ -1,0 +1,61 @@
+//! Noticing that a file of the project was saved.
+//!
+//! It compares listings, which works however an editor saves and on any file system.
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::Result;
+use walkdir::{DirEntry, WalkDir};
+
+/// npm writes it when it has changed the packages, which are too many to look at.
+const PACKAGES_MARK: &str = "node_modules/.package-lock.json";
+const EXTENSIONS: [&str; 12] =
+    ["ts", "tsx", "mts", "cts", "js", "jsx", "mjs", "cjs", "json", "html", "css", "svg"];
+
+type Listing = Vec<(PathBuf, u64, SystemTime)>;
+
+pub struct Files {
+    root: PathBuf,
+    cluster_folder: PathBuf,
+    reported: Listing,
+    last_seen: Listing,
+}
+
+impl Files {
+    pub fn scan(cluster_folder: &Path) -> Result<Self> {
+        let (root, cluster_folder) = (Path::new(".").canonicalize()?, cluster_folder.canonicalize()?);
+        let mut files = Self { root, cluster_folder, reported: Vec::new(), last_seen: Vec::new() };
+        files.have_changed();
+        files.reported = files.last_seen.clone();
+        Ok(files)
+    }
+
+    /// A change counts once two looks in a row agree, so that half a file is not deployed.
+    pub fn have_changed(&mut self) -> bool {
+        let now = self.list();
+        let has_settled = now == self.last_seen && now != self.reported;
+        if has_settled {
+            self.reported = now.clone();
+        }
+        self.last_seen = now;
+        has_settled
+    }
+
+    fn list(&self) -> Listing {
+        let is_own = |entry: &DirEntry| {
+            let name = entry.file_name().to_string_lossy();
+            !name.starts_with('.') && name != "node_modules" && entry.path() != self.cluster_folder
+        };
+        let is_source =
+            |path: &PathBuf| path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e));
+        let entries =
+            WalkDir::new(&self.root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_own);
+        let paths = entries.flatten().map(DirEntry::into_path).filter(is_source);
+        let stamp = |path: PathBuf| {
+            let metadata = path.metadata().ok()?;
+            Some((path, metadata.len(), metadata.modified().ok()?))
+        };
+        paths.chain([self.root.join(PACKAGES_MARK)]).filter_map(stamp).collect()
+    }
+}

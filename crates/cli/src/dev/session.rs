@@ -1,0 +1,93 @@
+//! What `tidewell dev` does and shows while it runs: deploys, logs and failures.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde_json::json;
+use tidewell_model::{Json, Name};
+
+use super::page::Page;
+use crate::client::Client;
+use crate::commands::deploy::Program;
+use crate::commands::{failures, logs};
+use crate::output;
+use crate::project::Project;
+
+pub struct Session {
+    client: Client,
+    as_json: bool,
+    /// What each program was last deployed with, by space and name.
+    deployed: BTreeMap<(Name, Name), Json>,
+    seen: BTreeMap<Name, Seen>,
+    had_problems: bool,
+}
+
+/// How far a space's logs and failures have been shown.
+struct Seen {
+    log_line: u64,
+    failures: failures::Seen,
+}
+
+impl Session {
+    pub fn new(client: Client, as_json: bool) -> Self {
+        Self { client, as_json, deployed: BTreeMap::new(), seen: BTreeMap::new(), had_problems: false }
+    }
+
+    /// Deploys what has changed. A program with an error keeps its last good code.
+    pub fn deploy(&mut self, page: &Page) -> Result<()> {
+        let mut problems = Vec::new();
+        match Project::load().and_then(|project| Ok((project.programs(&project.space)?, project))) {
+            Ok((programs, project)) => {
+                problems.extend(programs.iter().filter_map(|program| self.update(program).err()));
+                page.set_project(project);
+            }
+            Err(error) => problems.push(error),
+        }
+        let problems: Vec<_> = problems.iter().map(|error| format!("{error:#}")).collect();
+        for problem in &problems {
+            match self.as_json {
+                true => output::line(json!({ "error": { "message": problem } }))?,
+                false => eprintln!("error: {}", output::printable(problem)),
+            }
+        }
+        if std::mem::replace(&mut self.had_problems, !problems.is_empty()) && problems.is_empty() {
+            eprintln!("No more errors.");
+        }
+        page.reload(problems);
+        Ok(())
+    }
+
+    fn update(&mut self, program: &Program) -> Result<()> {
+        self.follow(&program.space)?;
+        let address = (program.space.clone(), program.name.clone());
+        program.source.install(|source| {
+            let body = program.body(source);
+            if self.deployed.get(&address) != Some(&body) {
+                let deployed = program.send(&self.client, body.clone())?;
+                self.deployed.insert(address.clone(), body);
+                program.report(&deployed, self.as_json)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Passes over what earlier runs have left.
+    fn follow(&mut self, space: &Name) -> Result<()> {
+        if !self.seen.contains_key(space) {
+            let log_line = logs::read(&self.client, space, 0, |_| Ok(()))?;
+            let mut failures = failures::Seen::default();
+            failures.update(&self.client, space, |_| Ok(()))?;
+            self.seen.insert(space.clone(), Seen { log_line, failures });
+        }
+        Ok(())
+    }
+
+    pub fn print_news(&mut self) -> Result<()> {
+        for (space, seen) in &mut self.seen {
+            seen.log_line = logs::read(&self.client, space, seen.log_line, |line| line.print(self.as_json))?;
+            seen.failures
+                .update(&self.client, space, |failure| failures::print_in_full(failure, self.as_json))?;
+        }
+        Ok(())
+    }
+}

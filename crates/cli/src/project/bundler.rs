@@ -1,0 +1,55 @@
+//! The project's own esbuild.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+/// Packages are resolved as for a browser, which like the sandbox has none of Node's modules.
+const COMMON_FLAGS: [&str; 6] = [
+    "--bundle",
+    "--format=esm",
+    "--platform=browser",
+    "--sourcemap=inline",
+    "--log-level=error",
+    "--color=false",
+];
+
+pub struct Bundler {
+    esbuild: PathBuf,
+    entry: PathBuf,
+}
+
+impl Bundler {
+    /// Finds the esbuild that Node.js would find from `entry`.
+    pub fn of(entry: &Path) -> Result<Self> {
+        let entry = std::path::absolute(entry)?;
+        let mut candidates = entry.ancestors().map(|folder| folder.join("node_modules/.bin/esbuild"));
+        let esbuild = candidates.find(|path| path.exists()).context(
+            "imports are bundled by esbuild, which is not installed: run `npm install` in a project of \
+             `tidewell init`, or else `npm install --save-dev esbuild`",
+        )?;
+        Ok(Self { esbuild, entry })
+    }
+
+    /// One module that imports only "tidewell", with a map back to its files.
+    pub fn program(&self) -> Result<String> {
+        self.run(&["--external:tidewell", "--sources-content=false"])
+    }
+
+    pub fn page_script(&self) -> Result<String> {
+        self.run(&[])
+    }
+
+    fn run(&self, flags: &[&str]) -> Result<String> {
+        let mut command = Command::new(&self.esbuild);
+        command.arg(&self.entry).args(COMMON_FLAGS).args(flags).stdin(Stdio::null());
+        let output = command.output().with_context(|| format!("cannot run {}", self.esbuild.display()))?;
+        ensure!(
+            output.status.success(),
+            "esbuild failed:\n{}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(String::from_utf8(output.stdout)?)
+    }
+}

@@ -1,0 +1,82 @@
+//! A project: a folder whose `tidewell.json` lists its programs.
+
+mod bundler;
+pub mod init;
+mod source;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tidewell_model::{Json, Name, limits};
+
+pub use self::bundler::Bundler;
+pub use self::source::Source;
+use crate::commands::deploy::Program;
+use crate::input;
+
+pub const FILE: &str = "tidewell.json";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProjectFile {
+    space: String,
+    page: Option<PathBuf>,
+    programs: BTreeMap<String, Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct Entry {
+    source: PathBuf,
+    config: Option<Box<RawValue>>,
+    #[serde(default)]
+    accept_from: Vec<String>,
+}
+
+pub struct Project {
+    pub space: Name,
+    /// The folder that `tidewell dev` serves.
+    pub page: Option<PathBuf>,
+    programs: BTreeMap<String, Entry>,
+}
+
+impl Project {
+    /// That of the current folder, if it has one.
+    pub fn find() -> Result<Option<Self>> {
+        Path::new(FILE).exists().then(Self::load).transpose()
+    }
+
+    pub fn load() -> Result<Self> {
+        let path = Path::new(FILE);
+        ensure!(
+            path.exists(),
+            "this folder has no {FILE}: go to a project, or make one with `tidewell init`"
+        );
+        let ProjectFile { space, page, programs } =
+            serde_json::from_str(&input::text(path)?).context(FILE)?;
+        Ok(Self { space: Name::new(&space).context("`space`").context(FILE)?, page, programs })
+    }
+
+    /// Those that name no space of their own go to `space`. The file says all there is to say of a
+    /// program, so a config or sender that is taken out of it is gone after the next deploy.
+    pub fn programs(&self, space: &Name) -> Result<Vec<Program>> {
+        let program = |address: &str, entry: &Entry| {
+            let (space, name) = address.split_once('/').unwrap_or((space, address));
+            let config = entry.config.as_deref().map_or("{}", RawValue::get);
+            anyhow::Ok(Program {
+                space: Name::new(space)?,
+                name: Name::new(name)?,
+                source: Source::in_project(&entry.source),
+                config: Some(Json::parse(config.as_bytes(), "the config", limits::PAYLOAD_BYTES)?),
+                accept_from: Some(entry.accept_from.clone()),
+            })
+        };
+        let programs = self.programs.iter().map(|(address, entry)| {
+            program(address, entry).with_context(|| format!("{FILE}: the program {address:?}"))
+        });
+        programs.collect()
+    }
+}

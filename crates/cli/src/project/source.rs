@@ -1,0 +1,66 @@
+//! A program's file, on its way to the cluster.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+
+use super::Bundler;
+use crate::client::Refusal;
+use crate::input;
+
+/// How the compiler's refusal of an import starts.
+const IMPORT_REFUSAL: &str = "cannot import ";
+
+pub struct Source {
+    path: PathBuf,
+    /// Whether stacks are to name the file. Its path is then part of the code.
+    is_named: bool,
+}
+
+impl Source {
+    pub fn alone(path: &Path) -> Self {
+        Self { path: path.into(), is_named: false }
+    }
+
+    pub fn in_project(path: &Path) -> Self {
+        Self { path: path.into(), is_named: true }
+    }
+
+    /// Sends the file as it is, and a bundle if the cluster finds that it imports others. So a file
+    /// that stands alone needs no Node.js, and has the same code whatever is installed.
+    pub fn install<T>(&self, mut send: impl FnMut(String) -> Result<T>) -> Result<T> {
+        let refused = match send(self.text()?) {
+            Err(error) if is_import_refusal(&error) => locate(error, &self.path.to_string_lossy()),
+            sent => return sent.map_err(|error| locate(error, &self.path.to_string_lossy())),
+        };
+        let bundler = Bundler::of(&self.path).map_err(|missing| missing.context(format!("{refused:#}")))?;
+        let bundle = format!("the bundle of {}", self.path.display());
+        send(bundler.program()?).map_err(|error| locate(error, &bundle))
+    }
+
+    fn text(&self) -> Result<String> {
+        let text = input::text(&self.path)?;
+        let names_itself = text.trim_end().lines().next_back().is_some_and(|it| it.starts_with("//# source"));
+        if names_itself || !self.is_named {
+            return Ok(text);
+        }
+        Ok(format!("{text}\n//# sourceURL={}\n", self.path.to_string_lossy().replace(char::is_control, " ")))
+    }
+}
+
+/// Points at the source in the form that editors follow.
+fn locate(error: anyhow::Error, sent: &str) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Refusal { file, line: Some(line), column: Some(column), .. }) => {
+            let place = format!("{}:{line}:{column}", file.as_deref().unwrap_or(sent));
+            error.context(place)
+        }
+        _ => error,
+    }
+}
+
+fn is_import_refusal(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref()
+        .is_some_and(|it: &Refusal| it.code == "compile_error" && it.message.starts_with(IMPORT_REFUSAL))
+}

@@ -1,0 +1,30 @@
+// Runs on the cluster. Each handler commits exactly once, whether or not a page is open.
+import { type HandlerContext, program } from "tidewell";
+
+export type Task = { title: string; done: boolean; addedBy: string };
+/** From tidewell.json. */
+type Config = { maxOpen: number };
+
+export default program({
+  on: {
+    add(ctx: HandlerContext<Config>, { title }: { title: string }) {
+      if (typeof title !== "string" || !title.trim()) ctx.reject("empty_title");
+      if (ctx.get(`@${ctx.program}/open`) >= ctx.config.maxOpen) ctx.reject("too_many_open");
+      const { source, seq } = ctx.event;
+      // Padded, so that the tasks are listed in the order in which they were added.
+      const id = `tasks/${String(seq).padStart(12, "0")}`;
+      ctx.set<Task>(id, { title, done: false, addedBy: source.kind === "user" ? source.user : source.kind });
+      console.log("added", title);
+      return id;
+    },
+
+    setDone(ctx, { id, done }: { id: string; done: boolean }) {
+      const task = id.startsWith("tasks/") ? ctx.get<Task>(id) : undefined;
+      ctx.set<Task>(id, { ...(task ?? ctx.reject("no_such_task")), done });
+    },
+  },
+
+  derive: {
+    open: (ctx) => ctx.list<Task>("tasks/").filter(({ value }) => !value.done).length,
+  },
+});
