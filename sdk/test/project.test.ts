@@ -102,6 +102,10 @@ test("several files and a package are bundled, and errors name their own file an
   await dev.prints(/lib\/check.ts:3:\d+: .*at the top/);
   write("lib/check.ts", "export function check( {}");
   await dev.prints(/esbuild failed[\s\S]*lib\/check.ts:1:/);
+  await assert.rejects(
+    tidewell("deploy"),
+    (error) => /check.ts:1:/.test(`${error}`) && !/node:/.test(`${error}`),
+  );
   write("lib/check.ts", "export function check() {}");
   await dev.prints(/No more errors/);
 });

@@ -20,10 +20,11 @@ export const ENV = Object.fromEntries(
   Object.entries(process.env).filter(([name]) => !/^(TIDEWELL_|npm_|NODE_TEST)/.test(name)),
 );
 
+const scratch = mkdtempSync(join(tmpdir(), "tidewell-sdk-"));
+process.once("exit", () => rmSync(scratch, { recursive: true, force: true }));
+
 export function scratchFolder(): string {
-  const folder = mkdtempSync(join(tmpdir(), "tidewell-sdk-"));
-  process.once("exit", () => rmSync(folder, { recursive: true, force: true }));
-  return folder;
+  return mkdtempSync(join(scratch, "folder-"));
 }
 
 /** The first of 100 ports. As in the Rust tests, a block belongs to whoever holds its first UDP port. */

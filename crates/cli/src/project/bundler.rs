@@ -14,6 +14,8 @@ const COMMON_FLAGS: [&str; 6] = [
     "--log-level=error",
     "--color=false",
 ];
+/// Where npm has not run esbuild's install script, a wrapper adds a stack of its own to each error.
+const WRAPPER_STACK: &str = "\nnode:child_process:";
 
 pub struct Bundler {
     esbuild: PathBuf,
@@ -45,11 +47,9 @@ impl Bundler {
         let mut command = Command::new(&self.esbuild);
         command.arg(&self.entry).args(COMMON_FLAGS).args(flags).stdin(Stdio::null());
         let output = command.output().with_context(|| format!("cannot run {}", self.esbuild.display()))?;
-        ensure!(
-            output.status.success(),
-            "esbuild failed:\n{}",
-            String::from_utf8_lossy(&output.stderr).trim()
-        );
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        let complaint = complaint.split(WRAPPER_STACK).next().unwrap_or_default();
+        ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
         Ok(String::from_utf8(output.stdout)?)
     }
 }
