@@ -12,7 +12,7 @@ struct Command {
 #[test]
 fn a_fleet_answers_rightly_through_kills_and_pauses_and_its_shares_add_up() {
     let words = "rehearse --machines 3 --stores 1 --executors 1 --generators 2 --spaces 2 --doc-scale 0.02 \
-        --rate 20,30 --warm-up 0s --duration 5s --fault-gap 4s --memory 128MiB --sample-every 1s --binary";
+        --rate 20,30 --warm-up 0s --duration 5s --fault-gap 2s --memory 128MiB --sample-every 1s --binary";
     let words = words.split_whitespace().chain([env!("CARGO_BIN_EXE_tidewell")]);
     let report = Command::parse_from(words).rehearsal.run().unwrap();
     assert!(report.problems().is_empty(), "{report}");

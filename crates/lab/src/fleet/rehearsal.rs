@@ -4,9 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use humantime::parse_duration;
 use tempfile::TempDir;
@@ -20,7 +20,7 @@ use super::{Report, UnixMs, block_on, millis, now, time_until};
 use crate::local::{Ports, find_binary};
 
 const GROWTH: Duration = Duration::from_secs(300);
-/// For the generators to find their spaces as they left them.
+/// For the generators to find their spaces as they left them. A slow cluster gets more.
 const LEAD: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
@@ -69,7 +69,10 @@ impl Rehearsal {
         };
         let machines: Vec<_> = (0..layout.machines()).map(|index| (machine(index), false.into())).collect();
         thread::scope(|scope| {
-            let keepers: Vec<_> = machines.iter().map(|(it, stop)| scope.spawn(|| it.run(stop))).collect();
+            let keep = |(machine, stop): &(Machine, AtomicBool)| {
+                machine.run(stop).inspect_err(|_| stop.store(true, Ordering::Relaxed))
+            };
+            let keepers: Vec<_> = machines.iter().map(|machine| scope.spawn(move || keep(machine))).collect();
             let played = self.play(&machines, &layout, &out);
             machines.iter().for_each(|(_, stop)| stop.store(true, Ordering::Relaxed));
             join(keepers).and(played)
@@ -89,12 +92,11 @@ impl Rehearsal {
         let generator =
             |index| Generator { layout: layout.clone(), index, of: self.generators, size: self.size };
         let generators: Vec<_> = (0..self.generators).map(generator).collect();
-        block_on(async {
-            Wait { layout: layout.clone(), missing: 0, timeout: GROWTH }.run().await?;
-            try_join_all(generators.iter().map(Generator::prepare)).await
-        })?;
+        block_on(grow(machines, layout))?;
+        let began = Instant::now();
+        block_on(try_join_all(generators.iter().map(Generator::prepare)))?;
 
-        let start = now() + millis(LEAD);
+        let start = now() + millis(LEAD + began.elapsed() / 2);
         let schedule = &self.conduct.schedule;
         let (from, to) = schedule.window(start, schedule.rates.len() - 1);
         let load = |generator| Load { generator, start, conduct: self.conduct.clone(), out: out.into() };
@@ -115,6 +117,19 @@ impl Rehearsal {
     fn faults(&self, machine: &Machine, start: UnixMs) -> Option<Faults> {
         let duration = self.conduct.schedule.duration;
         Some(Faults { dir: machine.dir.clone(), start, duration, gap: self.fault_gap?, seed: None })
+    }
+}
+
+async fn grow(machines: &[(Machine, AtomicBool)], layout: &Layout) -> Result<()> {
+    let wait = Wait { layout: layout.clone(), missing: 0, timeout: GROWTH };
+    let failure = async {
+        while !machines.iter().any(|(_, stop)| stop.load(Ordering::Relaxed)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        grown = wait.run() => grown,
+        () = failure => bail!("a machine did not start"),
     }
 }
 

@@ -27,7 +27,6 @@ struct Answer {
     nodes: Vec<Node>,
     shards: u64,
     under_replicated: u64,
-    #[serde(default)]
     changing: u64,
 }
 

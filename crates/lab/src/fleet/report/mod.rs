@@ -5,6 +5,7 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Formatter};
+use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -102,8 +103,14 @@ impl Report {
         for (index, share) in &self.shares {
             problems.extend(share.problems.iter().map(|problem| format!("generator {index}: {problem}")));
         }
-        problems.extend(self.logbooks.values().flat_map(|notes| crashes(notes)));
+        problems.extend(self.crashes(self.terms.start..));
         problems
+    }
+
+    /// The endings of nodes that nobody killed.
+    fn crashes(&self, times: impl RangeBounds<UnixMs>) -> Vec<String> {
+        let all = self.logbooks.values().flat_map(|notes| crashes(notes));
+        all.filter(|(time, _)| times.contains(time)).map(|(_, text)| text).collect()
     }
 
     /// How many of each thing were held against the promises.
@@ -136,6 +143,7 @@ impl Report {
         for (name, status) in [("at first", self.statuses().first()), ("at last", self.statuses().last())] {
             status.map_or(Ok(()), |(_, status)| row(f, name, status))?;
         }
+        self.crashes(..start).iter().take(PROBLEMS_SHOWN).try_for_each(|crash| row(f, "EARLIER", crash))?;
         let unheard = list((0..machines).filter(|machine| !self.logbooks.contains_key(machine)));
         unheard.map_or(Ok(()), |list| row(f, "no logbook", format_args!("machines {list}")))
     }
@@ -223,14 +231,13 @@ fn sum_of<'a>(parts: impl Iterator<Item = &'a mut Stage>, (from, to): (UnixMs, U
     Stage { timeline: seconds.into_values().collect(), ..sum }
 }
 
-/// The endings of nodes that nobody killed.
-fn crashes(notes: &[(UnixMs, Note)]) -> impl Iterator<Item = String> {
+fn crashes(notes: &[(UnixMs, Note)]) -> impl Iterator<Item = (UnixMs, String)> {
     notes.iter().filter_map(|(ended, note)| {
         let Note::Ended { node, log } = note else { return None };
         let kill = Note::Killed { node: node.clone() };
         let was_killed =
             notes.iter().any(|(time, it)| *it == kill && time.abs_diff(*ended) < KILL_NOTICED_MS);
-        (!was_killed).then(|| format!("{node} ended by itself at {}: {log}", ended / 1_000))
+        (!was_killed).then(|| (*ended, format!("{node} ended by itself at {}: {log}", ended / 1_000)))
     })
 }
 
