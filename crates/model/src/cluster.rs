@@ -64,6 +64,8 @@ pub struct NodeStatus {
     pub up: bool,
     /// It is being emptied, and will then be retired.
     pub draining: bool,
+    /// It is a member of the control group.
+    pub control: bool,
     /// The copies of shards that it holds.
     pub shards: u64,
     /// The shards that it leads.

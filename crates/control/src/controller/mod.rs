@@ -199,6 +199,7 @@ impl Controller {
                 info: info.clone(),
                 up: activity.is_some(),
                 draining,
+                control: self.atlas.control().contains(&info.id()),
                 shards: activity.map_or(0, |activity| activity.copies),
                 leads: activity.and(leads.get(&info.id())).copied().unwrap_or(0),
                 spaces: activity.map_or(0, |activity| activity.spaces),

@@ -23,7 +23,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         return Err(wrong_response());
     };
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
-    let show = |NodeStatus { info, up, draining, shards, leads, spaces }: &NodeStatus| {
+    let show = |NodeStatus { info, up, draining, control, shards, leads, spaces }: &NodeStatus| {
         json!({
             "name": info.name,
             "role": info.role,
@@ -32,6 +32,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
             "url": info.url,
             "up": up,
             "draining": draining,
+            "control": control,
             "shards": shards,
             "leads": leads,
             "spaces": spaces,

@@ -6,6 +6,7 @@
 
 mod api;
 mod homes;
+mod cluster;
 mod pool;
 mod request;
 mod socket;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
 pub use homes::Homes;
+pub use cluster::{ClusterView, NodeView};
 pub use hyper::Method;
 pub use pool::Connector;
 use pool::Pool;

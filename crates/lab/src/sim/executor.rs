@@ -25,6 +25,7 @@ pub struct SimExecutor {
     port: Arc<Port>,
     threads: Vec<Thread>,
     watchdog: Watchdog,
+    draining: bool,
 }
 
 impl SimExecutor {
@@ -45,6 +46,7 @@ impl SimExecutor {
             port: port.clone(),
             threads: (0..knobs.lanes).map(thread).collect(),
             watchdog: Watchdog::default(),
+            draining: false,
         }
     }
 
@@ -63,7 +65,7 @@ impl Duty for SimExecutor {
         match input {
             Input::Message(from, Message::Probe) => {
                 let vitals: Vec<_> = self.threads.iter().map(|thread| thread.vitals).collect();
-                let stopping = self.port.conditions().stopping;
+                let stopping = self.draining;
                 let beat = self.watchdog.beat(self.port.now().mono, self.port.boot, &vitals, stopping);
                 self.port.send(from, Message::Beat(beat));
             }
@@ -92,10 +94,11 @@ impl Duty for SimExecutor {
 
     fn activity(&self) -> Activity {
         let spaces = self.threads.iter().map(|thread| thread.lane.core.stats().spaces).sum();
-        Activity { spaces, ..Activity::default() }
+        Activity { spaces, stopping: self.draining, ..Activity::default() }
     }
 
     fn hand_over(&mut self) -> bool {
+        self.draining = true;
         self.activity().spaces == 0
     }
 }

@@ -3,6 +3,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tidewell_control::Policy;
 use tidewell_model::Millis;
 
 use super::faults::Kind;
@@ -50,6 +51,8 @@ pub struct Knobs {
     pub paused_runs: usize,
     pub preempt_percent: u32,
     pub steps_per_round: usize,
+
+    pub placement: Policy,
 }
 
 impl Knobs {
@@ -84,6 +87,40 @@ impl Knobs {
             paused_runs: one_of(rng, [1, 3, 32]),
             preempt_percent: one_of(rng, [0, 0, 5, 30]),
             steps_per_round: one_of(rng, [1, 4, 64]),
+            placement: Policy {
+                replace_after: one_of(rng, [1_500, 4_000, 12_000]),
+                outage_grace: 5_000,
+                rest: one_of(rng, [0, 2_000]),
+                split_bytes: one_of(rng, [4 << 10, 64 << 10, 4 << 30]),
+                split_load: one_of(rng, [2, 1_000]),
+            },
+        }
+    }
+
+    /// The defaults of real nodes, on a fast network.
+    pub fn of_a_fleet(rng: &mut impl Rng) -> Self {
+        let replica = tidewell_replica::Config::new(tidewell_model::NodeId(0), 0, 0);
+        let executor = tidewell_executor::Config::new(0, 0);
+        Self {
+            stores: 3,
+            faults: Vec::new(),
+            max_link_delay: 2,
+            max_sync_delay: 10,
+            max_read_delay: 2,
+            max_drift_percent: 0,
+            flush_bytes: replica.flush_bytes,
+            chunk_bytes: replica.chunk_bytes,
+            pending_bytes: replica.pending_bytes,
+            snapshot_bytes_per_s: replica.snapshot_bytes_per_s,
+            quiet_after: replica.quiet_ms,
+            demote_after: replica.demote_ms,
+            shard_cache_bytes: 64 * MIB,
+            lanes: 1,
+            executor_memory: executor.memory_budget,
+            loads_in_flight: executor.loads_in_flight,
+            idle_after: executor.idle_after,
+            placement: Policy::default(),
+            ..Self::draw(rng)
         }
     }
 

@@ -10,7 +10,7 @@ use anyhow::Context;
 use futures_util::task::AtomicWaker;
 use parking_lot::{Mutex, MutexGuard};
 use tidewell_model::cluster::{NodeInfo, Role};
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, Name, NodeId};
 use tidewell_node::cores::store_work::StoreReadings;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -30,6 +30,8 @@ pub struct Conditions {
     pub paused: bool,
     /// The process has been asked to stop.
     pub stopping: bool,
+    /// It has left the cluster for good.
+    pub retired: bool,
     /// One handler thread stands still.
     pub thread_stalled: bool,
     pub clock_error_ms: i64,
@@ -69,26 +71,26 @@ pub struct Machine {
 impl Machine {
     /// The world's stores, all of them seeds, and then its executors.
     pub fn all(world: &Arc<World>) -> Vec<Self> {
-        let info = |role, label: &str, number: usize| NodeInfo {
-            name: format!("{label}-{number}").parse().expect("it is a valid name"),
-            role,
-            machine: format!("machine-{number}").into(),
-            zone: None,
-            address: "".into(),
-            url: "".into(),
+        let stores = (1..=world.knobs.stores).map(|number| (Role::Store, number));
+        let executors = (1..=world.knobs.executors).map(|number| (Role::Executor, number));
+        stores.chain(executors).map(|(role, number)| Self::new(world, role, number, number)).collect()
+    }
+
+    /// `host` numbers the physical machine that it claims to be on.
+    pub fn new(world: &Arc<World>, role: Role, number: usize, host: usize) -> Self {
+        let name = |role, number: usize| -> Name {
+            let label = if role == Role::Store { "store" } else { "executor" };
+            format!("{label}-{number}").parse().expect("it is a valid name")
         };
-        let stores = (1..=world.knobs.stores).map(|number| info(Role::Store, "store", number));
-        let executors = (1..=world.knobs.executors).map(|number| info(Role::Executor, "executor", number));
-        let seeds: Vec<_> = stores.clone().map(|store| store.id()).collect();
-        let machine = |info| Self {
-            info,
+        let (machine, address, url) = (format!("machine-{host}").into(), "".into(), "".into());
+        Self {
+            info: NodeInfo { name: name(role, number), role, machine, zone: None, address, url },
             hardware: Arc::default(),
             disk: Disk::default(),
             world: world.clone(),
-            seeds: seeds.clone(),
+            seeds: (1..=world.knobs.stores).map(|seed| NodeId::of(&name(Role::Store, seed))).collect(),
             process: None,
-        };
-        stores.chain(executors).map(machine).collect()
+        }
     }
 
     pub fn is_store(&self) -> bool {
@@ -114,7 +116,7 @@ impl Machine {
     }
 
     pub fn start(&mut self) {
-        if self.process.is_some() {
+        if self.process.is_some() || self.conditions().retired {
             return;
         }
         let ((inbox, inputs), (listener, streams)) = (unbounded_channel(), unbounded_channel());

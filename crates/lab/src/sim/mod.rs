@@ -8,6 +8,7 @@ mod batch;
 mod copies;
 mod executor;
 mod faults;
+mod fleet;
 mod knobs;
 mod machine;
 mod process;
@@ -28,6 +29,7 @@ use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
+pub use self::fleet::run_fleet;
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed};
 
@@ -45,6 +47,9 @@ pub struct Args {
     /// A seed that runs for longer than this is reported as hung, and the others go on
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Runs one seed on a fleet of this many machines, each with two stores and two executors
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..), conflicts_with_all = ["seeds", "sum"])]
+    machines: Option<u16>,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -76,6 +81,11 @@ fn simulate(args: &Args) -> Result<Summary> {
         .without_time()
         .with_env_filter(EnvFilter::try_new(&args.log)?)
         .init();
+    if let Some(machines) = args.machines {
+        let mut summary = Summary::of_this_program();
+        summary.add(args.seed, run_fleet(args.seed, machines.into()));
+        return Ok(summary);
+    }
     let end = args.seed.checked_add(args.seeds.into()).context("the last seed is too large")?;
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }

@@ -16,6 +16,7 @@ use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name
 use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use super::executor::SimExecutor;
@@ -29,6 +30,8 @@ pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
 /// How long a process that has been asked to stop tries to hand its work over.
 const HANDOVER: Millis = 1_500;
+
+type Asker = oneshot::Sender<Result<Answer, ApiError>>;
 
 pub fn token_key() -> TokenKey {
     TokenKey::from_cluster_secret(b"the secret of a simulated cluster")
@@ -55,6 +58,7 @@ pub struct Port {
     /// The speed of the monotonic clock.
     pace_percent: u64,
     names: Mutex<HashMap<NodeId, Name>>,
+    questions: Mutex<Vec<(Question, Asker)>>,
 }
 
 impl Port {
@@ -87,10 +91,11 @@ impl Backend for Port {
         self.names.lock().get(&node).cloned()
     }
 
-    fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
-        Box::pin(async {
-            Err(ApiError::new(ErrorCode::Unavailable, "the simulator looks at the nodes directly"))
-        })
+    fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
+        let (asker, answer) = oneshot::channel();
+        self.questions.lock().push((question, asker));
+        let unanswered = |_| ApiError::new(ErrorCode::Unavailable, "a later question took its place");
+        Box::pin(async move { answer.await.map_err(unanswered)? })
     }
 
     fn readiness(&self) -> Result<(), String> {
@@ -111,7 +116,9 @@ pub struct Process {
     port: Arc<Port>,
     gateway: Arc<Gateway>,
     member: Member,
-    saved_map: Option<Arc<Mutex<Atlas>>>,
+    saved_map: Option<Arc<Mutex<Vec<u8>>>>,
+    /// The last question to the controller, by its number.
+    asked: Option<(u64, Asker)>,
     duty: Box<dyn Duty>,
 }
 
@@ -127,8 +134,16 @@ impl Process {
         let drift = world.knobs.max_drift_percent;
         let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
-        let port =
-            Arc::new(Port { world, hardware, me, boot, started, pace_percent, names: Mutex::default() });
+        let port = Arc::new(Port {
+            world,
+            hardware,
+            me,
+            boot,
+            started,
+            pace_percent,
+            names: Mutex::default(),
+            questions: Mutex::default(),
+        });
         let config = tidewell_gateway::Config {
             boot,
             token_key: token_key(),
@@ -136,13 +151,14 @@ impl Process {
             allowed_origins: Vec::new(),
         };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
-        let mut member = Member::new(info.clone(), seeds.len(), disk.map.lock().clone(), boot);
+        let saved = Atlas::from_bytes(&disk.map.lock()).unwrap_or_default();
+        let mut member = Member::new(info.clone(), seeds.len(), saved, boot);
         seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
         let (saved_map, duty): (_, Box<dyn Duty>) = match info.role {
             Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
             Role::Executor => (None, Box::new(SimExecutor::new(&port))),
         };
-        Self { name: info.name.clone(), port, gateway, member, saved_map, duty }
+        Self { name: info.name.clone(), port, gateway, member, saved_map, asked: None, duty }
     }
 
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
@@ -158,8 +174,12 @@ impl Process {
         loop {
             let span = tracing::info_span!("node", id = %self.name, at = world.elapsed()).entered();
             batch.drain(..).for_each(|input| self.take_in(input));
+            self.pass_on_questions();
             self.member.tick(self.port.now().mono, || self.duty.activity());
             self.member.take_actions().into_iter().for_each(|action| self.act(action));
+            if self.port.conditions().retired {
+                return tracing::info!("retired");
+            }
             if self.port.conditions().stopping
                 && (self.duty.hand_over()
                     || world.elapsed() >= *stop_at.get_or_insert(world.elapsed() + HANDOVER))
@@ -174,6 +194,14 @@ impl Process {
             if self.port.conditions().paused {
                 tokio::task::yield_now().await;
             }
+        }
+    }
+
+    fn pass_on_questions(&mut self) {
+        for (question, asker) in self.port.questions.lock().drain(..) {
+            let number = self.port.world.rng().random();
+            self.member.ask(number, question);
+            self.asked = Some((number, asker));
         }
     }
 
@@ -212,7 +240,7 @@ impl Process {
             MemberAction::Send(to, message) => self.port.send(to, message),
             MemberAction::Save => {
                 if let Some(saved) = &self.saved_map {
-                    *saved.lock() = self.member.atlas().clone();
+                    *saved.lock() = self.member.atlas().to_bytes();
                 }
             }
             MemberAction::Map(change) => {
@@ -220,10 +248,14 @@ impl Process {
                 self.duty.on_map(&change);
                 self.port.names.lock().extend(change.nodes.into_iter().map(|info| (info.id(), info.name)));
             }
-            MemberAction::Meet(_)
-            | MemberAction::Answer { .. }
-            | MemberAction::Drain
-            | MemberAction::Retired => {}
+            MemberAction::Answer { number, answer } => {
+                if let Some((_, asker)) = self.asked.take_if(|(asked, _)| *asked == number) {
+                    let _ = asker.send(answer);
+                }
+            }
+            MemberAction::Meet(_) => {}
+            MemberAction::Drain => _ = self.duty.hand_over(),
+            MemberAction::Retired => self.port.hardware.conditions.lock().retired = true,
             MemberAction::Stop(reason) => panic!("a node was told to stop: {reason}"),
         }
     }

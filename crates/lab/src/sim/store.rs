@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewell_control::{Activity, Atlas};
+use tidewell_control::Activity;
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::message::ReadJob;
@@ -31,7 +31,7 @@ pub const RETENTION: Millis = 24 * 3_600_000;
 pub struct Disk {
     pub log: MemoryLog,
     pub engine: MemoryEngine,
-    pub map: Arc<Mutex<Atlas>>,
+    pub map: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Disk {
@@ -98,7 +98,7 @@ impl SimStore {
                 cache_bytes: knobs.shard_cache_bytes,
                 wave_bytes: knobs.wave_bytes,
             },
-            placement: tidewell_control::Policy::default(),
+            placement: knobs.placement,
         };
         let host = StoreHost::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), port.now());
         let host = host.expect("the simulated disk opens");
@@ -216,7 +216,7 @@ impl Duty for SimStore {
     }
 
     fn hand_over(&mut self) -> bool {
-        self.host.replicas().hand_over_all();
+        self.host.begin_stopping();
         self.activity().led.is_empty()
     }
 

@@ -41,13 +41,30 @@ pub struct Passed {
     pub marks: BTreeSet<&'static Mark>,
 }
 
+impl Passed {
+    pub(super) fn of(world: &World, counts: BTreeMap<String, u64>) -> Self {
+        let (simulated, network) = (world.elapsed(), world.network());
+        Self { simulated, fingerprint: network.fingerprint, counts, marks: network.marks.clone() }
+    }
+}
+
 pub fn run_seed(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed))
+}
+
+/// A client with the admin token.
+pub(super) fn connect<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Result<Client> {
+    let token = token_key().sign(&Claims::admin(EPOCH_MS / 1_000 + TOKEN_LIFE_S));
+    Client::through(machines.into_iter().map(Machine::connector).collect(), &token)
+}
+
+pub(super) fn run_alone(simulation: impl Future<Output = Result<Passed>>) -> Result<Passed> {
     // With its clock paused, the runtime jumps to the next timer whenever every task waits.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
     collect_panics();
     mark::take_trail();
     let run = async {
-        let mut run = pin!(simulate(seed));
+        let mut run = pin!(simulation);
         while PANICS.with_borrow(|panics| panics.iter().all(Vec::is_empty)) {
             if let Ok(outcome) = timeout(Duration::from_millis(100), &mut run).await {
                 return Some(outcome);
@@ -84,8 +101,7 @@ async fn simulate(seed: u64) -> Result<Passed> {
     tokio::task::spawn_local(world.clone().carry_packets());
     let mut machines = Machine::all(&world);
     machines.iter_mut().for_each(Machine::start);
-    let token = token_key().sign(&Claims::admin(EPOCH_MS / 1_000 + TOKEN_LIFE_S));
-    let client = Client::through(machines.iter().map(Machine::connector).collect(), &token)?;
+    let client = connect(&machines)?;
 
     let mut injector = Injector::new(&world, machines);
     injector.play(world.knobs.faults_at_founding).await?;
@@ -107,6 +123,5 @@ async fn simulate(seed: u64) -> Result<Passed> {
     injector.demand_expiry().await?;
     let mut counts = injector.done;
     counts.extend(checked.into_iter().map(|(what, count)| (what.to_owned(), count)));
-    let (simulated, network) = (world.elapsed(), world.network());
-    Ok(Passed { simulated, fingerprint: network.fingerprint, counts, marks: network.marks.clone() })
+    Ok(Passed::of(&world, counts))
 }

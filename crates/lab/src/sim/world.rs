@@ -54,6 +54,8 @@ pub struct Network {
     /// A hash of all that was sent, and when. Equal seeds must give equal ones.
     pub fingerprint: u64,
     pub audit: Audit,
+    /// What each node has sent of reports, orders and the map.
+    pub membership_bytes: BTreeMap<NodeId, u64>,
     pub marks: BTreeSet<&'static Mark>,
     pub trap: Option<Trap>,
     /// Nodes that stand still in a trap, until the injector strikes.
@@ -70,8 +72,12 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
+        Self::with_knobs(seed, Knobs::draw)
+    }
+
+    pub fn with_knobs(seed: u64, knobs: impl FnOnce(&mut ChaCha8Rng) -> Knobs) -> Arc<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let knobs = Knobs::draw(&mut rng);
+        let knobs = knobs(&mut rng);
         Arc::new(Self {
             knobs,
             started: Instant::now(),
@@ -122,6 +128,9 @@ impl World {
         let mut bytes = Vec::new();
         wire::encode(&message, &mut bytes);
         network.fingerprint = xxh3_64_with_seed(&bytes, network.fingerprint ^ now);
+        if matches!(message, Message::Cluster(_)) {
+            *network.membership_bytes.entry(from).or_default() += bytes.len() as u64;
+        }
         let weather = network.weather;
         // The real transport doubles nothing, and a request without a key relies on that.
         let may_double = !matches!(&message, Message::Call { request, .. } if !request.is_repeatable());

@@ -85,7 +85,7 @@ impl Injector {
     }
 
     fn stores(&self) -> impl Iterator<Item = &Machine> {
-        self.machines.iter().filter(|machine| machine.is_store())
+        self.machines.iter().filter(|machine| machine.is_store() && !machine.conditions().retired)
     }
 
     fn is_whole(&self) -> bool {

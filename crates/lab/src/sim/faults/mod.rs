@@ -4,6 +4,7 @@
 mod disks;
 mod healing;
 mod links;
+mod placement;
 mod work;
 
 use std::collections::BTreeMap;
@@ -47,6 +48,10 @@ pub enum Kind {
     Evict,
     DisturbLoads,
     Burst,
+    Join,
+    Retire,
+    LoseStore,
+    StopControlGroup,
 }
 
 impl Kind {
@@ -70,6 +75,10 @@ impl Kind {
         (Self::Evict, 2),
         (Self::DisturbLoads, 1),
         (Self::Burst, 1),
+        (Self::Join, 3),
+        (Self::Retire, 3),
+        (Self::LoseStore, 2),
+        (Self::StopControlGroup, 1),
     ];
 }
 
@@ -161,6 +170,10 @@ impl Injector {
             Kind::Evict => self.evict(),
             Kind::DisturbLoads => self.disturb_loads().await?,
             Kind::Burst => self.burst(),
+            Kind::Join => self.join(),
+            Kind::Retire => self.retire(),
+            Kind::LoseStore => self.lose_store(store).await,
+            Kind::StopControlGroup => self.stop_control_group().await,
         }
         Ok(())
     }
