@@ -42,6 +42,11 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// The folder, if the cluster is a local one.
+    pub fn local_dir(&self) -> Option<&std::path::Path> {
+        self.url.iter().all(|url| url.trim().is_empty()).then_some(&self.dir)
+    }
+
     pub fn open(&self) -> Result<Client> {
         let token = self.token.as_deref().map(str::trim).filter(|token| !token.is_empty());
         let urls = self.url.iter().map(|url| url.trim().trim_end_matches('/').to_owned());
@@ -81,11 +86,20 @@ pub struct Request {
     key: Option<String>,
     if_match: Option<u64>,
     is_endless: bool,
+    is_repeatable: bool,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Vec::new(), key: None, if_match: None, is_endless: false }
+        Self {
+            method,
+            path: path.into(),
+            body: Vec::new(),
+            key: None,
+            if_match: None,
+            is_endless: false,
+            is_repeatable: false,
+        }
     }
 
     pub fn body(self, body: impl Into<Vec<u8>>) -> Self {
@@ -106,8 +120,13 @@ impl Request {
         Self { is_endless: true, ..self }
     }
 
+    /// Sending it again does no harm.
+    pub fn repeatable(self) -> Self {
+        Self { is_repeatable: true, ..self }
+    }
+
     fn may_repeat(&self) -> bool {
-        self.method == Method::GET || self.key.is_some()
+        self.method == Method::GET || self.key.is_some() || self.is_repeatable
     }
 }
 
@@ -235,6 +254,10 @@ impl Client {
                 return Err(failure.unwrap_or_else(|| anyhow!("nothing listens at {url}")).context(NoAnswer));
             }
         }
+    }
+
+    pub fn fall_back_on(&mut self, urls: impl IntoIterator<Item = String>) {
+        self.urls.extend(urls);
     }
 
     pub fn try_another_node(&self) {

@@ -16,7 +16,7 @@ use anyhow::Result;
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{deploy, docs, failures, logs, post, programs, status, token, transfer, watch};
+use crate::commands::{deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch};
 use crate::project::Project;
 
 #[global_allocator]
@@ -63,7 +63,7 @@ enum Command {
     Status(status::Status),
     /// Sign a token
     Token(token::Token),
-    /// Run a cluster on this machine
+    /// Run a cluster on this machine, or change a cluster's members
     #[command(subcommand)]
     Cluster(Cluster),
     /// Run one node of a real cluster
@@ -74,6 +74,12 @@ enum Command {
 enum Cluster {
     /// Start the nodes as separate processes on loopback, and stay until Ctrl-C
     Up(local::Up),
+    /// Start one more node of a running local cluster, in the background
+    Add(local::Add),
+    /// Move a node's work to the others, and retire it for good
+    Remove(members::Remove),
+    /// Bring back groups that have lost most of their copies. This may lose acknowledged writes
+    Recover(members::Recover),
 }
 
 fn main() -> ExitCode {
@@ -131,6 +137,9 @@ fn run(command: Command) -> Result<()> {
         Command::Status(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Cluster(Cluster::Up(command)) => command.run(),
+        Command::Cluster(Cluster::Add(command)) => command.run(),
+        Command::Cluster(Cluster::Remove(command)) => command.run(),
+        Command::Cluster(Cluster::Recover(command)) => command.run(),
         Command::Node(options) => run_node(options),
     }
 }

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 
-use crate::protocol::{Order, ShardReport, ToForeman, divides};
+use crate::protocol::{Order, ShardReport, ToForeman, ToMember, divides};
+use crate::salvage::Holding;
 
 /// The controller repeats an order with each answer for as long as it stands.
 const ORDER_LIFETIME: Millis = 10_000;
@@ -26,15 +27,33 @@ pub enum Step {
     Transfer(NodeId, Box<Message>),
 }
 
+/// What the recovery from a lost majority asks of a store.
+#[derive(Debug)]
+pub enum Errand {
+    Reply(Box<Message>),
+    TakeOver { group: ShardId, survivors: Vec<NodeId> },
+}
+
 #[derive(Debug, Default)]
 pub struct Foreman {
     orders: BTreeMap<ShardId, (Order, Millis)>,
 }
 
 impl Foreman {
-    pub fn receive(&mut self, now: Millis, bytes: &[u8]) {
-        if let Ok(ToForeman::Order(group, order)) = postcard::from_bytes(bytes) {
-            self.orders.insert(group, (order, now + ORDER_LIFETIME));
+    /// `holdings` lists this store's copies.
+    pub fn receive(
+        &mut self,
+        now: Millis,
+        bytes: &[u8],
+        holdings: impl FnOnce() -> Vec<Holding>,
+    ) -> Option<Errand> {
+        match postcard::from_bytes(bytes).ok()? {
+            ToForeman::Order(group, order) => {
+                self.orders.insert(group, (order, now + ORDER_LIFETIME));
+                None
+            }
+            ToForeman::Survey => Some(Errand::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
+            ToForeman::TakeOver { group, survivors } => Some(Errand::TakeOver { group, survivors }),
         }
     }
 

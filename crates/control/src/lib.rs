@@ -13,13 +13,15 @@ mod member;
 mod pace;
 mod planner;
 mod protocol;
+mod salvage;
 
 pub use atlas::{Atlas, AtlasError};
 pub use controller::{Controller, redirect};
-pub use foreman::{Foreman, Step};
+pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};
 pub use planner::Policy;
 pub use protocol::{Activity, ShardReport};
+pub use salvage::Holding;
 
 /// How many copies a shard has.
 const COPIES: usize = 3;

@@ -12,12 +12,13 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
-use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId};
+use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, ShardId};
 
 use crate::atlas::{Atlas, Delta};
 use crate::genesis;
 use crate::pace::{SMALL_CLUSTER, report_interval};
-use crate::protocol::{Activity, ShardReport, ToController, ToMember};
+use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
+use crate::salvage::Salvage;
 
 const FETCH_INTERVAL: Millis = 500;
 /// After this many fetches without an answer, the controller is asked for the changes.
@@ -78,6 +79,7 @@ pub struct Member {
     fetch_at: Millis,
     saved_version: u64,
     save_at: Millis,
+    salvage: Option<Salvage>,
     actions: Vec<MemberAction>,
 }
 
@@ -100,6 +102,7 @@ impl Member {
             unanswered_fetches: 0,
             fetch_at: 0,
             save_at: 0,
+            salvage: None,
             actions: Vec::new(),
         };
         if member.has_map() {
@@ -138,14 +141,40 @@ impl Member {
     }
 
     /// The question or its answer may be lost: ask again.
-    pub fn ask(&mut self, number: u64, question: Question) {
-        if let Some(controller) = self.controller {
+    pub fn ask(&mut self, now: Millis, number: u64, question: Question) {
+        if let Question::Recover { lost, accepts_loss } = &question {
+            self.survey(Salvage::new(now, number, lost, *accepts_loss), lost);
+        } else if let Some(controller) = self.controller {
             self.send(controller, ToController::Ask { number, question });
         }
     }
 
+    /// A question that is asked again joins the survey under way, and repeats its requests.
+    fn survey(&mut self, new: Salvage, lost: &[Name]) {
+        let number = new.number;
+        if let Some(name) = lost.iter().find(|name| self.atlas.node(NodeId::of(name)).is_none()) {
+            let error = ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
+            return self.actions.push(MemberAction::Answer { number, answer: Err(error) });
+        }
+        let mut salvage = self.salvage.take().filter(|old| old.is_same(&new)).unwrap_or(new);
+        salvage.number = number;
+        let requests =
+            salvage.unheard(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
+        self.actions.extend(requests);
+        self.salvage = self.has_map().then_some(salvage);
+    }
+
+    fn conclude_salvage(&mut self, now: Millis) {
+        let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
+        let (number, mut orders) = (salvage.number, Vec::new());
+        let answer = salvage.conclude(&self.atlas, &mut orders);
+        orders.into_iter().for_each(|(to, order)| self.send(to, order));
+        self.actions.push(MemberAction::Answer { number, answer });
+    }
+
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {
         self.save_if_due(now);
+        self.conclude_salvage(now);
         if let Some(relay) = self.relay.filter(|_| now >= self.fetch_at) {
             self.fetch(now, relay);
         }
@@ -200,6 +229,7 @@ impl Member {
                 }
             }
             ToMember::AskInstead(_) => {}
+            ToMember::Holdings(holdings) => self.salvage.as_mut().map_or((), |it| it.hear(from, holdings)),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),
         }
     }

@@ -6,6 +6,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
+use crate::salvage::Holding;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
@@ -30,6 +31,7 @@ pub(crate) enum ToMember {
     Denied(String),
     /// The receiver asked a node that does not lead the control group.
     AskInstead(Option<NodeId>),
+    Holdings(Vec<Holding>),
     Answer {
         number: u64,
         answer: Result<Answer, ApiError>,
@@ -45,6 +47,12 @@ pub(crate) enum ToController {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToForeman {
     Order(ShardId, Order),
+    /// Asks for the store's `Holdings`.
+    Survey,
+    TakeOver {
+        group: ShardId,
+        survivors: Vec<NodeId>,
+    },
 }
 
 /// A state for a group to reach. It may be given any number of times, to any leader of the group.

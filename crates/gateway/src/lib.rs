@@ -16,6 +16,8 @@ mod metrics;
 mod socket;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures_util::future::join3;
 use futures_util::{FutureExt, Stream, StreamExt};
@@ -27,6 +29,7 @@ use tidewell_model::watch::Push;
 use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
@@ -53,6 +56,8 @@ pub struct Gateway {
     metrics: metrics::Metrics,
     origins: http::Origins,
     watches: Arc<live::Watches>,
+    closing: Notify,
+    is_closing: AtomicBool,
 }
 
 impl Gateway {
@@ -68,6 +73,8 @@ impl Gateway {
             metrics: metrics::Metrics::new(registry, watches.clone()),
             origins: http::Origins(config.allowed_origins),
             watches,
+            closing: Notify::new(),
+            is_closing: false.into(),
             backend,
         })
     }
@@ -82,6 +89,16 @@ impl Gateway {
         let conversations =
             streams.for_each_concurrent(None, |stream| http::converse(&self, stream).map(drop));
         join3(self.calls.keep_time(), live::keep_up(&self), conversations).await;
+    }
+
+    /// Takes no more connections, and closes each of the others with its next answer, so that no client
+    /// has a request cut off. Returns once none is left.
+    pub async fn close(&self) {
+        self.is_closing.store(true, Ordering::Relaxed);
+        self.closing.notify_one();
+        while self.metrics.connections.get() > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     }
 
     /// Like the three below, it may be called on any thread, also from within [`Backend::send`].

@@ -80,6 +80,11 @@ pub enum Question {
     Status,
     /// Drains the node, and then takes it off the map.
     Retire(Name),
+    /// Finds the groups that cannot go on without the lost stores, and may have survivors take them over.
+    Recover {
+        lost: Vec<Name>,
+        accepts_loss: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +92,17 @@ pub enum Answer {
     Status(ClusterStatus),
     Draining,
     Retired,
+    Stranded(Vec<Stranded>),
+}
+
+/// A group that has no leader and lacks some of its copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stranded {
+    pub group: ShardId,
+    /// The running stores with a usable copy.
+    pub survivors: Vec<Name>,
+    /// Members that neither answer nor were named as lost. While there are any, nothing is done.
+    pub silent: Vec<Name>,
 }
 
 /// Membership and placement, in the control crate's own encoding.

@@ -16,7 +16,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use tidewell_control::{Atlas, Member, MemberAction};
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
-use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Name, NodeId, Text};
+use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Millis, Name, NodeId, Text};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::Clock;
@@ -191,7 +191,7 @@ impl MembershipTask {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
                 Some(Input::SeedFound(index, node)) => self.member.seed_found(index, node),
                 Some(Input::Contact(node)) => self.member.contacted_by(now, node),
-                Some(Input::Ask(question, asker)) => self.ask(question, asker),
+                Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| !asker.is_closed()),
             }
             self.member.tick(now, || switchboard.parts().duty.activity());
@@ -199,10 +199,10 @@ impl MembershipTask {
         }
     }
 
-    fn ask(&mut self, question: Question, asker: Asker) {
+    fn ask(&mut self, now: Millis, question: Question, asker: Asker) {
         self.next_question += 1;
         self.questions.insert(self.next_question, asker);
-        self.member.ask(self.next_question, question);
+        self.member.ask(now, self.next_question, question);
     }
 
     async fn act(

@@ -27,6 +27,8 @@ use crate::{Options, store};
 
 /// How long a node that was told to stop waits for its leaderships and leases to move.
 const HANDOVER: Duration = Duration::from_millis(1_500);
+/// How long it then goes on answering the clients that are still connected.
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const HTTP_BACKLOG: u32 = 8_192;
 const MAP_FILE: &str = "map";
 
@@ -99,18 +101,19 @@ impl Node {
         });
 
         membership.find_seeds(switchboard, &self.info, &options.seeds).await;
-        let serving = tokio::spawn(gateway.serve(listener));
+        let serving = tokio::spawn(gateway.clone().serve(listener));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {
             Some(failure) = failures.recv() => return Err(failure),
-            ended = membership_task => return ended?,
+            ended = membership_task => ended??,
             ended = serving => return Ok(ended?),
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
         // Nothing needs saving: stopping is as safe as a crash, and handing over only spares clients a wait.
         let _ = tokio::time::timeout(HANDOVER, hand_over(&switchboard.parts().duty)).await;
+        let _ = tokio::time::timeout(LAST_ANSWERS, gateway.close()).await;
         Ok(())
     }
 

@@ -102,6 +102,8 @@ pub struct GroupStatus {
     /// Unknown to a copy that has no state yet.
     pub route: Option<Route>,
     pub applied_index: u64,
+    /// It has all of the group's rows as of that index.
+    pub has_state: bool,
     /// A read has failed, and the copy waits to be replaced.
     pub damaged: bool,
     pub size_bytes: u64,

@@ -313,6 +313,7 @@ impl<E: Engine, T> Replicas<E, T> {
             role: group.role(self.context.me()),
             route: group.route(),
             applied_index: group.record().applied.index,
+            has_state: group.record().has_state(),
             damaged: group.record().contents == Contents::Damaged,
             size_bytes: group
                 .claim()

@@ -30,9 +30,9 @@ const MAX_WAIT_COST: Millis = 2_000;
 const REMOTE_COST: u32 = 100;
 const GRANT_COST: u32 = 5;
 const DOUBT_COST: u32 = 100_000;
-/// A holder this busy hands leases to an executor that is less busy by the margin.
-const SHEDDING_BUSY: u32 = 850;
-const SHEDDING_MARGIN: u32 = 300;
+/// A holder this busy hands leases to an executor that costs at most two thirds as much. Below it, a
+/// warm cache is worth more than an even spread.
+const SHEDDING_BUSY: u32 = 300;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -196,8 +196,7 @@ impl Executors {
 
     fn is_crowded(&self, node: NodeId, beat: Beat, now: Millis) -> bool {
         let busy = u32::from(beat.busy_permille);
-        busy >= SHEDDING_BUSY
-            && self.cheapest(now, Some(node)).is_some_and(|(_, cost)| cost + SHEDDING_MARGIN <= busy)
+        busy >= SHEDDING_BUSY && self.cheapest(now, Some(node)).is_some_and(|(_, cost)| 3 * cost <= 2 * busy)
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

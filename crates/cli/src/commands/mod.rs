@@ -4,6 +4,7 @@ pub mod deploy;
 pub mod docs;
 pub mod failures;
 pub mod logs;
+pub mod members;
 pub mod post;
 pub mod programs;
 pub mod status;

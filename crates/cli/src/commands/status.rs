@@ -23,6 +23,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     shards: u64,
     pub under_replicated: u64,
+    changing: u64,
 }
 
 #[derive(Deserialize)]
@@ -30,8 +31,11 @@ pub struct Node {
     pub name: String,
     role: String,
     machine: String,
+    pub url: String,
     pub up: bool,
+    draining: bool,
     shards: u64,
+    leads: u64,
     spaces: u64,
 }
 
@@ -61,14 +65,15 @@ impl Status {
 }
 
 fn print_cluster(cluster: Cluster) -> Result<()> {
-    let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "SPACES"].map(String::from);
-    let row = |Node { name, role, machine, up, shards, spaces }| {
-        [name, role, machine, if up { "up" } else { "down" }.into(), shards.to_string(), spaces.to_string()]
+    let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES"].map(String::from);
+    let row = |Node { name, role, machine, up, draining, shards, leads, spaces, .. }| {
+        let state = format!("{}{}", if up { "up" } else { "down" }, if draining { ", draining" } else { "" });
+        [name, role, machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
     };
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
     output::line(format!(
-        "\n{} shards, {} without three current copies",
-        cluster.shards, cluster.under_replicated
+        "\n{} shards, {} without three current copies, {} being split or moved",
+        cluster.shards, cluster.under_replicated, cluster.changing
     ))
 }
 

@@ -13,8 +13,11 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidewell_model::cluster::Role;
 
+use super::layout::Layout;
+
 const CLUSTER_FILE: &str = "cluster.json";
 const LAYOUT_FILE: &str = "layout.json";
+const MEMBERS_LOCK: &str = "members.lock";
 const SECRET_FILE: &str = "secret";
 
 /// `cluster.json`: how to reach the nodes, and how to start one again.
@@ -40,12 +43,19 @@ pub struct Node {
     pub command: Vec<String>,
 }
 
-/// What the next `cluster up` repeats unless it is told otherwise.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Layout {
-    pub stores: u16,
-    pub executors: u16,
-    pub port: u16,
+impl Node {
+    pub fn process(&self) -> Option<Pid> {
+        Pid::from_raw(self.pid.cast_signed())
+    }
+
+    /// Its port must answer too, since its process id may have passed to another program.
+    pub fn is_running(&self) -> bool {
+        self.process().is_some_and(|pid| test_kill_process(pid).is_ok()) && self.answers()
+    }
+
+    pub fn answers(&self) -> bool {
+        TcpStream::connect(self.url.trim_start_matches("http://")).is_ok()
+    }
 }
 
 /// Its paths are absolute.
@@ -86,15 +96,20 @@ impl Folder {
         }
     }
 
+    /// Waits until no other command is adding or removing a node.
+    pub fn lock_members(&self) -> Result<File> {
+        let lock = || File::create(self.0.join(MEMBERS_LOCK)).and_then(|file| file.lock().map(|()| file));
+        lock().with_context(|| format!("cannot lock {MEMBERS_LOCK} in {}", self.0.display()))
+    }
+
+    pub fn running_nodes(&self) -> Vec<Node> {
+        let file = self.read::<ClusterFile>(CLUSTER_FILE).ok().flatten();
+        file.into_iter().flat_map(|file| file.nodes).filter(Node::is_running).collect()
+    }
+
     /// Nodes outlive a launcher that was killed.
     pub fn check_no_nodes_run(&self) -> Result<()> {
-        let nodes = self.read::<ClusterFile>(CLUSTER_FILE).ok().flatten().map(|file| file.nodes);
-        let is_running = |node: &&Node| {
-            Pid::from_raw(node.pid.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
-                && TcpStream::connect(node.url.trim_start_matches("http://")).is_ok()
-        };
-        let pids: Vec<_> =
-            nodes.iter().flatten().filter(is_running).map(|node| node.pid.to_string()).collect();
+        let pids: Vec<_> = self.running_nodes().iter().map(|node| node.pid.to_string()).collect();
         if !pids.is_empty() {
             bail!(
                 "nodes of an earlier run still use {}: end them with `kill {}`",
@@ -117,8 +132,8 @@ impl Folder {
         self.read(LAYOUT_FILE)
     }
 
-    pub fn write_layout(&self, layout: Layout) -> Result<()> {
-        self.write(LAYOUT_FILE, &serde_json::to_string(&layout)?)
+    pub fn write_layout(&self, layout: &Layout) -> Result<()> {
+        self.write(LAYOUT_FILE, &serde_json::to_string(layout)?)
     }
 
     pub fn read_cluster_file(&self) -> Result<ClusterFile> {

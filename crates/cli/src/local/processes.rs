@@ -1,4 +1,4 @@
-//! The nodes' processes. A process is signalled only until it has been waited for, so its id cannot
+//! The nodes' processes. A child is signalled only until it has been waited for, so its id cannot
 //! have passed to another.
 
 use std::fmt;
@@ -45,6 +45,20 @@ impl Processes {
         let pid = child.id();
         self.0.push(Process { name: node.name.clone(), log, child });
         Ok(pid)
+    }
+
+    pub fn leave_running(mut self) {
+        self.0.clear();
+    }
+
+    /// Stops them together with nodes that another command started, and that were just seen running.
+    pub fn stop_with(self, others: Vec<Node>) {
+        others.iter().filter_map(Node::process).for_each(|pid| _ = kill_process(pid, Signal::TERM));
+        let deadline = Instant::now() + GRACE;
+        drop(self);
+        while others.iter().any(Node::is_running) && Instant::now() < deadline {
+            std::thread::sleep(STOP_POLL);
+        }
     }
 
     /// A node that has ended and has not been reported yet.

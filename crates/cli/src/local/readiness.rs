@@ -24,10 +24,24 @@ pub fn wait_until_ready(
     processes: &mut Processes,
     stopped: &dyn Fn() -> bool,
 ) -> Result<()> {
+    wait_for_nodes(&cluster.nodes, &cluster.token, processes, stopped)?;
     let client = Client::new(cluster.urls(), &cluster.token)?;
-    let progress = output::progress("Starting nodes", Some(cluster.nodes.len()));
+    if cluster.nodes.iter().filter(|node| node.role == Role::Store).count() >= COPIES {
+        wait_for_copies(&client, &cluster.nodes[0], stopped);
+    }
+    Ok(())
+}
+
+pub fn wait_for_nodes(
+    nodes: &[Node],
+    token: &str,
+    processes: &mut Processes,
+    stopped: &dyn Fn() -> bool,
+) -> Result<()> {
+    let client = Client::new(nodes.iter().map(|node| node.url.clone()).collect(), token)?;
+    let progress = output::progress("Starting nodes", Some(nodes.len()));
     let deadline = Instant::now() + START_TIMEOUT;
-    for node in progress.wrap_iter(cluster.nodes.iter()) {
+    for node in progress.wrap_iter(nodes.iter()) {
         while let Err(cause) = check_ready(&client, node) {
             let ended = processes.take_ended()?;
             if stopped() {
@@ -41,9 +55,6 @@ pub fn wait_until_ready(
             }
             sleep(START_POLL);
         }
-    }
-    if cluster.nodes.iter().filter(|node| node.role == Role::Store).count() >= COPIES {
-        wait_for_copies(&client, &cluster.nodes[0], stopped);
     }
     Ok(())
 }

@@ -20,6 +20,9 @@ use crate::pace::report_interval;
 use crate::planner::{Planner, Policy};
 use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
 
+/// A term's versions begin at the term shifted by this.
+const TERM_SHIFT: u32 = 24;
+
 /// What a store that does not lead the control group answers to a message for the controller.
 pub fn redirect(leader: Option<NodeId>) -> Message {
     ToMember::AskInstead(leader).into()
@@ -56,7 +59,7 @@ impl Controller {
             atlas.insert(version, entry);
         }
         let mut controller = Self {
-            next_version: (atlas.version() + 1).max(term << 32),
+            next_version: (atlas.version() + 1).max(term << TERM_SHIFT),
             roll: Roll::new(now, atlas.node_count()),
             atlas,
             planner: Planner::new(policy),
@@ -83,6 +86,8 @@ impl Controller {
             ToController::Ask { number, question } => {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
+                    // The node that is asked sees to this itself.
+                    Question::Recover { .. } => return,
                     Question::Retire(name) => self.drain(now, txn, &name),
                 };
                 ToMember::Answer { number, answer }

@@ -8,6 +8,9 @@ use super::Controller;
 use crate::COPIES;
 use crate::atlas::Entry;
 
+/// Stores take a draining executor's leases well within this, but do not tell it of those that were idle.
+const LEASE_HANDOVER: Millis = 2_000;
+
 impl Controller {
     pub(super) fn drain(&mut self, now: Millis, txn: &mut dyn Txn, name: &Name) -> Result<Answer, ApiError> {
         let node = NodeId::of(name);
@@ -56,7 +59,10 @@ impl Controller {
         let members: tidewell_model::HashSet<_> = members.collect();
         let is_empty = |info: &&NodeInfo| match (info.role, self.roll.activity(now, info.id())) {
             (Role::Store, _) => !members.contains(&info.id()),
-            (Role::Executor, Some(activity)) => activity.stopping && activity.spaces == 0,
+            (Role::Executor, Some(activity)) => self
+                .roll
+                .stopping_for(now, info.id())
+                .is_some_and(|time| activity.spaces == 0 || time >= LEASE_HANDOVER),
             (Role::Executor, None) => self.roll.is_complete(now),
         };
         for node in draining.into_iter().filter(is_empty).map(NodeInfo::id).collect::<Vec<_>>() {

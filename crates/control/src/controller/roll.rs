@@ -15,6 +15,7 @@ struct Heard {
     at: Millis,
     place: usize,
     activity: Activity,
+    stopping_since: Option<Millis>,
 }
 
 #[derive(Debug)]
@@ -41,7 +42,14 @@ impl Roll {
             self.places.push(node);
             self.places.len() - 1
         });
-        self.heard.insert(node, Heard { at: now, place, activity });
+        let earlier = self.heard.get(&node).and_then(|heard| heard.stopping_since);
+        let stopping_since = activity.stopping.then(|| earlier.unwrap_or(now));
+        self.heard.insert(node, Heard { at: now, place, activity, stopping_since });
+    }
+
+    /// How long the node has been handing its work over.
+    pub fn stopping_for(&self, now: Millis, node: NodeId) -> Option<Millis> {
+        Some(now - self.heard.get(&node)?.stopping_since?)
     }
 
     pub fn forget(&mut self, node: NodeId) {

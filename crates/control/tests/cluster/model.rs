@@ -141,7 +141,7 @@ impl Cluster {
     pub fn ask(&mut self, question: Question) -> Result<Answer, ApiError> {
         let attempt = |number| {
             let asker = self.controller().unwrap();
-            self.members.get_mut(&asker).unwrap().ask(number, question.clone());
+            self.members.get_mut(&asker).unwrap().ask(self.now, number, question.clone());
             self.run(2 * TICK);
             self.answer.take().filter(|answer| !answer.as_ref().is_err_and(|error| error.code.is_retryable()))
         };
@@ -253,7 +253,9 @@ impl Cluster {
                 *self.sent.entry(from).or_default() += bytes.len();
                 member.receive(self.now, from, &bytes);
             }
-            ClusterMessage::ToForeman(bytes) => self.foremen.get_mut(&to).unwrap().receive(self.now, &bytes),
+            ClusterMessage::ToForeman(bytes) => {
+                drop(self.foremen.get_mut(&to).unwrap().receive(self.now, &bytes, Vec::new))
+            }
             ClusterMessage::ToController(bytes) if self.controller() == Some(to) => {
                 self.with_controller(|controller, now, tables| controller.receive(now, tables, from, &bytes));
             }

@@ -3,14 +3,26 @@
 use std::time::Duration;
 
 use hyper::StatusCode;
+use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::cluster::{self, NodeStatus, Question};
+use tidewell_model::cluster::{self, CONTROL_GROUP, NodeStatus, Question, Stranded};
 use tidewell_model::{ApiError, Name};
 
 use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::{PATIENCE, unavailable, wrong_response};
+use crate::http::{Upload, parse_object};
+
+const BODY_BYTES: usize = 1 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+struct Recovery {
+    lost: Vec<String>,
+    #[serde(default)]
+    accept_data_loss: bool,
+}
 
 async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
     let asked = tokio::time::timeout(Duration::from_millis(PATIENCE), gateway.backend.ask_cluster(question));
@@ -57,4 +69,19 @@ pub async fn retire(gateway: &Gateway, claims: &Claims, name: &str) -> Answer {
     let mut reply = ok(&json!({ "name": name, "status": status }));
     *reply.status_mut() = code;
     Ok(reply)
+}
+
+pub async fn recover(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let Recovery { lost, accept_data_loss } = parse_object(&body.read("the request", BODY_BYTES).await?)?;
+    let lost = lost.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?;
+    let question = Question::Recover { lost, accepts_loss: accept_data_loss };
+    let cluster::Answer::Stranded(groups) = ask(gateway, question).await? else {
+        return Err(wrong_response());
+    };
+    let show = |Stranded { group, survivors, silent }| {
+        let group = if group == CONTROL_GROUP { "control".into() } else { format!("shard {group}") };
+        json!({ "group": group, "survivors": survivors, "silent": silent })
+    };
+    Ok(ok(&json!({ "groups": groups.into_iter().map(show).collect::<Vec<_>>() })))
 }

@@ -190,6 +190,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
         Route::Readiness => status::readiness(gateway),
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
+        Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hyper::StatusCode;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -31,11 +32,16 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener) {
     let room = Arc::new(Semaphore::new(CONNECTIONS));
     while let Ok(place) = room.clone().acquire_owned().await {
-        match listener.accept().await {
+        let accepted = tokio::select! {
+            biased;
+            accepted = listener.accept() => accepted,
+            () = gateway.closing.notified() => return,
+        };
+        match accepted {
             Ok((stream, _)) => {
                 let gateway = gateway.clone();
+                gateway.metrics.connections.inc();
                 tokio::spawn(async move {
-                    gateway.metrics.connections.inc();
                     let served = async { stream.set_nodelay(true).and(converse(&gateway, stream).await) };
                     if let Err(error) = served.await {
                         tracing::debug!(%error, "a client's connection ended");
@@ -61,7 +67,10 @@ pub async fn converse(
     let mut stream = pin!(stream);
     let is_socket = AtomicBool::new(false);
     let service = service_fn(|request| async {
-        let reply = api::answer(gateway, request).await;
+        let mut reply = api::answer(gateway, request).await;
+        if gateway.is_closing.load(Ordering::Relaxed) {
+            reply.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
+        }
         is_socket.store(reply.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
         Ok::<_, Infallible>(reply)
     });

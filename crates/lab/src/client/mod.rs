@@ -5,8 +5,8 @@
 //! one answers for good, so they take only requests that are safe to repeat.
 
 mod api;
-mod homes;
 mod cluster;
+mod homes;
 mod pool;
 mod request;
 mod socket;
@@ -21,8 +21,8 @@ use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use tokio::time::Instant;
 
 pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
-pub use homes::Homes;
 pub use cluster::{ClusterView, NodeView};
+pub use homes::Homes;
 pub use hyper::Method;
 pub use pool::Connector;
 use pool::Pool;

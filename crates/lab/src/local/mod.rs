@@ -4,6 +4,7 @@
 //! process. Nodes are named as in `cluster.json`, and a name that is not there is a panic.
 
 pub mod folder;
+mod members;
 mod ports;
 pub(crate) mod process;
 

@@ -200,7 +200,7 @@ impl Process {
     fn pass_on_questions(&mut self) {
         for (question, asker) in self.port.questions.lock().drain(..) {
             let number = self.port.world.rng().random();
-            self.member.ask(number, question);
+            self.member.ask(self.port.now().mono, number, question);
             self.asked = Some((number, asker));
         }
     }

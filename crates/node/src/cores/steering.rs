@@ -1,12 +1,14 @@
 //! A store's part in placement: the controller, if it leads the control group, and the foreman that
 //! carries out orders on the groups that it leads.
 
-use tidewell_control::{Controller, Foreman, Policy, ShardReport, Step};
+use std::collections::BTreeSet;
+
+use tidewell_control::{Controller, Errand, Foreman, Holding, Policy, ShardReport, Step};
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
-use tidewell_model::{Message, Millis, NodeId, SpaceHash};
-use tidewell_replica::{CopyStatus, Engine, Replicas};
+use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_replica::{CopyStatus, Engine, GroupStatus, Replicas, Role};
 use tidewell_store::Action;
 
 type Groups<E> = Replicas<E, Action>;
@@ -19,13 +21,15 @@ pub(super) struct Steering {
     /// `None` until this process has a map. Empty unless that was a new cluster's first.
     genesis: Option<MapChange>,
     router: Router,
+    /// Groups that this node is taking over from a lost majority, and does not lead yet.
+    pub taken_over: BTreeSet<ShardId>,
     pub outgoing: Vec<(NodeId, Message)>,
 }
 
 impl Steering {
     pub fn new(me: NodeId, policy: Policy) -> Self {
-        let (controller, foreman, genesis, router, outgoing) = Default::default();
-        Self { me, policy, controller, foreman, genesis, router, outgoing }
+        let (controller, foreman, genesis, router, taken_over, outgoing) = Default::default();
+        Self { me, policy, controller, foreman, genesis, router, taken_over, outgoing }
     }
 
     pub fn has_map(&self) -> bool {
@@ -70,8 +74,25 @@ impl Steering {
         }
     }
 
-    pub fn pass_to_foreman(&mut self, now: Millis, bytes: &[u8]) {
-        self.foreman.receive(now, bytes);
+    pub fn pass_to_foreman<E: Engine>(
+        &mut self,
+        groups: &mut Groups<E>,
+        now: Millis,
+        from: NodeId,
+        bytes: &[u8],
+    ) {
+        let holding =
+            |copy: GroupStatus| Some(Holding { route: copy.route?, leads: copy.role == Role::Leader });
+        let holdings =
+            || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
+        match self.foreman.receive(now, bytes, holdings) {
+            Some(Errand::Reply(message)) => self.outgoing.push((from, *message)),
+            Some(Errand::TakeOver { group, survivors }) => match groups.force(group, &survivors) {
+                Ok(()) => _ = self.taken_over.insert(group),
+                Err(refusal) => tracing::error!(group, "cannot take the group over: {refusal}"),
+            },
+            None => {}
+        }
     }
 
     pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {

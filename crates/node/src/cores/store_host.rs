@@ -107,7 +107,7 @@ impl<E: Engine> StoreHost<E> {
                 );
             }
             Message::Cluster(ClusterMessage::ToForeman(bytes)) => {
-                self.steering.pass_to_foreman(self.around.now.mono, &bytes)
+                self.steering.pass_to_foreman(&mut self.around.replicas, self.around.now.mono, from, &bytes)
             }
             _ => {}
         }
@@ -285,7 +285,11 @@ impl<E: Engine> StoreHost<E> {
         match Shard::open(self.shard_config, range, &leader, self.around.now) {
             Ok(rules) => {
                 tracing::info!(shard = group, term, "leading");
-                self.led.insert(group, LedShard::new(rules, Route { range, ..route }));
+                let mut led = LedShard::new(rules, Route { range, ..route });
+                if self.steering.taken_over.remove(&group) {
+                    led.run(&mut self.around, Shard::revoke_all_leases);
+                }
+                self.led.insert(group, led);
             }
             Err(error) => self.report_corrupt(group, &error),
         }

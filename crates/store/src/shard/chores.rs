@@ -46,6 +46,11 @@ impl Shard {
         self.edit(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
     }
 
+    /// For a shard that may have lost commits, which its holders' caches would still show.
+    pub fn revoke_all_leases(&mut self, context: &mut Context<'_>) {
+        self.leases.all().iter().for_each(|space| self.move_lease(context, space));
+    }
+
     fn move_lease(&mut self, context: &mut Context<'_>, space: &Name) {
         self.leases.count_move(space);
         if let Err(problem) = self.revoke(context, space) {
@@ -60,7 +65,7 @@ impl Shard {
         for holder in holders {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
-                Health::Crowded => moving.extend(self.leases.one_to_shed(holder, now)),
+                Health::Crowded => moving.extend(self.leases.to_shed(holder, now)),
                 Health::Gone => moving.extend(self.leases.movable(holder, now, GRANTS_PER_TICK)),
             }
         }

@@ -18,7 +18,8 @@ const UNANSWERED_NUDGES: u32 = 8;
 const MOVE_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 5;
 const STUCK_AFTER: Millis = 30_000;
-/// A crowded holder loses one lease of this shard at a time, and only one that it has had for long.
+/// A crowded holder loses a few of this shard's leases at a time, and only those that it has had for long.
+const SHED_ONE_IN: usize = 50;
 const SHED_EVERY: Millis = 1_000;
 const SHED_AFTER: Millis = 30_000;
 
@@ -180,14 +181,19 @@ impl Leases {
         movable.map(|(space, _)| space.clone()).take(limit).collect()
     }
 
-    pub fn one_to_shed(&mut self, holder: Lessee, now: Millis) -> Option<Name> {
+    pub fn all(&self) -> Vec<Name> {
+        self.by_holder.values().flatten().cloned().collect()
+    }
+
+    pub fn to_shed(&mut self, holder: Lessee, now: Millis) -> Vec<Name> {
         if now < self.next_shed {
-            return None;
+            return Vec::new();
         }
         self.next_shed = now + SHED_EVERY;
-        let found =
-            self.held_by(holder).find(|(_, watch)| watch.busy && now >= watch.granted_at + SHED_AFTER);
-        found.map(|(space, _)| space.clone())
+        let share = self.held_by(holder).count().div_ceil(SHED_ONE_IN);
+        let settled =
+            self.held_by(holder).filter(|(_, watch)| watch.busy && now >= watch.granted_at + SHED_AFTER);
+        settled.map(|(space, _)| space.clone()).take(share).collect()
     }
 
     pub fn count_move(&mut self, space: &Name) {

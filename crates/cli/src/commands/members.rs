@@ -1,0 +1,120 @@
+//! `tidewell cluster remove` and `tidewell cluster recover`, for local and real clusters alike.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use serde_json::json;
+use tidewell_model::Name;
+use ureq::http::Method;
+
+use super::status::Cluster;
+use crate::client::{Connection, Request};
+use crate::{local, output};
+
+const DRAIN_POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The drain goes on if this command is interrupted. A retired name cannot be used again."
+)]
+pub struct Remove {
+    /// The node to retire. It may be dead
+    name: Name,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Remove {
+    pub fn run(self) -> Result<()> {
+        let mut client = self.connection.open()?;
+        // The node that is asked may be the one that is about to stop.
+        let cluster: Cluster = client.call(&Request::new(Method::GET, "/v1/cluster"))?.parse()?;
+        client.fall_back_on(cluster.nodes.into_iter().filter(|node| node.up).map(|node| node.url));
+        let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{}", self.name)).repeatable();
+        let progress = output::progress("Draining, seconds:", None);
+        let retired = loop {
+            let reply = client.call(&request)?;
+            if reply.status == 200 {
+                break reply;
+            }
+            progress.set_position(progress.elapsed().as_secs());
+            sleep(DRAIN_POLL);
+        };
+        drop(progress);
+        if let Some(dir) = self.connection.local_dir() {
+            local::forget(dir, &self.name)?;
+        }
+        output::line(if self.connection.json { retired.text } else { format!("{} is retired.", self.name) })
+    }
+}
+
+const WHAT_MAY_BE_LOST: &str = "\
+Whatever only the lost copies had is gone: as a rule the last moments before the failure, but all that a
+survivor missed if it was behind. That may include acknowledged events, writes and idempotency keys, and
+effects to or from those spaces may be repeated, dropped or held up. Never start the lost stores again
+with their old data: retire them with `tidewell cluster remove`.";
+
+#[derive(clap::Args)]
+#[command(after_help = WHAT_MAY_BE_LOST)]
+pub struct Recover {
+    /// The stores that are gone for good, separated by commas. Those that run with an emptied disk need
+    /// not be named
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    lost: Vec<Name>,
+    /// Let the survivors take over. Without it, the command only shows what it would do
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Survey {
+    groups: Vec<Stranded>,
+}
+
+#[derive(Deserialize)]
+struct Stranded {
+    group: String,
+    survivors: Vec<String>,
+    silent: Vec<String>,
+}
+
+impl Recover {
+    pub fn run(self) -> Result<()> {
+        let body = json!({ "lost": self.lost, "acceptDataLoss": self.accept_data_loss }).to_string();
+        let request = Request::new(Method::POST, "/v1/cluster/recover").body(body).repeatable();
+        let reply = self.connection.open()?.call(&request)?;
+        let Survey { groups } = reply.parse()?;
+        if self.connection.json {
+            output::line(reply.text)?;
+        } else if groups.is_empty() {
+            output::line("No group has lost its majority.")?;
+        } else {
+            output::table(groups.iter().map(|group| [group.group.clone(), self.fate(group)]))?;
+            output::line(format!("\n{WHAT_MAY_BE_LOST}"))?;
+            if !self.accept_data_loss {
+                output::line("\nNothing was changed. To go on, add --accept-data-loss.")?;
+            }
+        }
+        let left = groups.iter().filter(|it| it.survivors.is_empty() || !it.silent.is_empty()).count();
+        ensure!(left == 0 || !self.accept_data_loss, "{left} groups were not recovered");
+        Ok(())
+    }
+
+    fn fate(&self, Stranded { survivors, silent, .. }: &Stranded) -> String {
+        if !silent.is_empty() {
+            format!("waits for {}: start them, or name them with --lost", silent.join(", "))
+        } else if survivors.is_empty() {
+            "has no usable copy left".into()
+        } else {
+            format!(
+                "{} on from {}",
+                if self.accept_data_loss { "goes" } else { "would go" },
+                survivors.join(", ")
+            )
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The operator's remedy for groups that have lost their majority. It needs no control group: the node
+//! that was asked surveys all stores, and tells one survivor of each such group to take over.
+//!
+//! A group is taken over only if it has no leader and each of its members has either answered or been
+//! named as lost. So no copy that still runs is left out, and the choice of survivor is the same each time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::cluster::{Answer, CONTROL_GROUP, Role, Stranded};
+use tidewell_model::routing::Route;
+use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, ShardId};
+
+use crate::atlas::Atlas;
+use crate::protocol::ToForeman;
+
+/// How long stores have to answer.
+const SURVEY_TIME: Millis = 2_000;
+
+/// A store's copy of a group, with rows that could be used.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub route: Route,
+    pub leads: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Salvage {
+    /// The number of the latest question, which is the one to answer.
+    pub number: u64,
+    lost: BTreeSet<NodeId>,
+    takes_over: bool,
+    deadline: Millis,
+    holdings: BTreeMap<NodeId, Vec<Holding>>,
+}
+
+impl Salvage {
+    pub fn new(now: Millis, number: u64, lost: &[Name], takes_over: bool) -> Self {
+        let lost = lost.iter().map(NodeId::of).collect();
+        Self { number, lost, takes_over, deadline: now + SURVEY_TIME, holdings: BTreeMap::new() }
+    }
+
+    pub fn is_same(&self, other: &Self) -> bool {
+        (&self.lost, self.takes_over) == (&other.lost, other.takes_over)
+    }
+
+    /// The stores that have yet to answer. Lost ones are asked too, in case they are not.
+    pub fn unheard<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
+        let stores = atlas.nodes().filter(|(info, _)| info.role == Role::Store).map(|(info, _)| info.id());
+        stores.filter(|store| !self.holdings.contains_key(store))
+    }
+
+    pub fn hear(&mut self, store: NodeId, holdings: Vec<Holding>) {
+        self.holdings.insert(store, holdings);
+    }
+
+    pub fn is_over(&self, now: Millis) -> bool {
+        now >= self.deadline
+    }
+
+    pub fn conclude(self, atlas: &Atlas, orders: &mut Vec<(NodeId, Message)>) -> Result<Answer, ApiError> {
+        let names =
+            |nodes: &[NodeId]| nodes.iter().filter_map(|&it| Some(atlas.node(it)?.name.clone())).collect();
+        if let Some(running) = self.lost.iter().find(|node| self.holdings.contains_key(node)) {
+            let running: Vec<Name> = names(&[*running]);
+            let message =
+                format!("{} is running, so it is not lost", running.first().map_or("a store", |it| it));
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        let mut stranded = Vec::new();
+        for (group, mut copies) in self.copies_by_group(atlas) {
+            copies.sort_by_key(|(node, copy)| (Reverse(copy.route.generation), *node));
+            let best = copies.first().map(|(_, copy)| &copy.route);
+            let newest = best.into_iter().chain(atlas.route(group)).max_by_key(|route| route.generation);
+            let members = newest.map_or(atlas.control(), |route| &route.replicas);
+            let is_missing = |member: &NodeId| copies.iter().all(|(node, _)| node != member);
+            if copies.iter().any(|(_, copy)| copy.leads) || !members.iter().any(is_missing) {
+                continue;
+            }
+            // A copy that has missed a split would claim spaces that another group serves.
+            let is_usable = best.map(|it| it.range) == newest.map(|it| it.range);
+            let survivors: Vec<_> = copies.iter().filter(|_| is_usable).map(|(node, _)| *node).collect();
+            let is_silent = |node: &NodeId| !self.lost.contains(node) && !self.holdings.contains_key(node);
+            let silent: Vec<_> =
+                members.iter().copied().filter(|it| is_silent(it) && !atlas.is_retired(*it)).collect();
+            stranded.push(Stranded { group, survivors: names(&survivors), silent: names(&silent) });
+            if let Some(&heir) = survivors.first().filter(|_| self.takes_over && silent.is_empty()) {
+                orders.push((heir, ToForeman::TakeOver { group, survivors }.into()));
+            }
+        }
+        Ok(Answer::Stranded(stranded))
+    }
+
+    fn copies_by_group(&self, atlas: &Atlas) -> BTreeMap<ShardId, Vec<(NodeId, &Holding)>> {
+        let mapped = atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
+        let mut groups: BTreeMap<_, _> = mapped.map(|group| (group, Vec::new())).collect();
+        for (&store, holdings) in &self.holdings {
+            holdings.iter().for_each(|copy| groups.entry(copy.route.shard).or_default().push((store, copy)));
+        }
+        groups
+    }
+}
