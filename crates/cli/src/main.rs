@@ -16,7 +16,9 @@ use anyhow::Result;
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch};
+use crate::commands::{
+    deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch,
+};
 use crate::project::Project;
 
 #[global_allocator]

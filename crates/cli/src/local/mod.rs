@@ -20,8 +20,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tidewell_gateway::AllowedOrigin;
 use tidewell_gateway::Claims;
 
-pub use self::folder::{ClusterFile, Folder};
 use self::folder::Node;
+pub use self::folder::{ClusterFile, Folder};
 use self::layout::Layout;
 pub use self::members::{Add, forget};
 use self::processes::Processes;

@@ -57,8 +57,13 @@ impl Controller {
         }
         let members = self.atlas.routes().flat_map(|route| &route.replicas).chain(self.atlas.control());
         let members: tidewell_model::HashSet<_> = members.collect();
+        let is_at_rest = self.planner.is_at_rest(now, &self.roll, self.atlas.routes().count() + 1);
         let is_empty = |info: &&NodeInfo| match (info.role, self.roll.activity(now, info.id())) {
-            (Role::Store, _) => !members.contains(&info.id()),
+            // An order from before the drain could still make a running store a voter.
+            (Role::Store, activity) => {
+                !members.contains(&info.id())
+                    && (is_at_rest || activity.is_none() && self.roll.is_complete(now))
+            }
             (Role::Executor, Some(activity)) => self
                 .roll
                 .stopping_for(now, info.id())

@@ -117,6 +117,13 @@ impl Planner {
         self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)).map(|it| &it.report)
     }
 
+    /// Whether all of so many groups are known to have no order, so that none is about to add a member.
+    pub fn is_at_rest(&self, now: Millis, roll: &Roll, groups: usize) -> bool {
+        let rests =
+            |it: &Group| it.plan.is_none() && !it.report.has_order && roll.is_recent(now, it.heard_at);
+        self.groups.len() >= groups && self.groups.values().all(rests)
+    }
+
     pub fn changing(&self) -> usize {
         self.changing
     }
@@ -185,6 +192,7 @@ impl Planner {
 
     fn adopt(&mut self, now: Millis, id: ShardId, order: Order) -> Option<(NodeId, ShardId, Order)> {
         let Group { report, plan, .. } = self.groups.get_mut(&id)?;
+        report.has_order = true;
         tracing::debug!(group = id, ?order, "ordering");
         let (newcomers, bytes) = match &order {
             Order::Place { members, .. } => (decide::without(members, &report.route.replicas), report.bytes),

@@ -188,3 +188,19 @@ fn a_node_is_retired_only_if_the_cluster_can_do_without_it() {
     assert_eq!((cluster.members.len(), cluster.status().nodes.len()), (4, 4));
     assert_whole(&mut cluster);
 }
+
+#[test]
+fn a_store_that_is_retired_just_after_it_joined_stops_only_once_no_group_has_it() {
+    for delay in (0..1_000).step_by(50) {
+        let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
+        cluster.start(&store(3));
+        cluster.run(300 + delay);
+        assert_eq!(cluster.ask(Question::Retire(store(3).name)), Ok(Answer::Draining));
+        for _ in 0..400 {
+            cluster.run(50);
+            let is_running = |node| cluster.members.contains_key(node);
+            assert!(cluster.groups.values().flat_map(|group| &group.route.replicas).all(is_running));
+        }
+        assert_eq!(cluster.members.len(), 3);
+    }
+}
