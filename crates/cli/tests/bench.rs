@@ -36,6 +36,14 @@ fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
 }
 
 #[test]
+fn watchers_see_every_post() {
+    let report = bench("tidewell --scale 0.001 --rate 200 --watchers 180 --watch-connections 7", &[]);
+    let stage = &report.stages[0];
+    assert!(stage.update.count() >= stage.commit.count() - stage.commit.misses, "each program has a watcher");
+    assert_eq!(report.watch_connections, 7);
+}
+
+#[test]
 fn counter_answers_rightly() {
     let report = bench("counter --zipf --scale 0.001 --rate 200 --partners 2 --space-rate 40", &[]);
     assert!(report.stages[0].commit.count() > 200 && report.stages[0].effect.count() > 0);

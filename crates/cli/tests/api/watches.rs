@@ -1,15 +1,16 @@
 //! Watches as server-sent events, and pages from other origins.
 
-use std::io::{BufRead, BufReader, Lines, Read};
+use std::io::{BufRead, BufReader, Lines, Read, Write};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tidewell_lab::client::Mirror;
 use tidewell_lab::local::{LocalCluster, Options};
 
-use crate::support::{Space, assert_contains, each, eventually, options};
+use crate::support::{BINARY, Space, assert_contains, each, eventually, options, stderr};
 
-pub const TASKS: &str = "
+const TASKS: &str = "
     on: { add(ctx, id: string) { ctx.set(id, true) } },
     derive: { total: (ctx) => ctx.list('tasks/').length }";
 
@@ -30,7 +31,7 @@ impl Events {
     }
 }
 
-pub fn metric(space: &Space, node: usize, name: &str) -> u64 {
+fn metric(space: &Space, node: usize, name: &str) -> u64 {
     let page = std::io::read_to_string(space.stream(node, "/metrics")).unwrap();
     page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap()
 }
@@ -204,7 +205,7 @@ fn equal_watches_share_their_work_and_leave_nothing_behind() {
     let queries = ["id=a&id=b", "id=b&id=a&id=a", "id=b"];
     let mut watchers: Vec<_> = (0..30).map(|n| Events::open(&space, 1, queries[n % 3])).collect();
     assert_eq!(["tidewell_watchers", "tidewell_watch_topics"].map(|name| metric(&space, 1, name)), [30, 2]);
-    assert_eq!(space.send("GET", "").is(200)["executor"], "executor-1");
+    eventually("a holder", || (space.send("GET", "").is(200)["executor"] == "executor-1").then_some(()));
     space.put("unwatched", 1);
     let seq = space.put("b", 1);
     watchers.iter_mut().for_each(|events| assert_eq!(events.next().and(events.next()).unwrap()["seq"], seq));
@@ -218,9 +219,8 @@ fn only_allowed_origins_and_the_nodes_own_may_use_the_api() {
     let options = Options { stores: 1, executors: 1, ..options("--allow-origin https://app.example.com") };
     let space = Space::on(Arc::new(LocalCluster::start(options).unwrap()), "pages");
     let own = space.cluster.nodes[0].url.clone();
-    for (origin, is_allowed) in
-        [("https://app.example.com", true), (&own, true), ("https://example.com", false)]
-    {
+    assert_eq!(handshake_status(&own, &own), "101");
+    for (origin, is_allowed) in [("https://app.example.com", true), ("https://example.com", false)] {
         let asks = [("origin", origin), ("access-control-request-method", "PUT")];
         let preflight = space.with_token("").send_with("OPTIONS docs/a", &asks, "");
         let refusal = space.with_token("").send_with("GET docs/a", &asks[..1], "");
@@ -233,7 +233,6 @@ fn only_allowed_origins_and_the_nodes_own_may_use_the_api() {
 }
 
 fn handshake_status(url: &str, origin: &str) -> String {
-    use std::io::Write;
     let host = url.trim_start_matches("http://");
     let mut stream = std::net::TcpStream::connect(host).unwrap();
     let upgrade = "Connection: keep-alive, Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13";
@@ -244,4 +243,33 @@ fn handshake_status(url: &str, origin: &str) -> String {
     )
     .unwrap();
     BufReader::new(stream).lines().next().unwrap().unwrap()[9..12].into()
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn the_command_prints_updates_and_outlives_its_node() {
+    let mut cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("") }).unwrap();
+    let command = |cluster: &LocalCluster, words: &str| {
+        let mut command = Command::new(BINARY);
+        command.env_clear().args(words.split(' ')).args(["-s", "s", "--dir"]).arg(&cluster.dir);
+        command
+    };
+    let mut watch = Running(command(&cluster, "watch a --prefix t/").stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(watch.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(
+        [(); 2].map(|()| lines.next().unwrap().split_whitespace().collect::<Vec<_>>().join(" ")),
+        ["seq 0, whole state", "a absent"]
+    );
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+    eventually("a write", || command(&cluster, "put t/1 7").output().unwrap().status.success().then_some(()));
+    assert!(lines.any(|line| line.starts_with("t/1") && line.ends_with('7')));
+    assert_contains(stderr(&command(&cluster, "watch --token x").output().unwrap()), "unauthorized");
 }

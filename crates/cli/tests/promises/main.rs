@@ -6,6 +6,7 @@ mod handover;
 mod ledger;
 mod loads;
 mod under_load;
+mod watches;
 
 use anyhow::Result;
 use tidewell_lab::local::{LocalCluster, Options};

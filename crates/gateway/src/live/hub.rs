@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
-use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId};
+use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, mark};
 use tokio::sync::{Notify, Semaphore};
 
 use super::topic::{Entry, ReaderId, Topic};
@@ -241,6 +241,7 @@ impl Hub {
         }
         channel.leader = Some(from);
         if push.number > std::mem::replace(&mut channel.received, push.number) + 1 {
+            mark!("a push shows that an earlier one is missing");
             return self.break_channel(push.channel);
         }
         let Some(space) = self.spaces.get(&push.space) else { return };
@@ -293,6 +294,7 @@ impl Hub {
             return self.break_channel(id);
         };
         if position.pushed > channel.received {
+            mark!("a renewal shows that the last push is missing");
             channel.received = position.pushed;
             return self.break_channel(id);
         }
@@ -300,6 +302,7 @@ impl Hub {
         for topic in spaces.flat_map(|space| space.topics.values()) {
             let slot = self.slots.get_mut(topic).expect("only topics are listed");
             if slot.topic.has_derived {
+                mark!("a topic is read because derived values are stale");
                 slot.is_in_doubt = true;
                 slot.errand.nudge.notify_one();
             }

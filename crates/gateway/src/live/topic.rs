@@ -10,7 +10,7 @@ use std::task::Waker;
 use bytes::Bytes;
 use tidewell_model::load::Versioned;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, DocId, ErrorCode, Seq, limits};
+use tidewell_model::{ApiError, DocId, ErrorCode, Seq, limits, mark};
 
 use crate::api::ShownDoc;
 
@@ -185,6 +185,8 @@ impl Topic {
             let mut writes = docs;
             writes.extend(gone);
             self.apply(seq, writes);
+        } else {
+            mark!("pushes overtake a read");
         }
         let older = self.held.map.iter().filter(|(_, (_, at))| *at <= seq).map(|(id, _)| id.clone());
         older.collect::<Vec<_>>().iter().for_each(|id| self.held.remove(id));

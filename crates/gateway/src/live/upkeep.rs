@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response, Selection};
 use tidewell_model::watch::ChannelId;
-use tidewell_model::{ApiError, ErrorCode, Millis, Seq};
+use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hub::{Chore, Errand};
@@ -157,6 +157,7 @@ async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
         // The state is good even if the channel has broken meanwhile. It just cannot be followed.
         slot.topic.on_read(read.seq, docs, last_reader);
         if slot.channel.is_none() {
+            mark!("a channel breaks during a read");
             slot.topic.stop_following();
         }
     }

@@ -278,3 +278,22 @@ fn an_unfinished_record_or_an_odd_answer_does_not_pass() {
         );
     });
 }
+
+#[test]
+fn wrong_incomplete_and_stale_updates_are_found() {
+    let update = |seq, docs: &[(&str, Seq, u32)]| Entry::Update {
+        watched: Watched {
+            ids: vec!["@a.1/all".into(), WATCHED.into()],
+            prefixes: vec!["a/cell/hot/".into()],
+        },
+        seq,
+        docs: docs.iter().map(|&(id, version, value)| SeenDoc(id.into(), version, Some(value))).collect(),
+    };
+    let (all, hot) = (("@a.1/all", 3, mix(1, Some(7))), (HOT, 3, 7));
+    let mut story = Story::sound();
+    story.set("read", update(3, &[all, hot]));
+    assert_eq!(story.violations(), []);
+    finds(Violation::WrongUpdate, |story| story.set("read", update(3, &[all])));
+    finds(Violation::WrongUpdate, |story| story.set("read", update(3, &[("@a.1/all", 2, 1), hot])));
+    finds(Violation::RealTimeOrder, |story| story.set("derived read", update(3, &[all, hot])));
+}

@@ -46,6 +46,8 @@ pub struct Channels {
     open: BTreeMap<Subscriber, Channel>,
     spaces: HashMap<Name, Watched>,
     stale: BTreeSet<Name>,
+    /// Watched spaces that no executor could take.
+    homeless: BTreeSet<Name>,
     bytes: usize,
     next_sweep: Millis,
 }
@@ -58,6 +60,14 @@ fn weight(target: &Target) -> usize {
     TARGET_BYTES + target.as_str().len()
 }
 
+fn list_if(belongs: bool, list: &mut BTreeSet<Name>, space: &Name) {
+    if belongs {
+        list.insert(space.clone())
+    } else {
+        list.remove(space)
+    };
+}
+
 impl Channels {
     /// `leadership` must differ from that of any other leader, of any shard.
     pub fn new(leadership: &impl serde::Serialize) -> Self {
@@ -66,6 +76,7 @@ impl Channels {
             open: BTreeMap::new(),
             spaces: HashMap::default(),
             stale: BTreeSet::new(),
+            homeless: BTreeSet::new(),
             bytes: 0,
             next_sweep: 0,
         }
@@ -73,6 +84,10 @@ impl Channels {
 
     pub fn is_watched(&self, space: &Name) -> bool {
         self.spaces.contains_key(space)
+    }
+
+    pub fn homeless(&self, limit: usize) -> Vec<Name> {
+        self.homeless.iter().take(limit).cloned().collect()
     }
 
     pub fn watch(
@@ -146,11 +161,8 @@ impl Channels {
         held: &mut Vec<Action>,
     ) {
         let Some(watched) = self.spaces.get_mut(space) else { return };
-        if header.stale_count == 0 {
-            self.stale.remove(space);
-        } else {
-            self.stale.insert(space.clone());
-        }
+        list_if(header.stale_count > 0, &mut self.stale, space);
+        list_if(header.lease.is_none() && header.seq > 0, &mut self.homeless, space);
         let settled = header.derived_values_are_current();
         let mut pushes = BTreeMap::<Subscriber, Vec<(DocId, Option<Versioned>)>>::new();
         for doc in &written {
@@ -209,6 +221,7 @@ impl Channels {
         if watched.subscribers.is_empty() {
             self.spaces.remove(space);
             self.stale.remove(space);
+            self.homeless.remove(space);
         }
     }
 }

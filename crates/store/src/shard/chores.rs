@@ -77,9 +77,10 @@ impl Shard {
             mark!("a lease is taken from a holder that is gone");
             self.move_lease(context, &space);
         }
-        for space in self.leases.homeless(GRANTS_PER_TICK) {
+        for space in [self.leases.homeless(GRANTS_PER_TICK), self.channels.homeless(GRANTS_PER_TICK)].concat()
+        {
             mark!("a space that found no executor gets one");
-            // Every edit grants a lease if there is work.
+            // Every edit grants a lease if there is work or a watcher.
             self.chore(context, &space, |_| Ok(()));
         }
     }

@@ -13,5 +13,6 @@ mod programs;
 mod random;
 mod shorthand;
 mod triggers;
+mod watches;
 mod waves;
 mod world;

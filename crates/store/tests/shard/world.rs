@@ -10,6 +10,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
+use tidewell_model::watch::Push;
 use tidewell_model::{Epoch, Message, Millis, Name, NodeId, Now, Seq};
 use tidewell_store::{Action, Config, Context, Executors, HttpJob, Output, Shard, serve};
 
@@ -104,6 +105,7 @@ pub struct World {
     pub feeds: Vec<(NodeId, Feed)>,
     pub replies: BTreeMap<u64, Answer>,
     pub http: Vec<HttpJob>,
+    pub pushes: Vec<Push>,
     pub last_delay: Millis,
     pub read_errors: usize,
     fed_through: BTreeMap<(Name, Epoch), Seq>,
@@ -141,6 +143,7 @@ impl World {
             feeds: Vec::new(),
             replies: BTreeMap::new(),
             http: Vec::new(),
+            pushes: Vec::new(),
             last_delay: 0,
             read_errors: 0,
             fed_through: BTreeMap::new(),
@@ -201,6 +204,7 @@ impl World {
                 }
                 self.feeds.push((to, feed));
             }
+            Message::Push(push) => self.pushes.push(push),
             other => panic!("a shard does not send {other:?}"),
         }
     }
