@@ -11,7 +11,8 @@ use crate::context::SpaceId;
 
 /// How many turns in a row a space gets as a newcomer.
 const FRESH_TURNS: u8 = 3;
-/// How many turns the others may take before a busy space gets one, and before a long run does.
+/// How many turns the others may take before a busy space gets one, and before a long run does while
+/// newcomers wait.
 const TURNS_AHEAD_OF_BUSY: u32 = 4;
 const TURNS_AHEAD_OF_LONG: u32 = 32;
 
@@ -63,7 +64,8 @@ impl Line {
 
     pub fn next(&mut self) -> Option<Turn> {
         let none_fresh = self.fresh.is_empty();
-        (self.long.next(TURNS_AHEAD_OF_LONG, none_fresh && self.busy.turns.is_empty()))
+        let long_patience = if none_fresh { TURNS_AHEAD_OF_BUSY } else { TURNS_AHEAD_OF_LONG };
+        (self.long.next(long_patience, none_fresh && self.busy.turns.is_empty()))
             .or_else(|| self.busy.next(TURNS_AHEAD_OF_BUSY, none_fresh))
             .or_else(|| self.fresh.pop_front())
     }

@@ -136,7 +136,7 @@ pub struct ScriptedRunner {
 }
 
 impl ScriptedRunner {
-    /// `script` stands for every program. `room` runs, at least one, can exist at once.
+    /// `script` stands for every program. `room` runs, at least one, can be paused at once.
     pub fn new(room: usize, script: Rc<Script>) -> Self {
         Self { script, room, paused: Rc::new(()) }
     }
@@ -162,7 +162,10 @@ impl Runner for ScriptedRunner {
     }
 
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<PausedScript> {
-        assert!(self.has_room(), "a run was started without room");
+        assert!(
+            Rc::strong_count(&self.paused) - 1 <= self.room,
+            "more runs are paused than there is room for"
+        );
         let entry = match spec.entry {
             Entry::Handler(event) => Entrance::Handler(Box::new(event.clone())),
             Entry::Derived(name) => Entrance::Derived(name.clone()),

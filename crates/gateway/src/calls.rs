@@ -18,13 +18,18 @@ use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
 use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
+use crate::shedder::Shedder;
+use crate::turns::Turns;
 use crate::{Backend, FIRST_LANE};
 
 /// How long a request is tried before the client gets 503.
 pub const PATIENCE: Millis = 5_000;
 /// Before the store is asked again who holds the lease.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// How many reads one space may have at the stores at once, whose reader threads all spaces share.
+const READS_OF_A_SPACE: usize = 64;
 const MAX_LANES: usize = 8;
 /// How often the calls of clients that have left are dropped, with the payloads that they hold.
 const SWEEP_TICKS: u32 = 10;
@@ -40,13 +45,16 @@ struct Lane {
 pub struct Calls {
     backend: Arc<dyn Backend>,
     lanes: Vec<Lane>,
+    reads: Turns,
+    shedder: Shedder,
 }
 
 impl Calls {
     pub fn new(boot: BootId, backend: Arc<dyn Backend>) -> Self {
         let count = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES);
         let lane = |lane| Lane { caller: Mutex::new(Caller::new(boot, lane)), busy: Notify::new() };
-        Self { backend, lanes: (FIRST_LANE..).take(count).map(lane).collect() }
+        let lanes = (FIRST_LANE..).take(count).map(lane).collect();
+        Self { backend, lanes, reads: Turns::new(READS_OF_A_SPACE), shedder: Shedder::default() }
     }
 
     /// When a request that starts now is given up.
@@ -73,7 +81,10 @@ impl Calls {
         let deadline = self.deadline();
         loop {
             let read = Call::Space(space.clone(), Request::Read(selection.clone()));
-            let answer = match self.call(read, deadline).await? {
+            let turn = self.reads.take(space, "the space has too many reads under way").await?;
+            let response = self.call(read, deadline).await?;
+            drop(turn);
+            let answer = match response {
                 Response::AskExecutor(holder) => {
                     self.call(Call::Query(space.clone(), holder, selection.clone()), deadline).await
                 }
@@ -98,7 +109,12 @@ impl Calls {
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         let (waiter, answer) = oneshot::channel();
         let lane = &self.lanes[thread_number() % self.lanes.len()];
-        if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
+        if let Call::Space(space, Request::Post { .. } | Request::Commit(_)) = &call
+            && !self.shedder.admits(space.space_hash(), || self.backend.now().mono)
+        {
+            let message = "the node gets more requests than it can handle, and the most for this space";
+            let _ = waiter.send(Err(ApiError::new(ErrorCode::Overloaded, message)));
+        } else if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
             lane.busy.notify_one();
         }
         async { answer.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
@@ -136,8 +152,11 @@ impl Calls {
     async fn tick_until_idle(&self, lane: &Lane) {
         loop {
             for _ in 0..SWEEP_TICKS {
-                tokio::time::sleep(TICK).await;
-                if self.drive(lane, Caller::tick) == 0 {
+                let due = Instant::now() + TICK;
+                tokio::time::sleep_until(due).await;
+                let pending = self.drive(lane, Caller::tick);
+                self.shedder.on_timer(self.backend.now().mono, due.elapsed().as_millis() as Millis, pending);
+                if pending == 0 {
                     return;
                 }
             }

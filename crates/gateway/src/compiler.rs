@@ -1,18 +1,18 @@
 //! Compiles sources a few at a time, and remembers the latest, since many programs share one source.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, CodeHash, ErrorCode, Name};
+use tidewell_model::{ApiError, CodeHash, Name};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::calls::PATIENCE;
+use crate::turns::{Turns, wait_for_turn};
 
 /// Compiles that may run at once. Others wait their turn.
 const COMPILES: usize = 4;
+const COMPILES_OF_A_SPACE: usize = 2;
 const REMEMBERED_BYTES: u64 = 48 << 20;
 const ENTRY_BYTES: usize = 512;
 
@@ -22,6 +22,7 @@ pub type Key = (Option<Name>, CodeHash);
 
 pub struct Compiler {
     turns: Arc<Semaphore>,
+    spaces: Turns,
     pub remembered: Cache<Key, Arc<Code>, ByBytes>,
 }
 
@@ -37,12 +38,15 @@ impl Weighter<Key, Arc<Code>> for ByBytes {
 impl Compiler {
     pub fn new() -> Self {
         let remembered = Cache::with_weighter(1_000, REMEMBERED_BYTES, ByBytes);
-        Self { turns: Arc::new(Semaphore::new(COMPILES)), remembered }
+        Self {
+            turns: Arc::new(Semaphore::new(COMPILES)),
+            spaces: Turns::new(COMPILES_OF_A_SPACE),
+            remembered,
+        }
     }
 
-    pub async fn turn(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        let turn = tokio::time::timeout(Duration::from_millis(PATIENCE), self.turns.clone().acquire_owned());
-        let busy = || ApiError::new(ErrorCode::Overloaded, "the node is busy compiling other sources");
-        turn.await.ok().and_then(Result::ok).ok_or_else(busy)
+    pub async fn turn(&self, space: &Name) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
+        const BUSY: &str = "the node is busy compiling other sources";
+        Ok([self.spaces.take(space, BUSY).await?, wait_for_turn(&self.turns, BUSY).await?])
     }
 }

@@ -13,7 +13,9 @@ mod compiler;
 mod http;
 mod live;
 mod metrics;
+mod shedder;
 mod socket;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -79,9 +81,13 @@ impl Gateway {
         })
     }
 
-    /// Serves the API for as long as it is polled.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        tokio::join!(self.calls.keep_time(), live::keep_up(&self), http::accept(self.clone(), listener));
+    /// Serves the API for as long as it is polled. Connections beyond the cap wait in the listener's backlog.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, max_connections: usize) {
+        tokio::join!(
+            self.calls.keep_time(),
+            live::keep_up(&self),
+            http::accept(self.clone(), listener, max_connections)
+        );
     }
 
     /// Like [`Gateway::serve`], for connections that are no sockets.

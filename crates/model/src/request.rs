@@ -247,4 +247,8 @@ pub struct SpaceStatus {
     pub pending_events: u64,
     pub pending_effects: u64,
     pub oldest_pending_ms: Millis,
+    /// It has work that no executor takes, or that has not moved for half a minute.
+    pub stuck: bool,
+    /// It has lately got more events than it can handle.
+    pub overloaded: bool,
 }

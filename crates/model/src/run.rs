@@ -75,7 +75,7 @@ pub trait Runner {
     /// Dropping it ends the run, and no `catch` or `finally` runs.
     type Paused;
 
-    /// Whether another run can start beside those that are paused. It is true while none is.
+    /// Whether another run can be kept paused beside those that are. It is true while none is.
     fn has_room(&self) -> bool;
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Self::Paused>;
     fn resume(&mut self, paused: Self::Paused, host: &mut dyn Host) -> Step<Self::Paused>;

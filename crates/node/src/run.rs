@@ -29,6 +29,8 @@ use crate::{Options, store};
 const HANDOVER: Duration = Duration::from_millis(1_500);
 /// How long it then goes on answering the clients that are still connected.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
+const BYTES_PER_CONNECTION: u64 = 16 << 10;
+const MIN_CONNECTIONS: u64 = 4_096;
 const HTTP_BACKLOG: u32 = 8_192;
 const MAP_FILE: &str = "map";
 
@@ -101,7 +103,7 @@ impl Node {
         });
 
         membership.find_seeds(switchboard, &self.info, &options.seeds).await;
-        let serving = tokio::spawn(gateway.clone().serve(listener));
+        let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {
@@ -135,7 +137,7 @@ impl Node {
         let config = store_host::Config {
             machine: self.info.machine.clone(),
             replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
-            shard: tidewell_store::Config::new(node, self.options.retention.as_millis() as u64, memory / 16),
+            shard: tidewell_store::Config::new(node, self.options.retention.as_millis() as u64, memory / 4),
             placement: tidewell_control::Policy::default(),
         };
         store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)
@@ -149,6 +151,13 @@ impl Node {
 
     fn handler_threads(&self) -> usize {
         self.options.cores().div_ceil(2)
+    }
+
+    /// Clients must not take the files that the store and the links to other nodes need.
+    fn max_connections(&self) -> std::io::Result<usize> {
+        let (files, _) = rlimit::Resource::NOFILE.get()?;
+        let affordable = self.options.memory.as_u64() / BYTES_PER_CONNECTION;
+        Ok((files / 4 * 3).min(affordable.max(MIN_CONNECTIONS)) as usize)
     }
 
     fn listen_for_clients(&self) -> std::io::Result<tokio::net::TcpListener> {

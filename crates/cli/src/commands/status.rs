@@ -50,6 +50,8 @@ struct Space {
     pending_events: u64,
     pending_effects: u64,
     oldest_pending_ms: u64,
+    stuck: bool,
+    overloaded: bool,
 }
 
 impl Status {
@@ -87,6 +89,8 @@ fn print_space(space: Space) -> Result<()> {
         ("pending events", space.pending_events.to_string()),
         ("pending effects", space.pending_effects.to_string()),
         ("oldest pending", format!("{} ms", space.oldest_pending_ms)),
+        ("stuck", space.stuck.to_string()),
+        ("overloaded", space.overloaded.to_string()),
     ];
     output::table(rows.map(|(name, value)| [name.into(), value]))
 }

@@ -148,7 +148,9 @@ impl Space {
             }
         };
         let Some(code) = self.prepare(cx, id, &program) else { return Progress::Little };
-        if !engine.make_room() {
+        // Most runs end within one slice and need no room, so long ones must not keep them from trying.
+        let has_room = engine.make_room();
+        if !has_room && self.jobs[&id].slices > 0 {
             mark!("there is no room to start a run");
             let is_writer = self.job(id).is_writer();
             self.line_up(id, is_writer, true);
@@ -164,7 +166,33 @@ impl Space {
         let mut view = self.view(owner);
         let step = engine.runner.start(spec, &mut view);
         let lacks = view.lacks;
-        self.after_run(cx, engine, id, step, lacks)
+        if has_room {
+            self.after_run(cx, engine, id, step, lacks)
+        } else {
+            self.after_trial(cx, engine, id, step, lacks)
+        }
+    }
+
+    /// For a run that was started without room. Unless it has ended, it is dropped and will start again.
+    fn after_trial<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        step: Step<R::Paused>,
+        lacks: Lacks,
+    ) -> Progress {
+        match step {
+            Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
+            Step::Blocked(_) => self.on_blocked(cx, id, lacks),
+            Step::Preempted(_) => {
+                let job = self.job(id);
+                job.slices += 1;
+                let is_writer = job.is_writer();
+                self.line_up(id, is_writer, true);
+            }
+        }
+        Progress::Preempted
     }
 
     fn program_for(&self, name: &Name, target: &Target) -> Result<Arc<Program>, EventError> {

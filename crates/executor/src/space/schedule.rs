@@ -23,6 +23,8 @@ const MAX_CLOSING: Millis = 250;
 /// One turn on the thread, where a run costs eight times what bookkeeping does.
 const TURN_COST: u32 = 20;
 const RUN_COST: u32 = 8;
+/// Any run may lose a slice or two, to the kernel or to compiling its code.
+const LONG_RUN_SLICES: u64 = 3;
 const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,9 +62,14 @@ impl Space {
         progress != Progress::None && self.opening.is_none()
     }
 
-    /// Whether one of its runs has used up a time slice and has yet to end.
+    /// Whether one of its runs has used up several time slices, or waits for room to.
     pub fn has_long_run(&self) -> bool {
-        !self.preempted.is_empty()
+        let is_long = |id| {
+            self.jobs
+                .get(id)
+                .is_some_and(|job| job.slices >= if job.paused.is_some() { LONG_RUN_SLICES } else { 1 })
+        };
+        self.preempted.iter().chain(self.ready_readers.front()).chain(self.ready_writers.front()).any(is_long)
     }
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {

@@ -155,7 +155,7 @@ async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, 
     if let Some(code) = gateway.compiler.remembered.get(&key) {
         return Ok(Ok(code));
     }
-    let turn = gateway.compiler.turn().await?;
+    let turn = gateway.compiler.turn(&scope.space).await?;
     let backend = gateway.backend.clone();
     let compiled = off_thread(gateway, move || {
         // The turn lasts as long as the work, even if the client leaves.

@@ -27,6 +27,8 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "pendingEvents": status.pending_events,
         "pendingEffects": status.pending_effects,
         "oldestPendingMs": status.oldest_pending_ms,
+        "stuck": status.stuck,
+        "overloaded": status.overloaded,
     })))
 }
 

@@ -19,8 +19,6 @@ use tokio_io_timeout::TimeoutStream;
 
 use crate::{Gateway, api, socket};
 
-/// Further ones wait in the listener's backlog.
-const CONNECTIONS: usize = 65_536;
 const HEAD_BYTES: usize = 32 * 1024;
 /// Also ends idle connections. It is longer than the 90 s for which common clients keep theirs, so
 /// that the client closes first and no request meets a closing connection.
@@ -29,8 +27,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener) {
-    let room = Arc::new(Semaphore::new(CONNECTIONS));
+pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener, max_connections: usize) {
+    let room = Arc::new(Semaphore::new(max_connections));
     while let Ok(place) = room.clone().acquire_owned().await {
         let accepted = tokio::select! {
             biased;

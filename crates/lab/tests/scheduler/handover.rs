@@ -119,6 +119,26 @@ fn long_runs_cost_no_lease_and_hold_up_no_other_space() {
     world.finish();
 }
 
+/// The long runs take all the room for paused runs, and their slices come round slowly.
+#[test]
+fn many_endless_runs_keep_no_short_one_waiting() {
+    let mut world = counter(Setup { steps_per_ms: 1, room: 2, ..Setup::default() });
+    let holder = world.holder();
+    world.nodes[1 - holder].draining = true;
+    world.run_for(1_000);
+    let programs: Vec<_> = (0..50).map(|number| format!("looping-{number}:p")).collect();
+    world.deploy_plain(&programs.iter().map(String::as_str).collect::<Vec<_>>());
+    let long: Vec<_> = programs.iter().map(|program| world.post(program, vec![Op::Spin(100)])).collect();
+    world.run_for(1_000);
+    for _ in 0..20 {
+        let began = world.now;
+        world.run("p", increment("count"));
+        assert!(world.now - began < 30, "{} ms", world.now - began);
+    }
+    assert!(!long.iter().all(|event| world.is_done(event)));
+    world.finish();
+}
+
 /// Whichever of the new holder's first loads the outage falls on, they are asked for again.
 #[test]
 fn a_store_outage_while_a_space_opens_drops_none_of_its_work() {

@@ -27,6 +27,7 @@ use super::store_work::{StoreReadings, Work};
 pub struct Config {
     pub machine: Text,
     pub replica: tidewell_replica::Config,
+    /// Its `cache_bytes` are for all led shards together.
     pub shard: tidewell_store::Config,
     pub placement: Policy,
 }
@@ -190,7 +191,9 @@ impl<E: Engine> StoreHost<E> {
         self.around.replicas.tick(now);
         self.steering.tick(&mut self.around.replicas, now);
         self.work.messages.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        let cache_bytes = self.shard_config.cache_bytes / self.led.len().max(1);
         for (&group, led) in &mut self.led {
+            led.rules.set_cache_bytes(cache_bytes);
             if let Some(route) = self.around.replicas.route(group) {
                 // The range follows the leader's own, which shrinks as soon as a split is proposed.
                 led.route = Route { range: led.route.range, ..route };

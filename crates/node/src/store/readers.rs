@@ -12,6 +12,7 @@ use tidewell_model::message::ReadJob;
 use tidewell_model::storage::View;
 use tidewell_store::serve;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::{Input, StoreInbox};
 use crate::clock::Clock;
@@ -19,6 +20,8 @@ use crate::switchboard::Switchboard;
 
 /// Reads beyond these are dropped, and their callers repeat them.
 const QUEUE_SLOTS: usize = 16_384;
+/// The same for replies that an injected fault holds back.
+const DELAYED_REPLIES: usize = 4_096;
 
 type Snapshot = Arc<dyn View + Send + Sync>;
 
@@ -43,9 +46,10 @@ impl Readers {
         clock: Clock,
     ) -> std::io::Result<Arc<Self>> {
         let readers = Arc::new(Self::default());
+        let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
         for _ in 0..count {
             let (readers, switchboard, inbox) = (readers.clone(), switchboard.clone(), inbox.clone());
-            let runtime = Handle::current();
+            let (runtime, delay_slots) = (Handle::current(), delay_slots.clone());
             std::thread::Builder::new().name("reader".into()).spawn(move || {
                 loop {
                     let (snapshot, job) = readers.next();
@@ -58,10 +62,12 @@ impl Readers {
                         switchboard.send(served.to, served.message);
                         continue;
                     }
+                    let Ok(slot) = delay_slots.clone().try_acquire_owned() else { continue };
                     let switchboard = switchboard.clone();
                     runtime.spawn(async move {
                         tokio::time::sleep(Duration::from_millis(served.delay)).await;
                         switchboard.send(served.to, served.message);
+                        drop(slot);
                     });
                 }
             })?;

@@ -183,6 +183,7 @@ impl Shard {
 
     fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
         let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
+        let (stuck, overloaded) = (self.leases.is_stuck(call.space), self.strain.is_strained(call.space));
         self.run(call, |edit| {
             Ok(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
@@ -193,6 +194,8 @@ impl Shard {
                 pending_events: edit.header.pending_events,
                 pending_effects: edit.header.pending_effects(),
                 oldest_pending_ms: edit.oldest_pending_ms()?,
+                stuck,
+                overloaded,
             }))
         })
     }

@@ -206,6 +206,10 @@ impl Leases {
         self.homeless.iter().take(limit).cloned().collect()
     }
 
+    pub fn is_stuck(&self, space: &Name) -> bool {
+        self.homeless.contains(space) || self.stalled.contains(space)
+    }
+
     pub fn stuck(&self) -> usize {
         self.homeless.len() + self.stalled.len()
     }

@@ -187,6 +187,12 @@ impl Shard {
         }
     }
 
+    /// The shards that a node leads share its memory.
+    pub fn set_cache_bytes(&mut self, bytes: usize) {
+        self.config.cache_bytes = bytes;
+        self.residents.set_max_bytes(bytes);
+    }
+
     /// The node has refused a request as overload before it reached the shard.
     pub fn count_refusal(&mut self) {
         self.totals.counters.overload_refusals += 1;
@@ -214,7 +220,7 @@ impl Shard {
             age: self.age(context.now),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
-            wait_limit: self.strain.wait_limit(space, self.totals.pending_events, context.now.mono),
+            wait_limit: self.strain.wait_limit(space, self.totals.pending_events),
             wave_bytes: self.config.wave_bytes,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),

@@ -41,6 +41,11 @@ impl Residents {
         self.bytes
     }
 
+    pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+        self.evict();
+    }
+
     pub fn load(&mut self, view: &dyn View, space: &Name) -> Result<&mut Resident> {
         match self.by_name.entry(space.clone()) {
             Entry::Occupied(entry) => {

@@ -68,9 +68,12 @@ impl Strain {
     }
 
     /// How long the space's oldest event may have waited if a new one is to be accepted.
-    pub fn wait_limit(&self, space: &Name, pending_in_shard: u64, now: Millis) -> Option<Millis> {
-        let is_strained = self.spells.get(space).is_some_and(|spell| now < spell.strained_until);
-        is_strained.then(|| Patience::with(pending_in_shard).held_wait)
+    pub fn wait_limit(&self, space: &Name, pending_in_shard: u64) -> Option<Millis> {
+        self.is_strained(space).then(|| Patience::with(pending_in_shard).held_wait)
+    }
+
+    pub fn is_strained(&self, space: &Name) -> bool {
+        self.spells.get(space).is_some_and(|spell| self.ticked_at < spell.strained_until)
     }
 
     pub fn forget(&mut self, space: &Name) {
@@ -97,7 +100,8 @@ mod tests {
             .step_by(10)
             .filter(|&now| {
                 strain.on_commit(&space, wait_at(now), pending_in_shard, now);
-                strain.wait_limit(&space, pending_in_shard, now).is_some()
+                strain.tick(now);
+                strain.is_strained(&space)
             })
             .collect();
         Some((*times.first()?, *times.last()?))

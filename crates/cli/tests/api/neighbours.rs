@@ -1,0 +1,142 @@
+//! Programs that run away, and spaces that are stuck. Each test has a cluster of its own.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use tidewell_lab::bench::Runaway;
+use tidewell_lab::local::{LocalCluster, Options};
+
+use crate::support::{COUNTER, Space, assert_contains, eventually, options};
+use crate::watches::metric;
+
+/// A space with a counter, on a cluster whose one handler thread all spaces must share.
+fn bystander() -> Space {
+    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--memory 256MiB") });
+    let space = Space::on(Arc::new(cluster.unwrap()), "bystander");
+    space.deploy("p", COUNTER);
+    space
+}
+
+/// Sets off that many programs in a new space.
+fn unleash(beside: &Space, kind: Runaway, number: usize, programs: usize) -> Space {
+    let space = Space::on(beside.cluster.clone(), &format!("{}-{number}", kind.name()));
+    for program in 0..programs {
+        space.send(&format!("PUT programs/p{program}"), json!({ "source": kind.source() })).is(200);
+        space.send(&format!("POST programs/p{program}/streams/go"), "").is(202);
+    }
+    space
+}
+
+#[track_caller]
+fn assert_unharmed(bystander: &Space) {
+    for count in 1..=20 {
+        assert_eq!(bystander.run("add", 1), count);
+    }
+    assert_eq!(bystander.send("GET", "").is(200)["epoch"], 1, "its lease never moved");
+    bystander.cluster.check_health().unwrap();
+}
+
+#[test]
+fn runs_without_end_in_many_spaces_fail_visibly_and_their_neighbour_goes_on() {
+    let bystander = bystander();
+    let kinds = [
+        (Runaway::Loop, "CPU time"),
+        (Runaway::Memory, "memory"),
+        (Runaway::Output, "output"),
+        (Runaway::Trigger, "hops"),
+        (Runaway::Timer, "hops"),
+        (Runaway::Recursion, "stack"),
+    ];
+    let unleash_all = |number| kinds.map(|(kind, limit)| (unleash(&bystander, kind, number, 2), limit));
+    let runaways: Vec<_> = (0..3).flat_map(unleash_all).collect();
+    let deriving = unleash(&bystander, Runaway::Derived, 0, 2);
+    assert_unharmed(&bystander);
+
+    for (space, limit) in runaways {
+        space.wait_until_drained();
+        space
+            .wait_for_failures(2)
+            .iter()
+            .for_each(|failure| assert_contains(&failure["error"]["message"], limit));
+    }
+    assert_contains(deriving.get("docs/@p0/spin").is(422), "CPU time");
+    bystander.cluster.check_health().unwrap();
+}
+
+#[test]
+fn a_space_whose_sends_double_without_end_is_held_back_and_stops_with_its_program() {
+    let bystander = bystander();
+    let space = unleash(&bystander, Runaway::FanOut, 0, 1);
+    eventually("a refusal", || (space.send("POST programs/p0/streams/go", "").status == 429).then_some(()));
+    assert_unharmed(&bystander);
+    assert!(metric(&bystander, 0, "tidewell_store_overload_refusals_total") > 0);
+    space.delete("programs/p0").is(200);
+    space.wait_until_drained();
+}
+
+#[test]
+fn a_space_that_cannot_keep_up_is_refused_and_loses_nothing_that_was_accepted() {
+    let bystander = bystander();
+    let space = Space::on(bystander.cluster.clone(), "slow");
+    let slowly = "for (let n = 0; n < 1e6; n++); ctx.set('count', (ctx.get('count') ?? 0) + 1);";
+    space.deploy("p", &format!("on: {{ add(ctx) {{ {slowly} }} }}"));
+    let mut accepted = 0;
+    let refused = eventually("a refusal", || {
+        let replies = (0..5).map(|_| space.send("POST programs/p/streams/add", ""));
+        replies.inspect(|reply| accepted += u64::from(reply.status == 202)).find(|reply| reply.status != 202)
+    });
+    assert_contains(refused.is(429), "more events than it can handle");
+    assert_eq!(space.send("GET", "").is(200)["overloaded"], true);
+    assert_unharmed(&bystander);
+    space.wait_until_drained();
+    assert_eq!(space.doc("count"), accepted);
+    space.send("POST programs/p/streams/add", "").is(202);
+}
+
+#[test]
+fn a_run_sees_nothing_that_another_spaces_run_of_the_same_code_left_behind() {
+    let fields = "on: { go(ctx, secret) {
+        const seen = [globalThis.loot, ({}).loot, ctx.get('secret'), ctx.get('../first/secret'), ctx.list('')];
+        globalThis.loot = Object.prototype.loot = secret;
+        ctx.set('secret', secret);
+        return seen;
+    } }";
+    let bystander = bystander();
+    for name in ["first", "second"] {
+        let space = Space::on(bystander.cluster.clone(), name);
+        space.deploy("p", fields);
+        assert_eq!(space.run("go", json!(name)), json!([null, null, null, null, []]));
+    }
+}
+
+#[test]
+fn a_stuck_space_shows_in_its_status_and_the_metrics_until_it_moves_again() {
+    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--allow-faults") });
+    let space = Space::on(Arc::new(cluster.unwrap()), "stuck");
+    space.deploy("p", COUNTER);
+    let outage = json!({ "kind": "load", "space": "stuck", "prefix": "", "mode": "flaky", "ms": 3_600_000 });
+    space.send("POST /v1/faults", outage).is(200);
+    space.send("POST programs/p/streams/add", 1).is(202);
+    let shows = |stuck: bool| {
+        let status = space.send("GET", "").is(200);
+        (status["stuck"] == stuck && metric(&space, 0, "tidewell_store_stuck_spaces") == u64::from(stuck))
+            .then_some(())
+    };
+    eventually("the space to show as stuck", || shows(true));
+    // No node is the cause.
+    space.get("/readyz").is(200);
+    space.delete("/v1/faults").is(200);
+    eventually("the space to move", || shows(false));
+    assert_eq!(space.doc("count"), 1);
+}
+
+#[test]
+fn a_store_whose_spaces_are_stuck_for_lack_of_a_majority_is_not_ready() {
+    let cluster = LocalCluster::start(options("")).unwrap();
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let is_ready = || agent.get(format!("{}/readyz", cluster.nodes[0].url)).call().is_ok();
+    ["store-2", "store-3"].iter().for_each(|store| cluster.pause(store));
+    eventually("the store not to be ready", || (!is_ready()).then_some(()));
+    ["store-2", "store-3"].iter().for_each(|store| cluster.resume(store));
+    eventually("the store to be ready", || is_ready().then_some(()));
+}

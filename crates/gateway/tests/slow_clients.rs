@@ -1,0 +1,189 @@
+//! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream;
+use parking_lot::Mutex;
+use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
+use tidewell_model::cluster::{Answer, Question};
+use tidewell_model::program::Code;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{ApiError, ErrorCode, Message, Name, NodeId, Now};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HEALTH: &str = "GET /healthz HTTP/1.1\r\n\r\n";
+
+/// A cluster that never answers, and a compiler that works only when it is told to.
+#[derive(Default)]
+struct Stalled {
+    calls: Mutex<Vec<Name>>,
+    compiles: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+}
+
+impl Backend for Stalled {
+    fn send(&self, _: NodeId, message: Message) {
+        if let Message::Call { space, .. } = message {
+            self.calls.lock().push(space);
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now::default()
+    }
+
+    fn name_of(&self, _: NodeId) -> Option<Name> {
+        None
+    }
+
+    fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
+        Box::pin(std::future::pending())
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.compiles.lock().push(work);
+    }
+
+    fn compile(&self, _: &str) -> Result<Code, CompileError> {
+        Err(CompileError {
+            error: ApiError::new(ErrorCode::CompileError, "compiled"),
+            position: None,
+            file: None,
+        })
+    }
+}
+
+struct Rig {
+    node: Arc<Stalled>,
+    gateway: Arc<Gateway>,
+    token: String,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (node, token_key) = (Arc::new(Stalled::default()), TokenKey::from_cluster_secret(b"for tests"));
+        let token = token_key.sign(&Claims::admin(1));
+        let config = Config { boot: 7, token_key, allow_faults: false, allowed_origins: Vec::new() };
+        let gateway = Gateway::new(config, node.clone(), Default::default());
+        let (range, replicas) = (HashRange::ALL, vec![NodeId(1)]);
+        gateway.learn(&Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(NodeId(1)) });
+        Self { node, gateway, token }
+    }
+
+    /// Connects, and sends the start of a conversation.
+    async fn open(&self, start: &str) -> DuplexStream {
+        let (mut client, server) = duplex(1024);
+        tokio::task::spawn_local(self.gateway.clone().serve_streams(stream::iter([server])));
+        client.write_all(start.as_bytes()).await.unwrap();
+        client
+    }
+
+    async fn request(&self, line: &str, length: usize, body: &str) -> DuplexStream {
+        let headers = format!("Authorization: Bearer {}\r\nContent-Length: {length}", self.token);
+        self.open(&format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}")).await
+    }
+
+    async fn deploy(&self, space: &str) -> DuplexStream {
+        let body = r#"{"source":"1"}"#;
+        let client = self.request(&format!("PUT /v1/spaces/{space}/programs/p"), body.len(), body).await;
+        sleep(Duration::from_millis(1)).await;
+        client
+    }
+}
+
+async fn status(client: &mut (impl AsyncRead + Unpin)) -> u16 {
+    let mut start = [0; 12];
+    client.read_exact(&mut start).await.unwrap();
+    str::from_utf8(&start[9..]).unwrap().parse().unwrap()
+}
+
+/// Sends a byte each second, until the gateway hangs up. Returns how many seconds that took.
+async fn trickle(client: &mut DuplexStream) -> u64 {
+    let start = Instant::now();
+    while client.write_all(b"1").await.is_ok() {
+        assert!(start.elapsed() < 1_000 * SECOND);
+        sleep(SECOND).await;
+    }
+    start.elapsed().as_secs()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_idle_connection_and_a_trickle_of_headers_are_closed() {
+    let (rig, start) = (Rig::new(), Instant::now());
+    rig.open("").await.read_to_end(&mut Vec::new()).await.unwrap();
+    assert!((100..105).contains(&start.elapsed().as_secs()));
+    assert!((100..105).contains(&trickle(&mut rig.open("GET /healthz HTTP/1.1\r\nX-Slow: ").await).await));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_trickle_of_a_body_is_refused() {
+    let rig = Rig::new();
+    let mut client = rig.request("PUT /v1/spaces/s/docs/a", 5_000, "").await;
+    assert!((60..65).contains(&trickle(&mut client).await));
+    assert_eq!((status(&mut client).await, rig.node.calls.lock().len()), (400, 0));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_that_takes_no_replies_is_dropped() {
+    let mut client = Rig::new().open(&HEALTH.repeat(30)).await;
+    assert!((30..35).contains(&trickle(&mut client).await));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn compiles_beyond_the_cap_wait_and_are_refused_and_one_space_cannot_take_all() {
+    let rig = Rig::new();
+    let mut clients = Vec::new();
+    for (space, running) in [("a", 1), ("a", 2), ("a", 2), ("b", 3), ("c", 4), ("d", 4)] {
+        clients.push(rig.deploy(space).await);
+        assert_eq!(rig.node.compiles.lock().len(), running, "with one more of {space}");
+    }
+    assert_eq!((status(&mut clients[2]).await, status(&mut clients[5]).await), (429, 429));
+
+    // A compile holds its turn although its client has left.
+    clients.clear();
+    let mut waiting = rig.deploy("e").await;
+    for _ in 0..2 {
+        assert_eq!(rig.node.compiles.lock().len(), 4);
+        rig.node.compiles.lock().pop().unwrap()();
+        sleep(SECOND).await;
+    }
+    assert_eq!(status(&mut waiting).await, 400);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_flood_of_reads_waits_in_the_gateway_and_holds_up_no_other_space() {
+    let rig = Rig::new();
+    let mut clients = Vec::new();
+    for space in ["flood"; 100].into_iter().chain(["quiet"]) {
+        clients.push(rig.request(&format!("GET /v1/spaces/{space}/docs/a"), 0, "").await);
+    }
+    assert_eq!(status(&mut clients[99]).await, 429);
+    let calls = rig.node.calls.lock();
+    assert_eq!((calls.len(), calls[64].as_str()), (65, "quiet"));
+}
+
+#[tokio::test]
+async fn connections_beyond_the_cap_wait_for_one_to_close() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(Rig::new().gateway.serve(listener, 2));
+    let mut clients = Vec::new();
+    for _ in 0..3 {
+        let mut client = TcpStream::connect(address).await.unwrap();
+        client.write_all(HEALTH.as_bytes()).await.unwrap();
+        clients.push(client);
+    }
+    assert_eq!((status(&mut clients[0]).await, status(&mut clients[1]).await), (200, 200));
+    assert!(timeout(SECOND / 5, status(&mut clients[2])).await.is_err());
+    drop(clients.remove(0));
+    assert_eq!(status(&mut clients[1]).await, 200);
+}
