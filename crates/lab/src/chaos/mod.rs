@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
-pub use self::clients::Clients;
+pub use self::clients::{Clients, Effort};
 pub use self::faults::{Damage, Fault, Kind, LoadMode, Round};
 pub use self::injected::{disturb_loads, end_load_faults, evict};
 pub use self::injector::Injector;

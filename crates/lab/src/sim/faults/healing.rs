@@ -58,6 +58,7 @@ impl Injector {
             Cure::SpeedUpDisk(node) => self.machines[node].conditions().disk_delay = 0,
             Cure::FreeDisk(node) => {
                 self.machines[node].conditions().log_is_full = false;
+                self.machines[node].conditions().disk_delay = 0;
                 self.machines[node].disk.engine.fail_writes(false);
                 self.machines[node].restart().await;
             }

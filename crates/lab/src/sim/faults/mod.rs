@@ -4,6 +4,7 @@
 mod disks;
 mod healing;
 mod links;
+mod outage;
 mod placement;
 mod work;
 
@@ -35,6 +36,7 @@ pub enum Kind {
     Stop,
     Pause,
     StallThread,
+    Outage,
     Trap,
     Cut,
     Weather,
@@ -62,6 +64,7 @@ impl Kind {
         (Self::Stop, 2),
         (Self::Pause, 4),
         (Self::StallThread, 1),
+        (Self::Outage, 1),
         (Self::Trap, 8),
         (Self::Cut, 5),
         (Self::Weather, 3),
@@ -152,6 +155,7 @@ impl Injector {
                 self.machines[executor].conditions().thread_stalled = true;
                 self.cure_later(Cure::Unstall(executor));
             }
+            Kind::Outage => self.do_without(node).await?,
             Kind::Trap => self.set_trap(),
             Kind::Cut if self.rng.random() => self.isolate(node),
             Kind::Cut => self.cut_some_links(),
