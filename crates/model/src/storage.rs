@@ -26,9 +26,18 @@ impl Table {
 
 /// The hashes `first ..= last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(try_from = "(SpaceHash, SpaceHash)")]
 pub struct HashRange {
     pub first: SpaceHash,
     pub last: SpaceHash,
+}
+
+impl TryFrom<(SpaceHash, SpaceHash)> for HashRange {
+    type Error = &'static str;
+
+    fn try_from((first, last): (SpaceHash, SpaceHash)) -> Result<Self, Self::Error> {
+        if first <= last { Ok(Self { first, last }) } else { Err("a range of hashes ends before it begins") }
+    }
 }
 
 impl HashRange {
@@ -100,5 +109,17 @@ impl Txn for MemoryTables {
 
     fn delete(&mut self, table: Table, key: Bytes) {
         self.0.remove(&(table, key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_runs_backwards_does_not_decode() {
+        let decode = |range: HashRange| postcard::from_bytes(&postcard::to_stdvec(&range).unwrap()).ok();
+        assert_eq!(decode(HashRange::ALL), Some(HashRange::ALL));
+        assert_eq!(decode(HashRange { first: 2, last: 1 }), None);
     }
 }

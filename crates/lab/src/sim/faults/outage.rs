@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 
-use super::{Cure, Injector};
+use super::{Cure, Injector, Kind};
 use crate::chaos::{Clients, Effort, until};
 use crate::check::history::Outcome;
 use crate::check::script::{End, Script, Step, cold_cell, program_name};
@@ -27,7 +27,8 @@ impl Injector {
         let Some(clients) = self.clients.clone() else { return Ok(()) };
         self.heal().await?;
         let executors = self.machines.iter().filter(|machine| !machine.is_store()).count();
-        if !self.machines[node].is_store() && executors < 2 {
+        let has_spare_executor = executors > 1 && !self.world.knobs.has(Kind::Retire);
+        if !self.machines[node].is_store() && !has_spare_executor {
             return Ok(());
         }
         let outages = [Outage::Dead, Outage::Paused, Outage::Deaf, Outage::Mute, Outage::Stuck];
