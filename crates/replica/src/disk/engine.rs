@@ -15,15 +15,19 @@ use super::buffer::{BatchNumber, Buffer};
 use super::layers::{DiskSnapshot, Layers, SharedBuffer};
 use super::rocks::Rocks;
 use super::tuning::Budget;
-use super::worker::Worker;
+use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
 use super::{DataFolder, OpenError};
 use crate::{Engine, EngineWrite, WriteError};
 
+// Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
+const COMPACTION_NICENESS: i32 = 10;
+const WRITE_BACK_NICENESS: i32 = 5;
+
 pub struct DiskEngine {
     layers: Arc<Layers>,
-    /// A retired buffer, to be used again.
-    spare: Option<Buffer>,
+    /// A retired buffer, to be used again if no snapshot holds it by then.
+    spare: Option<Arc<SharedBuffer>>,
     last_batch: BatchNumber,
     buffer_bytes: usize,
     write_back: Worker<Job>,
@@ -39,8 +43,9 @@ impl DiskEngine {
         memory_bytes: usize,
     ) -> Result<Self, OpenError> {
         let budget = Budget::of(memory_bytes);
-        let rocks = Arc::new(Rocks::open(folder, fresh, &budget)?);
-        let (write_back, written) = write_back::start(rocks.clone())?;
+        // RocksDB starts its threads as it opens.
+        let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
+        let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
         Ok(DiskEngine {
             layers: Arc::new(Layers {
                 buffers: vec![shared(Buffer::with_capacity(budget.buffer_bytes))],
@@ -64,8 +69,8 @@ impl DiskEngine {
 
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
-        let empty =
-            self.spare.take().map_or_else(|| Buffer::with_capacity(self.buffer_bytes), Buffer::recycle);
+        let spare = self.spare.take().and_then(Arc::into_inner).map(SharedBuffer::into_inner);
+        let empty = spare.map_or_else(|| Buffer::with_capacity(self.buffer_bytes), Buffer::recycle);
         Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 
@@ -77,7 +82,7 @@ impl DiskEngine {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok(base) => {
                     let layers = Arc::make_mut(&mut self.layers);
-                    self.spare = layers.buffers.pop().and_then(Arc::into_inner).map(SharedBuffer::into_inner);
+                    self.spare = layers.buffers.pop();
                     layers.base = Arc::new(base);
                 }
                 Err(failure) => self.failure = Some(failure),

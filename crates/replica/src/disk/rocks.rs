@@ -4,7 +4,7 @@
 //! starts with the number of its section: a table's, or that of the groups' records.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,9 +75,7 @@ impl Rocks {
         }
         write_file(&path, writes).map_err(|error| self.write_error(error))?;
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
-        File::open(&path)
-            .and_then(|file| io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut io::sink()))
-            .map_err(io_error)?;
+        read_into_page_cache(&path).map_err(io_error)?;
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
@@ -146,6 +144,11 @@ impl Rocks {
         }
         WriteError(format!("state: {error}"))
     }
+}
+
+/// Between two files, the kernel does this without copying.
+fn read_into_page_cache(path: &Path) -> io::Result<u64> {
+    io::copy(&mut File::open(path)?, &mut File::options().write(true).open("/dev/null")?)
 }
 
 fn is_empty_range(write: &EngineWrite<'_>) -> bool {

@@ -5,6 +5,17 @@ use std::thread::JoinHandle;
 
 use crossbeam_channel::Sender;
 
+/// The threads that `start` starts get less of a busy CPU. Linux keeps niceness by thread, and passes it on.
+pub fn giving_way<T: Send>(niceness: i32, start: impl FnOnce() -> T + Send) -> T {
+    let nicely = || {
+        // A refusal costs only time.
+        rustix::process::nice(niceness).ok();
+        start()
+    };
+    std::thread::scope(|scope| scope.spawn(nicely).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 pub struct Worker<Job> {
     jobs: Option<Sender<Job>>,
     thread: Option<JoinHandle<()>>,
