@@ -52,7 +52,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     abort_on_panic();
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(options.cores().div_ceil(4))
+        .worker_threads((options.cores() / 4).max(1))
         .thread_name("sockets")
         .enable_all()
         .build()?;
