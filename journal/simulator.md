@@ -16,6 +16,7 @@ was damaged. No read or write ever failed, and no thread stood still on its own.
 | Marks, which traps also wait for | One list gives both the coverage report and the delicate moments. A new mark is aimed at with no change to the simulator. |
 | Damage under other faults | The fault model only forbids two damaged disks at once. |
 | An audit of messages | The clients' record shows a lost write only if somebody saw it. With feeds sent before their commit, the audit failed 33 of 100 seeds, and the other checks 6. |
+| Outages that last | Every check of progress came after healing, so a cluster that merely waited for a node's return would have passed. |
 | Short pages and small waves | The marks showed that 2,200 seeds had never paged through anything or overfilled a wave. Cutting replies short outside the store needs no setting in it, since the protocol leaves page sizes to the store. |
 
 Reasoned about and not built: switches inside the cores that take a rare branch at random. They reach more,
@@ -24,7 +25,7 @@ but production would carry branches that only a test may take.
 ## Bugs that it found
 
 The sharper faults failed 12 of their first 2,200 seeds, in three ways. None gave a wrong answer; each left
-something stuck for good. After the changes below, the same 2,200 passed.
+something stuck for good. With the changes below, that for 560 still in its first form, the same 2,200 passed.
 
 | First seed | What happened | Change | Test |
 |---|---|---|---|
