@@ -49,8 +49,11 @@ remote. Beats are 200 ms old, so a failover's thousands of grants would all go t
 Each grant therefore adds 5, halved at every round of probes. In the test, 2,000 grants at one instant to
 four idle executors give each between 480 and 520.
 
-Leases also move from a holder that is over 85% busy to one that is 30 points less so: one a second for each
-shard, and none that is younger than 30 s, since each move costs a cold cache.
+Leases also move from a holder that is over 30% busy to one that costs a third less: up to one in fifty of a
+shard's each second, and none that is younger than 30 s, since each move costs a cold cache. At first they
+moved only above 85%, so an executor that joined got no busy space until another was nearly saturated.
+A space with over a quarter of the work that a holder does for the shard still moves only above 85%, and each
+move doubles a space's wait, or one hot space would pass back and forth for ever.
 
 Beats can arrive out of order. A late one from before a drain would hand work back to the executor that is
 leaving, and one from before a restart would move leases to a dead process. So a drain outlasts its last

@@ -1,0 +1,89 @@
+# Placement
+
+## The problem
+
+At first, shards stayed where the founders had put them. A dead store was never replaced and a new one got
+nothing. The goal is 4,000 nodes on 1,000 one-core machines, started together from three seeds and ready
+within two minutes, with a controller that has a share of one core.
+
+Reading the code showed what would stop that. The controller sent each change to every node, seeds sent each
+newcomer the whole map, and every version made every node walk, copy and save all of it. The final map has
+about 10,000 entries and each shard's changes several times on the way. None of this was measured before it was
+replaced; the sizes were enough.
+
+## Orders name a state
+
+| Option | |
+|---|---|
+| The controller sends each step: add, transfer, remove | Not built. Moving three copies is seven steps, each a round trip to a controller that hears a store every 4 s. |
+| Plans stored in the control group | Not built. A new controller would have to reconcile them with what has happened. |
+| The order is the wanted members and leader | Chosen. The shard's leader works out the next step every tick, and passes the order on when it hands over. |
+
+A new controller has no memory. It sees a group with four members and keeps the best three, which finishes or
+undoes the move.
+
+A new shard's id is its first hash. Shards never merge, so no two begin at one hash: there is no counter to lose
+with a control group's majority, and a split that is ordered twice is one split. The price is long ids in logs.
+
+## Growing fast
+
+An option that names the expected number of stores would lay the shards out in one step. It was not built: one
+founder dying in that moment would strand its shards, and ordinary growth would still be needed.
+
+So there is one mechanism. An empty shard splits into up to eight at once and moves all three copies at once,
+and a store takes part in 32 such moves at a time, against two for loaded shards. A shard weighs what its
+pieces will. It therefore moves to empty stores before it splits, and each round starts from eight times as
+many stores. Halving keeps all shards equally wide, at the cost of anywhere from two to four a store.
+
+| Run | Settled after | Shards | Leaders on a machine, mean and most |
+|---|---|---|---|
+| 60 real stores and 4 executors, on one shared 32-core VM | 8 s | 192 | 3.2 and 4, by store |
+| 150 real stores and 150 executors, on the same VM, far overloaded | 31 s | 384 | 2.6 and 4, by store |
+| Simulator, 50 machines that start over 5 s | 10.2 s | 192 | 3.8 and 5 |
+| Simulator, 1,000 machines | 18.3 s | 6,144 | 6.1 and 8 |
+
+One run each, in the dev profile. The simulator (`tidewell-lab sim --machines N`) charges nothing for
+computing, so its times are a floor: it has no TLS handshakes and no real engine flushes. The run of 300 real
+nodes later lost its controller while the VM's load average was about 300, and was still recovering when it was stopped.
+
+## Spreading the map
+
+Nodes' parts now get only what changed. Above 64 nodes, a seed refers a newcomer to a random node, and the
+controller arranges nodes in a tree of fan-out 8 in which each fetches from its parent twice a second. A fetch
+gets only the last state of each entry, so a burst of versions costs no more than one. Gossip with random peers was
+not built, because each new peer costs a handshake.
+
+While 1,000 simulated machines started, a node sent 1.1 MiB for membership on average, and the busiest 15 MiB.
+One copy of the map to each node would have been some 4,000 times the map's size from one sender.
+
+## Repair
+
+The evidence that a copy is lost comes from its group's leader, not from the controller. It therefore survives
+a change of controller, and a controller that was paused or cut off replaces nobody. When the controller's own
+machine was destroyed, three copies were back after 13 s on 50 simulated machines and 21 s on 1,000, where the
+new controller first waits 16 s to hear who is up.
+
+When half of 50 machines were down for 20 s, the cluster was whole 3 s after their return. That phase was not
+run on 1,000: the simulator then needs 35 GB, and took 17 minutes for 40 simulated seconds.
+
+## No flapping
+
+A move must narrow a gap by half its own weight beyond breaking even, so the reverse move never qualifies at
+the same loads. One end must also be 15% off the mean. These margins were reasoned, not tuned.
+
+## What went wrong
+
+- A plan was dropped as soon as one of its members began to drain, while its copies were still being sent. The
+  budget forgot them, and a test of nine drains at once saw more than two large copies arrive at one store.
+  Plans now run on, and learners count whether planned or not.
+- The controller retired a store as soon as no route named it. One seed in 1,500 had an order from before the
+  drain add that store as a voter just as it stopped. Another member then restarted and waited for it for ever.
+  A running store is now retired only while no group has an order.
+- A draining executor was retired once it held no spaces. Stores do not tell it when they take an idle lease, so
+  a test that retires two took 70 s. It now goes after 2 s at most.
+
+## Not solved
+
+After a lost majority, the numbers of effects between two spaces can disagree, as
+[operations](../docs/operations.md#a-lost-majority) describes. Mending that needs an epoch in each pair's
+numbering. Shards never merge, so a cluster that has shrunk keeps many small ones.
