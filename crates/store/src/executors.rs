@@ -33,6 +33,7 @@ const DOUBT_COST: u32 = 100_000;
 /// A holder this busy hands leases to an executor that costs at most two thirds as much. Below it, a
 /// warm cache is worth more than an even spread.
 const SHEDDING_BUSY: u32 = 300;
+const SATURATED: u16 = 850;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -46,7 +47,9 @@ pub(crate) struct Lessee {
 pub(crate) enum Health {
     Well,
     /// Alive, but much busier than another that could take some of its leases.
-    Crowded,
+    Crowded {
+        is_saturated: bool,
+    },
     /// Silent, restarted or draining.
     Gone,
 }
@@ -189,7 +192,9 @@ impl Executors {
         // An earlier leader may have known a newer start than an earlier beat shows.
         match peer.beat.filter(|_| peer.heard_at >= led_since) {
             Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
-            Some(beat) if self.is_crowded(holder.node, beat, now) => Health::Crowded,
+            Some(beat) if self.is_crowded(holder.node, beat, now) => {
+                Health::Crowded { is_saturated: beat.busy_permille >= SATURATED }
+            }
             _ => Health::Well,
         }
     }

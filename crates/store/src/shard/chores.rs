@@ -65,7 +65,9 @@ impl Shard {
         for holder in holders {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
-                Health::Crowded => moving.extend(self.leases.to_shed(holder, now)),
+                Health::Crowded { is_saturated } => {
+                    moving.extend(self.leases.to_shed(holder, now, is_saturated))
+                }
                 Health::Gone => moving.extend(self.leases.movable(holder, now, GRANTS_PER_TICK)),
             }
         }

@@ -44,11 +44,20 @@ struct Watch {
     advanced_at: Millis,
     /// Since its last committed wave.
     moves: u32,
+    /// How often it was moved to spread load.
+    sheds: u32,
+    /// How many seqs it has used under this holder.
+    seqs: u64,
 }
 
 impl Watch {
     fn heard(&mut self, now: Millis) {
         (self.nudge_at, self.unanswered) = (now + NUDGE_EVERY, 0);
+    }
+
+    /// Seqs in a thousand seconds.
+    fn pace(&self, now: Millis) -> u64 {
+        self.seqs * 1_000_000 / (now - self.granted_at).max(SHED_EVERY)
     }
 
     fn doublings(&self) -> u32 {
@@ -110,8 +119,9 @@ impl Leases {
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
         let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
+        watch.seqs += new.seq.saturating_sub(old.seq);
         if was_granted {
-            (watch.epoch, watch.granted_at) = (new.epoch, now);
+            (watch.epoch, watch.granted_at, watch.seqs) = (new.epoch, now, 0);
         }
         if was_granted || has_begun || new_wave.is_some() {
             watch.heard(now);
@@ -185,15 +195,25 @@ impl Leases {
         self.by_holder.values().flatten().cloned().collect()
     }
 
-    pub fn to_shed(&mut self, holder: Lessee, now: Millis) -> Vec<Name> {
+    /// A space that makes much of its holder's load would only take the trouble along. It moves only off
+    /// a saturated holder, and every space waits twice as long each time.
+    pub fn to_shed(&mut self, holder: Lessee, now: Millis, is_saturated: bool) -> Vec<Name> {
         if now < self.next_shed {
             return Vec::new();
         }
         self.next_shed = now + SHED_EVERY;
+        let total: u64 = self.held_by(holder).map(|(_, watch)| watch.pace(now)).sum();
+        let may_go = |watch: &Watch| {
+            let is_settled = now >= watch.granted_at + (SHED_AFTER << watch.sheds.min(MAX_DOUBLINGS));
+            watch.busy && is_settled && (is_saturated || 4 * watch.pace(now) <= total)
+        };
         let share = self.held_by(holder).count().div_ceil(SHED_ONE_IN);
-        let settled =
-            self.held_by(holder).filter(|(_, watch)| watch.busy && now >= watch.granted_at + SHED_AFTER);
-        settled.map(|(space, _)| space.clone()).take(share).collect()
+        let going = self.held_by(holder).filter(|(_, watch)| may_go(watch)).take(share);
+        let going: Vec<_> = going.map(|(space, _)| space.clone()).collect();
+        for space in &going {
+            self.watches.entry(space.clone()).and_modify(|watch| watch.sheds += 1);
+        }
+        going
     }
 
     pub fn count_move(&mut self, space: &Name) {

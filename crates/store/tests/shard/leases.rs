@@ -191,6 +191,16 @@ fn a_crowded_holder_sheds_leases_slowly() {
 }
 
 #[test]
+fn a_half_busy_holder_sheds_its_small_spaces_and_keeps_the_one_that_makes_it_busy() {
+    let world = &mut World::new(Mode::Warm);
+    let spaces = fill(world, 10);
+    (0..100).for_each(|_| _ = world.post(&spaces[0]));
+    beat(world, 0).busy_permille = 500;
+    world.pass(50_000);
+    assert_eq!((held_by(world, &spaces[..1], 0), held_by(world, &spaces, 1)), (1, 9));
+}
+
+#[test]
 fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
     let world = &mut World::with_executors(Mode::Warm, 2_000);
     world.pass(2_000);
