@@ -1,30 +1,25 @@
 // JSON as programs see it: integers beyond ±2^53 are BigInts, and exact in both directions.
-//
-// The built-in parser and writer do the work. A large number passes through them as a string that
-// starts with a random mark, which no document can contain but by a chance of 2^-122.
+import { isInteger, parse as parseLosslessly } from "lossless-json";
 import { v4 } from "uuid";
 import type { Untyped } from "./context.js";
 
 const LARGEST_EXACT = 2n ** 53n;
-/** Matches strings too, so that digits inside them are passed over. */
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** Like `JSON.parse`, but an integer beyond ±2^53 becomes a `BigInt`. */
 export function parse(text: string): Untyped {
-  if (!/\d{16}/.test(text)) return JSON.parse(text);
-  const mark = v4();
-  const marked = text.replace(STRING_OR_NUMBER, (token) => (isLarge(token) ? `"${mark}${token}"` : token));
-  return JSON.parse(marked, (_, value) =>
-    typeof value === "string" && value.startsWith(mark) ? BigInt(value.slice(mark.length)) : value,
-  );
+  return parseLosslessly(text, null, { parseNumber, onDuplicateKey: ({ newValue }) => newValue });
 }
 
-function isLarge(token: string): boolean {
-  return /^-?[1-9]\d{15,}$/.test(token) && BigInt(token.replace("-", "")) > LARGEST_EXACT;
+function parseNumber(text: string): number | bigint {
+  const number = Number(text);
+  if (Number.isSafeInteger(number) || !isInteger(text)) return number;
+  const integer = BigInt(text);
+  return integer > LARGEST_EXACT || integer < -LARGEST_EXACT ? integer : number;
 }
 
 /** Like `JSON.stringify`, but it writes `BigInt`s, and throws where that would lose a value. */
 export function stringify(value: unknown): string {
+  // A large number passes through the built-in writer as a string that starts with a random mark.
   let mark: string | undefined;
   const text = JSON.stringify(value ?? null, function (this: Record<string, unknown>, key, converted) {
     // Applications often give BigInt a `toJSON` that makes a string.

@@ -220,3 +220,16 @@ test("a watch that reconnects is never shown an older state", async (t) => {
   assert.deepEqual([...new Set(counts)], [undefined, 1]);
   assert.deepEqual([counts.at(-1), sockets.length], [1, 3]);
 });
+
+test("a watch uses the global WebSocket, or says what is needed", async (t) => {
+  const { client } = await open({ WebSocket: undefined });
+  t.after(() => client.close());
+  let seq: number | undefined;
+  const watch = () =>
+    client.watch({ ids: ["count"] }, (snapshot) => {
+      seq = snapshot.seq;
+    });
+  if (!globalThis.WebSocket) return assert.throws(watch, /package "ws"/);
+  watch();
+  await eventually("the first state", () => seq !== undefined);
+});

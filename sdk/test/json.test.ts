@@ -26,6 +26,11 @@ test("__proto__ stays a plain key", () => {
   assert.equal(parse(text).a, undefined);
 });
 
+test("of a repeated key the last counts, null too", () => {
+  const text = '{"a":1,"a":2,"b":1,"b":null,"constructor":1,"isLosslessNumber":true}';
+  assert.equal(stringify(parse(text)), JSON.stringify(JSON.parse(text)));
+});
+
 test("a large document full of escapes is read", () => {
   const value = { text: '"\n'.repeat(250_000), big: 2n ** 60n };
   assert.deepEqual(parse(stringify(value)), value);
