@@ -65,6 +65,29 @@ name events that are still pending, and the spaces got stuck before any did. Bei
 cause, so the audit now refuses a verdict on a wave that the holder never sent. With that, at commit 7eda533,
 the first seed shows the bug, and 17 of 40 do.
 
+## Fuzzing
+
+The targets use bolero, which makes each an ordinary test. They can then reach a private decoder and reuse
+their crate's test cluster, and they are compiled and linted with everything else. A separate cargo-fuzz crate
+was reasoned about and not built: it could do neither.
+
+Each ran under libFuzzer and AddressSanitizer on one core of a busy machine. The counts are of the last run,
+after any fix.
+
+| Target | Seconds | Inputs | Found |
+|---|---|---|---|
+| `documents` | 181 | 2,087,845 | |
+| `documents_from_pieces` | 121 | 248,421 | |
+| `messages` | 181 | 2,404,769 | |
+| `fuzz_frames` | 121 | 2,155,542 | |
+| `envelopes` | 421 | 30,915 | |
+| `requests` | 361 | 140,235 | JSON from a peer or a disk is not parsed on arrival, and quoting text that was not JSON panicked. It is now shown as an error. Checking it on arrival would have cost a parse of every document at every hop. |
+| `control_messages` | 201 | 71,316 | A reported range of hashes that ran backwards overflowed in the planner. Such a range no longer decodes. |
+
+The three targets with live cores are slow, and `envelopes` and `requests` were still finding new coverage late
+in their runs. For those, `-E=-len_control=0` matters: after a minute and a half without it, libFuzzer's inputs
+to `envelopes` were still six bytes long.
+
 ## Cost
 
 A seed took about 0.4 s of one core in the dev profile. The only peak in the profile, about 7%, was the
