@@ -31,7 +31,7 @@ impl Events {
     }
 }
 
-fn metric(space: &Space, node: usize, name: &str) -> u64 {
+pub fn metric(space: &Space, node: usize, name: &str) -> u64 {
     let page = std::io::read_to_string(space.stream(node, "/metrics")).unwrap();
     page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap()
 }
