@@ -66,7 +66,7 @@ impl Shard {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
                 Health::Crowded { is_saturated } => {
-                    moving.extend(self.leases.to_shed(holder, now, is_saturated))
+                    moving.extend(self.leases.choose_to_shed(holder, now, is_saturated))
                 }
                 Health::Gone => moving.extend(self.leases.movable(holder, now, GRANTS_PER_TICK)),
             }

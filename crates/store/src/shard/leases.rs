@@ -197,7 +197,7 @@ impl Leases {
 
     /// A space that makes much of its holder's load would only take the trouble along. It moves only off
     /// a saturated holder, and every space waits twice as long each time.
-    pub fn to_shed(&mut self, holder: Lessee, now: Millis, is_saturated: bool) -> Vec<Name> {
+    pub fn choose_to_shed(&mut self, holder: Lessee, now: Millis, is_saturated: bool) -> Vec<Name> {
         if now < self.next_shed {
             return Vec::new();
         }
