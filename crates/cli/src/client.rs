@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tidewell_model::Name;
 use ureq::Agent;
 use ureq::http::Method;
+use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::local::{self, Folder};
 
@@ -208,10 +209,13 @@ pub struct Client {
 impl Client {
     pub fn new(urls: Vec<String>, token: &str) -> Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "the cluster has no nodes");
-        if let Some(url) = urls.iter().find(|url| !url.starts_with("http://")) {
+        if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://"))
+        {
             bail!("{url:?} is not a node's URL, such as http://127.0.0.1:7400");
         }
+        tidewell_node::install_cryptography();
         let config = Agent::config_builder()
+            .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
             .http_status_as_error(false)
             .proxy(None)
             .max_redirects(0)
@@ -238,6 +242,12 @@ impl Client {
                 Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
                 Err(error @ (ureq::Error::Http(_) | ureq::Error::BadUri(_) | ureq::Error::HostNotFound)) => {
                     return Err(anyhow!(error).context(format!("cannot send a request to {url}")));
+                }
+                Err(ureq::Error::Io(error))
+                    if error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>()) =>
+                {
+                    let hint = "SSL_CERT_FILE can name the certificates to trust";
+                    return Err(anyhow!(error).context(format!("no secure connection to {url}; {hint}")));
                 }
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };

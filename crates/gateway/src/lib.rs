@@ -32,6 +32,7 @@ use tidewell_model::{BootId, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
+use tokio_rustls::TlsAcceptor;
 
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
@@ -81,12 +82,18 @@ impl Gateway {
         })
     }
 
-    /// Serves the API for as long as it is polled. Connections beyond the cap wait in the listener's backlog.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, max_connections: usize) {
+    /// Serves the API for as long as it is polled, over HTTPS if `tls` is given.
+    /// Connections beyond the cap wait in the listener's backlog.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        max_connections: usize,
+        tls: Option<TlsAcceptor>,
+    ) {
         tokio::join!(
             self.calls.keep_time(),
             live::keep_up(&self),
-            http::accept(self.clone(), listener, max_connections)
+            http::accept(self.clone(), listener, max_connections, tls)
         );
     }
 

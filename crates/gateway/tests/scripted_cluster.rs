@@ -92,7 +92,7 @@ impl Rig {
         gateway.learn(&Route { shard: 1, range, generation: 1, replicas, term: 1, leader: Some(STORE) });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(gateway.serve(listener, 100));
+        tokio::spawn(gateway.serve(listener, 100, None));
         Self { cluster, address, token }
     }
 

@@ -175,7 +175,7 @@ async fn a_flood_of_reads_waits_in_the_gateway_and_holds_up_no_other_space() {
 async fn connections_beyond_the_cap_wait_for_one_to_close() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(Rig::new().gateway.serve(listener, 2));
+    tokio::spawn(Rig::new().gateway.serve(listener, 2, None));
     let mut clients = Vec::new();
     for _ in 0..3 {
         let mut client = TcpStream::connect(address).await.unwrap();

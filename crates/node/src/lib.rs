@@ -8,6 +8,7 @@ mod backend;
 mod clock;
 pub mod cores;
 mod executor;
+mod https;
 mod mailbox;
 mod membership;
 mod metrics;
@@ -17,5 +18,6 @@ mod stop;
 mod store;
 mod switchboard;
 
+pub use https::install_cryptography;
 pub use options::Options;
 pub use run::{read_secret, run};

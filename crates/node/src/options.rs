@@ -31,6 +31,12 @@ pub struct Options {
     /// Where to listen for clients
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub http: SocketAddr,
+    /// Serves clients over HTTPS, with the certificate chain in this PEM file
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in a PEM file
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
     /// Where other nodes reach this one [default: the --listen address]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
@@ -76,11 +82,12 @@ impl Options {
             self.listen
         );
         let address = self.advertise.clone().unwrap_or_else(|| self.listen.to_string());
+        let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
         let url = match address.rsplit_once(':') {
             Some((host, _)) if self.http.ip().is_unspecified() => {
-                format!("http://{host}:{}", self.http.port())
+                format!("{scheme}://{host}:{}", self.http.port())
             }
-            _ => format!("http://{}", self.http),
+            _ => format!("{scheme}://{}", self.http),
         };
         let host_name = || gethostname::gethostname().to_string_lossy().into_owned();
         Ok(NodeInfo {

@@ -23,7 +23,7 @@ use crate::membership::Membership;
 use crate::metrics::NodeMetrics;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, store};
+use crate::{Options, https, store};
 
 /// How long a node that was told to stop waits for its leaderships and leases to move.
 const HANDOVER: Duration = Duration::from_millis(1_500);
@@ -82,6 +82,9 @@ impl Node {
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (options, switchboard) = (&self.options, &self.switchboard);
         let (stop, mut failures) = Stop::new();
+        let certificate = options.tls_cert.as_deref().zip(options.tls_key.as_deref());
+        let tls =
+            certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
         let sandbox = self.start_sandbox()?;
         let duty = match options.role {
             Role::Store => Duty::Store(self.start_store(&stop)?),
@@ -103,7 +106,7 @@ impl Node {
         });
 
         membership.find_seeds(switchboard, &self.info, &options.seeds).await;
-        let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?));
+        let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {

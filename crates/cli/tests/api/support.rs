@@ -117,6 +117,22 @@ impl Space {
         Self { token: cluster.token.clone(), cluster, name: name.into(), agent }
     }
 
+    /// On a cluster whose nodes have just been started again.
+    pub fn once_ready(cluster: LocalCluster, name: &str) -> Self {
+        let space = Self::on(Arc::new(cluster), name);
+        for url in space.cluster.urls() {
+            eventually(&url, || {
+                space.agent.get(format!("{url}/readyz")).call().ok().filter(|it| it.status() == 200)
+            });
+        }
+        space
+    }
+
+    /// For a test that has the cluster to itself.
+    pub fn into_cluster(self) -> LocalCluster {
+        Arc::into_inner(self.cluster).expect("the cluster is not shared")
+    }
+
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }
     }

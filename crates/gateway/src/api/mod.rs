@@ -6,8 +6,10 @@ mod events;
 mod faults;
 mod operations;
 mod programs;
+mod queue;
 mod reads;
 mod route;
+mod secrets;
 mod status;
 mod versions;
 mod watches;
@@ -223,6 +225,9 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
         SpaceRoute::Logs => operations::logs(scope).await,
+        SpaceRoute::Queue => queue::queue(scope).await,
+        SpaceRoute::PutSecret(name) => secrets::put(scope, name, body).await,
+        SpaceRoute::DeleteSecret(name) => secrets::delete(scope, name).await,
         SpaceRoute::List => reads::list(scope).await,
         SpaceRoute::Get(id) => reads::get(scope, id).await,
         SpaceRoute::Read => reads::read(scope, body).await,

@@ -35,6 +35,9 @@ pub enum SpaceRoute<'a> {
     RetryFailure(&'a str),
     DismissFailure(&'a str),
     Logs,
+    Queue,
+    PutSecret(&'a str),
+    DeleteSecret(&'a str),
     List,
     Get(&'a str),
     Put(&'a str),
@@ -118,6 +121,9 @@ impl<'a> SpaceRoute<'a> {
             ("POST", ["failures", id, "retry"]) => Self::RetryFailure(id),
             ("DELETE", ["failures", id]) => Self::DismissFailure(id),
             ("GET", ["logs"]) => Self::Logs,
+            ("GET", ["queue"]) => Self::Queue,
+            ("PUT", ["secrets", name]) => Self::PutSecret(name),
+            ("DELETE", ["secrets", name]) => Self::DeleteSecret(name),
             ("GET", ["docs"]) => Self::List,
             ("POST", ["read"]) => Self::Read,
             ("POST", ["commit"]) => Self::Commit,
@@ -127,7 +133,8 @@ impl<'a> SpaceRoute<'a> {
 
     fn label(self) -> &'static str {
         match self {
-            Self::Status => "status",
+            Self::Status | Self::Queue => "status",
+            Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => "post",
             Self::Event(_) => "event",
             Self::Programs | Self::Program(_) => "programs",
@@ -152,4 +159,56 @@ pub fn no_route(path: &str) -> (ApiError, String) {
         false => ApiError::new(ErrorCode::MethodNotAllowed, format!("{path:?} takes only {allowed}")),
     };
     (error, allowed)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use yaml_rust2::YamlLoader;
+
+    use super::*;
+
+    /// Tries every method on every path that can be made of the words in this file's string literals.
+    #[test]
+    fn the_openapi_description_has_every_route_and_no_other() {
+        let description = YamlLoader::load_from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();
+        let kind = |method: &Method, path: &str| {
+            let route = format!("{:?}", Route::find(method, path)?);
+            Some(route.split('"').step_by(2).collect::<String>())
+        };
+        let methods = [Method::GET, Method::PUT, Method::POST, Method::DELETE];
+
+        let mut described = BTreeSet::new();
+        for (path, item) in description[0]["paths"].as_hash().unwrap() {
+            let path = path.as_str().unwrap();
+            for method in
+                methods.iter().filter(|method| !item[&*method.as_str().to_lowercase()].is_badvalue())
+            {
+                described
+                    .insert(kind(method, path).unwrap_or_else(|| panic!("{method} {path} has no route")));
+            }
+        }
+
+        let source = include_str!("route.rs").split("#[cfg(test)]").next().unwrap();
+        let words: BTreeSet<_> =
+            source.split('"').skip(1).step_by(2).filter(|word| !word.contains(' ')).collect();
+        let mut served = BTreeSet::new();
+        for (first, last) in words.iter().flat_map(|first| words.iter().map(move |last| (first, last))) {
+            let in_space = [
+                format!("{first}x"),
+                format!("{first}/x"),
+                format!("{first}/x/{last}"),
+                format!("{first}/x/{last}/x"),
+                first.to_string(),
+            ];
+            let paths = in_space.iter().flat_map(|path| [format!("/v1/spaces/s/{path}"), path.clone()]);
+            for path in
+                paths.filter(|path| path.starts_with("/v1/") || !path[1.min(path.len())..].contains('/'))
+            {
+                served.extend(methods.iter().filter_map(|method| kind(method, &path)));
+            }
+        }
+        assert_eq!(described, served);
+    }
 }

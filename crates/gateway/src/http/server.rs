@@ -12,10 +12,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
+use tokio_rustls::TlsAcceptor;
 
 use crate::{Gateway, api, socket};
 
@@ -24,10 +25,16 @@ const HEAD_BYTES: usize = 32 * 1024;
 /// that the client closes first and no request meets a closing connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(100);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener, max_connections: usize) {
+pub async fn accept(
+    gateway: Arc<Gateway>,
+    listener: TcpListener,
+    max_connections: usize,
+    tls: Option<TlsAcceptor>,
+) {
     let room = Arc::new(Semaphore::new(max_connections));
     while let Ok(place) = room.clone().acquire_owned().await {
         let accepted = tokio::select! {
@@ -37,11 +44,10 @@ pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener, max_connection
         };
         match accepted {
             Ok((stream, _)) => {
-                let gateway = gateway.clone();
+                let (gateway, tls) = (gateway.clone(), tls.clone());
                 gateway.metrics.connections.inc();
                 tokio::spawn(async move {
-                    let served = async { stream.set_nodelay(true).and(converse(&gateway, stream).await) };
-                    if let Err(error) = served.await {
+                    if let Err(error) = serve_socket(&gateway, stream, tls).await {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                     gateway.metrics.connections.dec();
@@ -54,6 +60,17 @@ pub async fn accept(gateway: Arc<Gateway>, listener: TcpListener, max_connection
             }
         }
     }
+}
+
+async fn serve_socket(
+    gateway: &Arc<Gateway>,
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let Some(tls) = tls else { return converse(gateway, stream).await };
+    // Boxed, so that a plain connection does not pay for the size of TLS's state.
+    Box::pin(async { converse(gateway, timeout(TLS_TIMEOUT, tls.accept(stream)).await??).await }).await
 }
 
 pub async fn converse(

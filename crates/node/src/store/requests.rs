@@ -105,8 +105,7 @@ impl Requester {
 }
 
 fn new_client() -> reqwest::Result<Client> {
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs no further C library")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    crate::install_cryptography();
     Client::builder().redirect(redirect::Policy::none()).no_proxy().timeout(TIMEOUT).build()
 }
 

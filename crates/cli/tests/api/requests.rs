@@ -1,0 +1,137 @@
+//! Programs' HTTP requests and their secrets, against a server of the test's own.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+
+use serde_json::json;
+use tidewell_lab::local::LocalCluster;
+
+use crate::support::{Space, assert_contains, eventually, options};
+
+const CALLER: &str = "on: {
+    call(ctx, { url, secret, fail }) {
+        const headers = secret ? { authorization: ctx.secret(secret) } : {};
+        ctx.request(url, { headers, body: { n: 1 }, replyTo: '_got', context: url });
+        if (fail) throw new Error('after sending');
+    },
+    _got(ctx, reply) { ctx.set('replies', [...(ctx.get('replies') ?? []), reply]); },
+}";
+
+/// Answers with the given heads in turn, and then always with the last. Its body echoes the request.
+struct Server {
+    address: String,
+    requests: Arc<Mutex<Vec<String>>>,
+}
+
+impl Server {
+    fn start(heads: Vec<String>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = Self { address: listener.local_addr().unwrap().to_string(), requests: Arc::default() };
+        let requests = server.requests.clone();
+        std::thread::spawn(move || {
+            for (stream, head) in
+                listener.incoming().zip(heads.iter().chain(heads.last().into_iter().cycle()))
+            {
+                let mut stream = BufReader::new(stream.unwrap());
+                let mut request = String::new();
+                while stream.read_line(&mut request).unwrap() > 2 {}
+                let length = request.lines().find_map(|line| line.strip_prefix("content-length: "));
+                let length = length.map_or(0, |length| length.parse().unwrap());
+                stream.by_ref().take(length).read_to_string(&mut request).unwrap();
+                requests.lock().unwrap().push(request.clone());
+                let _ = write!(stream.get_mut(), "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{request}");
+            }
+        });
+        server
+    }
+
+    fn url(&self) -> String {
+        format!("http://{}/hook", self.address)
+    }
+
+    fn requests(&self) -> Vec<String> {
+        self.requests.lock().unwrap().clone()
+    }
+}
+
+fn cluster_that_may_reach(server: &Server) -> LocalCluster {
+    LocalCluster::start(options(&format!("--allow-host {}", server.address))).unwrap()
+}
+
+fn caller_on(cluster: LocalCluster) -> Space {
+    let space = Space::on(Arc::new(cluster), "caller");
+    space.deploy("p", CALLER);
+    space
+}
+
+fn key_of(request: &str) -> &str {
+    request.lines().find_map(|line| line.strip_prefix("idempotency-key: ")).unwrap()
+}
+
+#[test]
+fn a_request_is_retried_under_one_key_and_answered_once_and_its_secret_is_never_shown() {
+    let server = Server::start(["503 Busy", "429 Slow", "201 Created"].map(String::from).into());
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.send("PUT secrets/api", r#""Bearer hunter2""#).is(200);
+    space.post("call", json!({ "url": server.url(), "fail": true })).is(422);
+    space.run("call", json!({ "url": server.url(), "secret": "api" }));
+
+    let replies = space.wait_for_items("replies", 1);
+    space.wait_until_drained();
+    let requests = server.requests();
+    assert_eq!(requests.len(), 3);
+    for request in &requests {
+        assert_contains(request, "authorization: Bearer hunter2\r\n");
+        assert!(request.starts_with("POST /hook ") && request.ends_with(r#"{"n":1}"#), "{request}");
+        assert_eq!(key_of(request), key_of(&requests[0]));
+    }
+    assert_eq!(space.doc("replies"), replies);
+    assert_eq!((&replies[0]["status"], &replies[0]["context"]), (&json!(201), &json!(server.url())));
+    assert!(!replies.to_string().contains("hunter2") && !space.cluster.logs().contains("hunter2"));
+}
+
+#[test]
+fn a_host_that_is_not_allowed_is_reached_neither_directly_nor_by_a_redirect() {
+    let other = Server::start(vec!["200 OK".into()]);
+    let server = Server::start(vec![format!("307 Moved\r\nlocation: {}", other.url())]);
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.run("call", json!({ "url": server.url() }));
+    assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 307);
+    space.run("call", json!({ "url": other.url() }));
+    assert_contains(&space.wait_for_items("replies", 2)[1]["error"]["message"], "--allow-host");
+    assert!(other.requests().is_empty());
+}
+
+#[test]
+fn a_request_that_was_failing_when_all_nodes_died_goes_on_under_its_key() {
+    let server = Server::start(["500 Oops", "500 Oops", "500 Oops", "200 OK"].map(String::from).into());
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.run("call", json!({ "url": server.url() }));
+    eventually("the first attempt", || server.requests().pop());
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+
+    let space = Space::once_ready(cluster, "caller");
+    assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 200);
+    space.wait_until_drained();
+    assert_eq!(space.doc("replies").as_array().unwrap().len(), 1);
+    let requests = server.requests();
+    assert!(requests.iter().all(|request| key_of(request) == key_of(&requests[0])));
+}
+
+#[test]
+fn secrets_are_write_only_and_need_the_right_to_deploy() {
+    let space = Space::running(CALLER);
+    let message = space.send("PUT secrets/api", "hunter2").fails(400, "bad_request");
+    assert!(!message.contains("hunter2"));
+    space.send("PUT secrets/api", json!("x".repeat(9_000))).fails(413, "limit_exceeded");
+    space.as_user("ada", "read,write,post,operate").send("PUT secrets/api", r#""x""#).fails(403, "forbidden");
+    space.as_user("ada", "deploy").send("PUT secrets/api", r#""x""#).is(200);
+    space.get("secrets/api").fails(405, "method_not_allowed");
+
+    space.delete("secrets/api").is(200);
+    space.run("call", json!({ "url": "http://127.0.0.1:1/", "secret": "api" }));
+    assert_contains(&space.wait_for_items("replies", 1)[0]["error"]["message"], "no secret");
+}

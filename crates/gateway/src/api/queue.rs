@@ -1,0 +1,51 @@
+//! What a space has yet to do, and what each part of that waits for.
+
+use serde_json::json;
+use tidewell_model::Name;
+use tidewell_model::backlog::{ProgramBacklog, Waits};
+use tidewell_model::caller::Call;
+use tidewell_model::outbox::OutboxSpan;
+use tidewell_model::request::{Holder, Request, Response};
+
+use super::{Answer, Scope, ok};
+use crate::auth::Right;
+use crate::calls::wrong_response;
+
+pub async fn queue(scope: &Scope<'_>) -> Answer {
+    scope.claims.require_any(Right::Operate)?;
+    let Response::Backlog(backlog) = scope.ask(Request::Backlog).await? else { return Err(wrong_response()) };
+    let (waits, otherwise) = match backlog.holder {
+        None => (Waits::default(), "an executor"),
+        Some(holder) => match inspect(scope, holder).await {
+            Some(waits) => (waits, "its turn"),
+            None => (Waits::default(), "its executor, which does not answer"),
+        },
+    };
+    let wait_of = |waits: &[(Name, String)], name: &Name| {
+        waits.iter().find(|(waiter, _)| waiter == name).map_or(otherwise, |(_, wait)| wait).to_owned()
+    };
+    let program = |ProgramBacklog { program, pending, oldest, stream, waited_ms }: &ProgramBacklog| {
+        json!({
+            "program": program,
+            "pending": pending,
+            "oldest": { "id": oldest.to_string(), "stream": stream, "waitedMs": waited_ms },
+            "waitingFor": wait_of(&waits.programs, program),
+        })
+    };
+    let target = |OutboxSpan { target, delivered, last }: &OutboxSpan| json!({ "space": target, "pending": last - delivered, "waitingFor": wait_of(&waits.targets, target) });
+    Ok(ok(&json!({
+        "programs": backlog.programs.iter().map(program).collect::<Vec<_>>(),
+        "targets": backlog.targets.iter().map(target).collect::<Vec<_>>(),
+        "delayedSends": backlog.delayed_sends,
+        "httpRequests": backlog.http_requests,
+    })))
+}
+
+/// The store's part is worth showing without the executor's, most of all when that one is stuck.
+async fn inspect(scope: &Scope<'_>, holder: Holder) -> Option<Waits> {
+    let calls = &scope.gateway.calls;
+    match calls.call(Call::Inspect(scope.space.clone(), holder), calls.deadline()).await {
+        Ok(Response::Waits(waits)) => Some(waits),
+        _ => None,
+    }
+}

@@ -1,0 +1,25 @@
+//! Secrets for programs' HTTP requests. They can be written and deleted, never read.
+
+use tidewell_model::limits;
+use tidewell_model::request::{Request, Secret};
+
+use super::{Answer, Scope, name};
+use crate::auth::Right;
+use crate::http::{Upload, bad_request};
+
+/// JSON may spell a byte as six.
+const BODY_BYTES: usize = 6 * limits::SECRET_BYTES;
+
+pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    let name = name(secret)?;
+    // The parser's own message would quote the body.
+    let value = serde_json::from_slice(&body.read("the secret", BODY_BYTES).await?)
+        .map_err(|_| bad_request("the body must be the secret as a JSON string, in double quotes"))?;
+    scope.change(Request::SetSecret { name, value: Some(Secret(value)) }).await
+}
+
+pub async fn delete(scope: &Scope<'_>, secret: &str) -> Answer {
+    scope.claims.require_any(Right::Deploy)?;
+    scope.change(Request::SetSecret { name: name(secret)?, value: None }).await
+}

@@ -1,0 +1,492 @@
+openapi: 3.1.0
+info:
+  title: tidewell
+  version: 0.1.0
+  description: |
+    Every node serves the whole API. `http-api.md` has the rules that a schema cannot state, and `live.md` the
+    messages of watches and of the WebSocket. Integers in values may exceed 2^53.
+  license: { name: Apache 2.0, identifier: Apache-2.0 }
+servers: [{ url: "http://127.0.0.1:7400" }]
+security: [{ token: [] }]
+
+paths:
+  /v1/spaces/{space}:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: getSpace
+      summary: The space's status
+      responses:
+        "200":
+          description: The status
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq, executor, epoch, leader, replicas, pendingEvents, pendingEffects, oldestPendingMs]
+                properties:
+                  seq: &count { type: integer, minimum: 0 }
+                  executor: { type: [string, "null"] }
+                  epoch: *count
+                  leader: &text { type: string }
+                  replicas: &texts { type: array, items: *text }
+                  pendingEvents: *count
+                  pendingEffects: *count
+                  oldestPendingMs: *count
+                  stuck: { type: boolean }
+                  overloaded: { type: boolean }
+        default: &error { $ref: "#/components/responses/Error" }
+
+  /v1/spaces/{space}/programs/{program}/streams/{stream}:
+    parameters:
+      - $ref: "#/components/parameters/space"
+      - $ref: "#/components/parameters/program"
+      - { name: stream, in: path, required: true, schema: &name { $ref: "#/components/schemas/Name" } }
+    post:
+      operationId: postEvent
+      summary: Post an event
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/wait"]
+      requestBody: { description: The payload; none means null, content: &any { application/json: { schema: {} } } }
+      responses:
+        "200": &event { $ref: "#/components/responses/Event" }
+        "202": *event
+        "422": *event
+        default: *error
+
+  /v1/spaces/{space}/events/{id}:
+    parameters: &eventPath [$ref: "#/components/parameters/space", $ref: "#/components/parameters/id"]
+    get:
+      operationId: getEvent
+      summary: An event's status
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses: { "200": *event, default: *error }
+
+  /v1/spaces/{space}/docs:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listDocuments
+      summary: A page of documents, in byte order of id
+      parameters:
+        - { name: prefix, in: query, schema: *text }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses: { "200": &docs { $ref: "#/components/responses/Documents" }, default: *error }
+
+  /v1/spaces/{space}/docs/{id}:
+    parameters: *eventPath
+    get:
+      operationId: getDocument
+      summary: A document or a derived value
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
+      responses:
+        "200": { description: The value, headers: { ETag: { description: Its version, schema: *text } }, content: *any }
+        "304": { description: "`If-None-Match` names the current version" }
+        default: *error
+    put:
+      operationId: putDocument
+      summary: Write a document
+      parameters: &write
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/ifNoneMatch"
+      requestBody: { required: true, content: *any }
+      responses: &committed { "200": { $ref: "#/components/responses/Committed" }, default: *error }
+    delete: { operationId: deleteDocument, summary: Delete a document, parameters: *write, responses: *committed }
+
+  /v1/spaces/{space}/read:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: read
+      summary: Documents and derived values as they all were at one seq
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], additionalProperties: false, properties: { ids: *texts } }
+      responses: { "200": *docs, default: *error }
+
+  /v1/spaces/{space}/commit:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: commit
+      summary: Write several documents, all or none
+      parameters: [$ref: "#/components/parameters/key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                expect: { type: object, additionalProperties: *count, description: Versions by id; 0 expects absence }
+                set: { type: object, description: Values by id }
+                delete: *texts
+      responses: *committed
+
+  /v1/spaces/{space}/watch:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: watch
+      summary: Follow documents and derived values
+      parameters: [{ name: id, in: query, schema: *texts }, { name: prefix, in: query, schema: *texts }]
+      responses:
+        "200":
+          description: Server-sent events, each `{ seq, reset, docs }`
+          content: { text/event-stream: { schema: *text } }
+        default: *error
+
+  /v1/spaces/{space}/programs:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listPrograms
+      summary: A page of programs, without their sources
+      parameters: &paged [$ref: "#/components/parameters/after", $ref: "#/components/parameters/limit"]
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [programs, next]
+                properties:
+                  programs: { type: array, items: &program { $ref: "#/components/schemas/Program" } }
+                  next: &next { description: "The next page's `after`, or null", type: [string, integer, "null"] }
+        default: *error
+
+  /v1/spaces/{space}/programs/{program}:
+    parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/program"]
+    get:
+      operationId: getProgram
+      summary: A program, with its source
+      responses:
+        "200": { description: The program, content: { application/json: { schema: *program } } }
+        default: *error
+    put:
+      operationId: deploy
+      summary: Install or change a program; fields left out keep their values
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: { source: *text, code: *text, config: {}, acceptFrom: *texts }
+      responses: &deployed { "200": { $ref: "#/components/responses/Deployed" }, default: *error }
+    delete: { operationId: removeProgram, summary: Remove a program, responses: *committed }
+
+  /v1/spaces/{space}/upgrade:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: upgrade
+      summary: Move every program from one source to another, at once
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from, source]
+              additionalProperties: false
+              properties: { from: *text, source: *text }
+      responses: *deployed
+
+  /v1/spaces/{space}/secrets/{name}:
+    parameters: [$ref: "#/components/parameters/space", $ref: "#/components/parameters/name"]
+    put:
+      operationId: putSecret
+      summary: Store a secret for programs' HTTP requests
+      requestBody: { required: true, content: { application/json: { schema: *text } } }
+      responses: *committed
+    delete: { operationId: deleteSecret, summary: Delete a secret, responses: *committed }
+
+  /v1/spaces/{space}/failures:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listFailures
+      summary: A page of failed events and undeliverable effects, oldest first
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [failures, next]
+                properties:
+                  next: *next
+                  failures:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, program, stream, payload, attempt, failedAt, error]
+                      properties:
+                        id: *text
+                        target: *text
+                        program: *text
+                        stream: *text
+                        payload: {}
+                        attempt: *count
+                        failedAt: *count
+                        error: &cause { $ref: "#/components/schemas/Error" }
+        default: *error
+
+  /v1/spaces/{space}/failures/{id}:
+    parameters: *eventPath
+    delete: { operationId: dismissFailure, summary: Dismiss a failure, responses: *committed }
+
+  /v1/spaces/{space}/failures/{id}/retry:
+    parameters: *eventPath
+    post:
+      operationId: retryFailure
+      summary: Put a failure at the back of its queue
+      responses: { "202": *event, default: *error }
+
+  /v1/spaces/{space}/logs:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listLogs
+      summary: A page of what committed runs have logged, oldest first
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [logs, next]
+                properties:
+                  next: *next
+                  logs:
+                    type: array
+                    items:
+                      type: object
+                      required: [number, at, program, origin, level, text]
+                      properties:
+                        number: *count
+                        at: *count
+                        program: *text
+                        origin: *text
+                        level: { enum: [debug, info, warn, error] }
+                        text: *text
+        default: *error
+
+  /v1/spaces/{space}/queue:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: getQueue
+      summary: The oldest pending work, and what it waits for
+      responses:
+        "200":
+          description: The queue
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [programs, targets, delayedSends, httpRequests]
+                properties:
+                  programs:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        program: *text
+                        pending: *count
+                        oldest: { type: object, properties: { id: *text, stream: *text, waitedMs: *count } }
+                        waitingFor: *text
+                  targets:
+                    type: array
+                    items: { type: object, properties: { space: *text, pending: *count, waitingFor: *text } }
+                  delayedSends: *count
+                  httpRequests: *count
+        default: *error
+
+  /v1/connect:
+    get:
+      operationId: connect
+      summary: A WebSocket for many requests and watches; its first message holds the token
+      security: []
+      responses: { "101": { description: The WebSocket is open }, default: *error }
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: The nodes and the health of the shards
+      responses:
+        "200":
+          description: The cluster
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, shards, underReplicated, changing]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: *text
+                        role: { enum: [store, executor] }
+                        machine: *text
+                        zone: { type: [string, "null"] }
+                        url: *text
+                        up: { type: boolean }
+                        draining: { type: boolean }
+                        control: { type: boolean }
+                        shards: *count
+                        leads: *count
+                        spaces: *count
+                  shards: *count
+                  underReplicated: *count
+                  changing: *count
+        default: *error
+
+  /v1/cluster/nodes/{name}:
+    parameters: [$ref: "#/components/parameters/name"]
+    delete:
+      operationId: retireNode
+      summary: Drain a node and retire it; repeat until the answer is 200
+      responses:
+        "200": &object { description: A JSON object, content: { application/json: { schema: { type: object } } } }
+        "202": *object
+        default: *error
+
+  /v1/cluster/recover:
+    post:
+      operationId: recoverCluster
+      summary: List the groups that have lost their majority, or let their survivors take them over
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lost]
+              additionalProperties: false
+              properties: { lost: *texts, acceptDataLoss: { type: boolean } }
+      responses: { "200": *object, default: *error }
+
+  /v1/faults:
+    post:
+      operationId: injectFault
+      summary: Inject a fault, on nodes with --allow-faults
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, space]
+              properties:
+                kind: { enum: [load, evict] }
+                space: *name
+                prefix: *text
+                mode: { enum: [delay, flaky, fail] }
+                ms: *count
+      responses: &plain { "200": *object, default: *error }
+    delete: { operationId: clearFaults, summary: End all injected faults, responses: *plain }
+
+  /healthz:
+    get: { operationId: health, summary: Whether the process runs, security: [], responses: *plain }
+  /readyz:
+    get: { operationId: readiness, summary: Whether the node should get requests, security: [], responses: *plain }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      responses:
+        "200": { description: For Prometheus, content: { application/openmetrics-text: { schema: *text } } }
+        default: *error
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT }
+
+  parameters:
+    space: { name: space, in: path, required: true, schema: *name }
+    program: { name: program, in: path, required: true, schema: *name }
+    name: { name: name, in: path, required: true, schema: *name }
+    id: { name: id, in: path, required: true, schema: { type: string, minLength: 1 } }
+    key:
+      name: Idempotency-Key
+      in: header
+      description: A repeat under the same key gets the first answer
+      schema: { type: string, minLength: 1, maxLength: 256 }
+    ifMatch: { name: If-Match, in: header, schema: *text }
+    ifNoneMatch: { name: If-None-Match, in: header, schema: *text }
+    wait: { name: wait, in: query, description: Seconds to wait for the outcome, schema: { type: number, minimum: 0 } }
+    after: { name: after, in: query, description: The `next` of the page before, schema: *text }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+
+  schemas:
+    Name: { type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$" }
+    Error:
+      type: object
+      required: [code, message, retryable]
+      properties:
+        code: *text
+        message: *text
+        retryable: { type: boolean }
+        stack: *text
+        reason: *text
+        data: {}
+        line: *count
+        column: *count
+    Program:
+      type: object
+      required: [name, code, config, acceptFrom, streams, derived, onChange]
+      properties:
+        name: *text
+        code: *text
+        config: {}
+        acceptFrom: *texts
+        streams: *texts
+        derived: *texts
+        onChange: *texts
+        source: *text
+
+  responses:
+    Error:
+      description: An error. 429 and 503 are retryable, and leave open whether the request took effect
+      content: { application/json: { schema: { type: object, required: [error], properties: { error: *cause } } } }
+    Committed:
+      description: The seq of the commit
+      content: { application/json: { schema: { type: object, required: [seq], properties: { seq: *count } } } }
+    Deployed:
+      description: The source's hash, and the seq of the commit
+      content:
+        application/json: { schema: { type: object, required: [code, seq], properties: { code: *text, seq: *count } } }
+    Event:
+      description: An event that is accepted, done or failed
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, seq, status]
+            properties:
+              id: *text
+              seq: *count
+              status: { enum: [accepted, done, failed] }
+              result: {}
+              commitSeq: *count
+              error: *cause
+    Documents:
+      description: Documents at one seq. An absent one has version 0 and no value
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [seq, docs]
+            properties:
+              seq: *count
+              next: *next
+              docs:
+                type: array
+                items:
+                  type: object
+                  required: [id, version]
+                  properties: { id: *text, version: *count, value: {}, error: *cause }
