@@ -9,7 +9,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
-use crate::line::Line;
+use crate::line::{Appetite, Line};
 use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
@@ -22,6 +22,7 @@ struct Slot {
     levels: Levels,
     timer: Option<Millis>,
     in_line: bool,
+    appetite: Appetite,
     to_flush: bool,
 }
 
@@ -125,9 +126,11 @@ impl<R: Runner> Executor<R> {
         let Some(turn) = self.line.next() else { return false };
         let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
+            let before = self.engine.runner.time_spent();
             slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
+            slot.appetite.record(self.engine.runner.time_spent() - before);
             if slot.in_line {
-                self.line.again(turn, slot.space.has_long_run());
+                self.line.again(turn, slot.appetite, slot.space.has_long_run());
             }
             self.account(id);
         }
@@ -177,7 +180,14 @@ impl<R: Runner> Executor<R> {
         self.next_id += 1;
         let id = self.next_id;
         let space = Space::new(id, name.clone(), epoch, start, self.cx.now);
-        let slot = Slot { space, levels: Levels::default(), timer: None, in_line: false, to_flush: false };
+        let slot = Slot {
+            space,
+            levels: Levels::default(),
+            timer: None,
+            in_line: false,
+            appetite: Appetite::default(),
+            to_flush: false,
+        };
         self.ids.insert(name, id);
         self.slots.insert(id, Box::new(slot));
         id
@@ -207,7 +217,7 @@ impl<R: Runner> Executor<R> {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_line, true) {
-            self.line.join(id);
+            self.line.join(id, slot.appetite);
         }
         self.account(id);
     }

@@ -1,11 +1,12 @@
 //! Whose turn it is on the thread.
 //!
 //! A space that has just been woken usually needs microseconds, and goes first. One that keeps wanting
-//! more goes behind those, and one with a run that outlasts its time slices behind both. So an event
-//! waits for one slice, however many endless loops share its thread. Each class lets the next have a
-//! turn now and then, so none starves.
+//! more, or whose turns have been slow, goes behind those, and one with a run that outlasts its time
+//! slices behind both. So an event waits for one slice, however many endless loops share its thread.
+//! Each class lets the next have a turn now and then, so none starves.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::context::SpaceId;
 
@@ -15,6 +16,22 @@ const FRESH_TURNS: u8 = 3;
 /// newcomers wait.
 const TURNS_AHEAD_OF_BUSY: u32 = 4;
 const TURNS_AHEAD_OF_LONG: u32 = 32;
+
+const SLOW_TURN: Duration = Duration::from_micros(400);
+/// One turn alone, which the kernel may have interrupted, cannot make a space slow.
+const MAX_COUNTED: Duration = Duration::from_millis(1);
+
+/// How long a space's runs have lately taken in one turn.
+#[derive(Clone, Copy, Default)]
+pub struct Appetite(Duration);
+
+impl Appetite {
+    pub fn record(&mut self, runs_took: Duration) {
+        if !runs_took.is_zero() {
+            self.0 = (3 * self.0 + runs_took.min(MAX_COUNTED)) / 4;
+        }
+    }
+}
 
 pub struct Turn {
     pub space: SpaceId,
@@ -47,19 +64,23 @@ pub struct Line {
 }
 
 impl Line {
-    pub fn join(&mut self, space: SpaceId) {
-        self.fresh.push_back(Turn { space, earlier: 0 });
+    pub fn join(&mut self, space: SpaceId, appetite: Appetite) {
+        self.add(Turn { space, earlier: 0 }, appetite, false);
     }
 
     /// For a space that has more to do after its turn.
-    pub fn again(&mut self, turn: Turn, has_long_run: bool) {
-        let earlier = turn.earlier.saturating_add(1);
-        let class = match earlier {
-            _ if has_long_run => &mut self.long.turns,
-            FRESH_TURNS.. => &mut self.busy.turns,
-            _ => &mut self.fresh,
-        };
-        class.push_back(Turn { earlier, ..turn });
+    pub fn again(&mut self, turn: Turn, appetite: Appetite, has_long_run: bool) {
+        self.add(Turn { earlier: turn.earlier.saturating_add(1), ..turn }, appetite, has_long_run);
+    }
+
+    fn add(&mut self, turn: Turn, appetite: Appetite, has_long_run: bool) {
+        if has_long_run {
+            self.long.turns.push_back(turn);
+        } else if turn.earlier >= FRESH_TURNS || appetite.0 >= SLOW_TURN {
+            self.busy.turns.push_back(turn);
+        } else {
+            self.fresh.push_back(turn);
+        }
     }
 
     pub fn next(&mut self) -> Option<Turn> {
@@ -76,19 +97,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_space_is_passed_after_two_slow_turns_and_not_after_one() {
+        let (mut line, mut appetite) = (Line::default(), Appetite::default());
+        for first in [0, 1] {
+            appetite.record(Duration::from_millis(5));
+            line.join(0, appetite);
+            line.join(1, Appetite::default());
+            assert_eq!([(); 2].map(|()| line.next().unwrap().space), [first, 1 - first]);
+        }
+    }
+
+    #[test]
     fn a_newcomer_passes_endless_loops_and_a_stream_of_newcomers_starves_nobody() {
         let (mut line, mut turns) = (Line::default(), [0; 3]);
         let (looping, busy, newcomer) = (0, 1, 2);
-        [looping; 100].into_iter().chain([busy]).for_each(|space| line.join(space));
+        [looping; 100].into_iter().chain([busy]).for_each(|space| line.join(space, Appetite::default()));
         for round in 0..10_000 {
             let turn = line.next().unwrap();
             let space = turn.space;
             turns[space as usize] += u32::from(round >= 1_000);
             if space != newcomer {
-                line.again(turn, space == looping);
+                line.again(turn, Appetite::default(), space == looping);
             }
             if round >= 1_000 && line.fresh.is_empty() {
-                line.join(newcomer);
+                line.join(newcomer, Appetite::default());
             }
         }
         assert_eq!(turns.map(|count| (count + 45) / 90), [3, 19, 78], "shares in percent");

@@ -4,6 +4,7 @@
 //! and program code can observe neither.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::event::{Event, LogLine, Outcome};
 
@@ -77,6 +78,10 @@ pub trait Runner {
 
     /// Whether another run can be kept paused beside those that are. It is true while none is.
     fn has_room(&self) -> bool;
+    /// How long all its runs have taken so far, if it can tell. It decides only whose turn is next.
+    fn time_spent(&self) -> Duration {
+        Duration::ZERO
+    }
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Self::Paused>;
     fn resume(&mut self, paused: Self::Paused, host: &mut dyn Host) -> Step<Self::Paused>;
 }

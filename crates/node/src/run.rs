@@ -125,9 +125,9 @@ impl Node {
     fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
         let secret = blake3::derive_key("tidewell 2027-01 seeds of programs' random numbers", &self.secret);
         let threads = if self.options.role == Role::Executor { self.handler_threads() } else { 0 };
-        let quarter = self.options.memory.as_u64() as usize / 4;
-        let code_cache_bytes = if threads == 0 { 0 } else { quarter };
-        Sandbox::new(tidewell_sandbox::Config { secret, threads, code_cache_bytes, paused_bytes: quarter })
+        let eighth = self.options.memory.as_u64() as usize / 8;
+        let code_cache_bytes = if threads == 0 { 0 } else { eighth };
+        Sandbox::new(tidewell_sandbox::Config { secret, threads, code_cache_bytes, paused_bytes: 3 * eighth })
     }
 
     fn start_store(&self, stop: &Stop) -> anyhow::Result<Arc<store::StoreInbox>> {

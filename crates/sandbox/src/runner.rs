@@ -20,8 +20,8 @@ use crate::{Shared, course, ticker};
 const SLICE: Duration = Duration::from_millis(2);
 /// A thread's CPU clock may run on while its whole virtual machine is stopped.
 const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
-/// About what a small paused run has touched of its memory and its fiber's stack.
-const PAUSED_RUN_BYTES: usize = 256 << 10;
+/// About what a small paused run keeps resident: its machine, and its fiber's stack.
+pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
 /// The large run loses its turn if the executor leaves it paused for this long.
 const LARGE_RUN_PATIENCE: Duration = Duration::from_millis(500);
@@ -30,6 +30,7 @@ pub struct SandboxRunner {
     shared: Arc<Shared>,
     pool: Arc<Pool>,
     flag: Arc<ticker::Flag>,
+    time_spent: Duration,
     paused_bytes: Arc<AtomicUsize>,
     /// The run whose turn it is to be large, and when it last ran. Its memory is not in `paused_bytes`,
     /// so that it keeps no small run from starting. It gives up its turn when it blocks.
@@ -75,6 +76,7 @@ impl SandboxRunner {
             pool: Arc::new(Pool::new(shared.clone())),
             shared,
             flag,
+            time_spent: Duration::ZERO,
             paused_bytes: Arc::default(),
             large: None,
         }
@@ -121,6 +123,10 @@ impl Runner for SandboxRunner {
         self.paused_bytes.load(Relaxed) <= self.shared.config.paused_bytes_per_runner()
     }
 
+    fn time_spent(&self) -> Duration {
+        self.time_spent
+    }
+
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Paused> {
         self.start_job(Job::of(spec), host)
     }
@@ -130,8 +136,10 @@ impl Runner for SandboxRunner {
             run.claim = Some(self.claim_for(&run));
             return Step::Preempted(run);
         }
-        let cpu_before = thread_cpu_time();
-        let pause = match self.shared.ticker.during(&self.flag, || run.advance(host)) {
+        let (began, cpu_before) = (Instant::now(), thread_cpu_time());
+        let halt = self.shared.ticker.during(&self.flag, || run.advance(host));
+        self.time_spent += began.elapsed();
+        let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked => {
                 run.mailbox.lock().size = Size::Small;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use super::Machine;
 use crate::Shared;
+use crate::runner::PAUSED_RUN_BYTES;
 
 /// Up to this many idle machines may have held larger runs, which are likely to recur.
 const MAX_IDLE_LARGE: usize = 2;
@@ -56,7 +57,7 @@ impl Pool {
         let fits =
             !is_large(&machine) || idle.iter().filter(|other| is_large(other)).count() < MAX_IDLE_LARGE;
         // Making a machine costs ten runs, so all that the paused runs' memory has room for are kept.
-        if fits && idle.len() <= self.shared.config.paused_bytes_per_runner() / SMALL_TOUCHED_BYTES {
+        if fits && idle.len() <= self.shared.config.paused_bytes_per_runner() / PAUSED_RUN_BYTES {
             idle.push(machine);
         }
     }

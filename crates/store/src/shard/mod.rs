@@ -274,7 +274,7 @@ impl Shard {
         self.age_recorded = self.age_recorded.max(new.age);
         self.leases.track(space, old, new, now);
         if (old.lease, old.epoch) != (new.lease, new.epoch) {
-            self.strain.forget(space);
+            self.strain.on_lease_change(space, new.lease.is_some());
         }
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);

@@ -11,12 +11,12 @@ use tidewell_model::{HashMap, Millis, Name};
 
 /// How many pending events in a shard make a crowd.
 const CROWD: u64 = 256;
-const CROWDED: Patience = Patience { long_wait: 250, held_wait: 100 };
+const CROWDED: Patience = Patience { long_wait: 250, held_wait: 200 };
 const UNCROWDED: Patience = Patience { long_wait: 2_000, held_wait: 1_000 };
 /// How long the wait must stay long without shrinking by a fifth.
 const STANDING: Millis = 3_000;
 /// How long a space stays strained after its last slow event.
-const HOLD: Millis = 5_000;
+const HOLD: Millis = 3_000;
 
 #[derive(Clone, Copy)]
 struct Patience {
@@ -39,7 +39,7 @@ struct Spell {
     strained_until: Millis,
 }
 
-/// A space is forgotten when its lease ends or moves.
+/// A space is forgotten when its lease ends.
 #[derive(Debug, Default)]
 pub struct Strain {
     spells: HashMap<Name, Spell>,
@@ -76,8 +76,11 @@ impl Strain {
         self.spells.get(space).is_some_and(|spell| self.ticked_at < spell.strained_until)
     }
 
-    pub fn forget(&mut self, space: &Name) {
-        self.spells.remove(space);
+    /// The backlog that a move leaves is no sign, but a move cures no overload either.
+    pub fn on_lease_change(&mut self, space: &Name, has_holder: bool) {
+        if !has_holder || !self.is_strained(space) {
+            self.spells.remove(space);
+        }
     }
 
     pub fn tick(&mut self, now: Millis) {
