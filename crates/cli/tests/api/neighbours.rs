@@ -69,7 +69,9 @@ fn a_space_whose_sends_double_without_end_is_held_back_and_stops_with_its_progra
     let space = unleash(&bystander, Runaway::FanOut, 0, 1);
     eventually("a refusal", || (space.send("POST programs/p0/streams/go", "").status == 429).then_some(()));
     assert_unharmed(&bystander);
-    assert!(metric(&bystander, 0, "tidewell_store_overload_refusals_total") > 0);
+    // Metrics are published a few times a second.
+    let is_counted = || metric(&bystander, 0, "tidewell_store_overload_refusals_total") > 0;
+    eventually("the refusal to be counted", || is_counted().then_some(()));
     space.delete("programs/p0").is(200);
     space.wait_until_drained();
 }
