@@ -91,11 +91,13 @@ impl<'a> Dice<'a> {
     pub fn watched(&mut self) -> Watched {
         let room = self.room();
         let mut watched = Watched { ids: self.readables(room), prefixes: Vec::new() };
-        if self.percent(30) {
-            watched.ids.push(format!("{room}/count").into());
-        }
-        if self.percent(60) {
-            watched.prefixes.push(format!("{room}/cell/hot/").into());
+        for room in ROOMS {
+            if self.percent(30) {
+                watched.ids.push(format!("{room}/count").into());
+            }
+            if self.percent(50) {
+                watched.prefixes.push(format!("{room}/cell/hot/").into());
+            }
         }
         watched
     }
