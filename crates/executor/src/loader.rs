@@ -76,12 +76,19 @@ pub struct Waiter {
     pub ticket: u32,
 }
 
+/// Where a space stood when it sent a load.
+#[derive(Clone, Copy, Debug)]
+pub struct Asked {
+    /// The feed's.
+    pub seq: Seq,
+    pub last_job: JobId,
+}
+
 /// The loads of one call.
 #[derive(Debug)]
 pub struct Batch {
     pub wants: Vec<Want>,
-    /// The feed's seq when it was sent.
-    pub min_seq: Seq,
+    pub asked: Asked,
     /// How many effects the space had committed by then.
     pub effects_committed: u64,
 }

@@ -11,9 +11,9 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 
 use super::{Ending, Space, Start, arrival};
-use crate::cache::CellIx;
+use crate::cache::{CellIx, JobId};
 use crate::context::{Context, Purpose};
-use crate::loader::{Batch, Priority, Waiter, Want};
+use crate::loader::{Asked, Batch, Priority, Waiter, Want};
 use crate::size::Size;
 
 const BATCH_LOADS: usize = 256;
@@ -63,7 +63,11 @@ impl Space {
         cx.stats.loads += wants.len() as u64;
         let loads = wants.iter().map(|want| self.load_of(want)).collect();
         let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, loads });
-        let batch = Batch { wants, min_seq: self.seq, effects_committed: self.quota.effects_committed };
+        let batch = Batch {
+            wants,
+            asked: Asked { seq: self.seq, last_job: self.last_job },
+            effects_committed: self.quota.effects_committed,
+        };
         self.call(cx, request, Purpose::Load(batch));
         true
     }
@@ -95,11 +99,11 @@ impl Space {
     pub(super) fn on_loaded(&mut self, cx: &mut Context, mut batch: Batch, answer: Option<Response>) {
         let Some(Response::Loaded(mut reply)) = answer else {
             return batch.wants.into_iter().for_each(|want| {
-                self.take_answer(cx, want, Loaded::Unavailable, (batch.min_seq, None), batch.min_seq);
+                self.take_answer(cx, want, Loaded::Unavailable, (batch.asked.seq, None), batch.asked);
             });
         };
         for want in batch.wants.split_off(reply.loaded.len().min(batch.wants.len())) {
-            self.on_landed(&want, batch.min_seq);
+            self.on_landed(&want, batch.asked.seq);
             mark!("a reply leaves some of its loads out");
             self.loader.requeue(want);
         }
@@ -108,7 +112,7 @@ impl Space {
         let answers = std::mem::take(&mut batch.wants).into_iter().zip(std::mem::take(&mut reply.loaded));
         for (want, loaded) in answers {
             if matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Changes { .. }) {
-                self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.min_seq);
+                self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
             } else {
                 batch.wants.push(want);
                 reply.loaded.push(loaded);
@@ -121,7 +125,7 @@ impl Space {
 
     pub(super) fn apply_loaded(&mut self, cx: &mut Context, batch: Batch, reply: LoadReply) {
         for (want, loaded) in batch.wants.into_iter().zip(reply.loaded) {
-            self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.min_seq);
+            self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
         }
     }
 
@@ -138,9 +142,9 @@ impl Space {
         want: Want,
         loaded: Loaded,
         snapshot: (Seq, Option<WaveFate>),
-        asked_at: Seq,
+        asked: Asked,
     ) {
-        self.on_landed(&want, asked_at);
+        self.on_landed(&want, asked.seq);
         match (&want, loaded) {
             (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(ix, found),
             (&Want::Doc(ix), _) if self.cache[ix].visible().is_some() => self.settle(&want, 0),
@@ -157,7 +161,7 @@ impl Space {
             }
             (Want::OutboxCount, Loaded::Events(_)) => self.settle(&want, 0),
             (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {
-                self.fail_load(cx, &want)
+                self.fail_load(cx, &want, asked.last_job)
             }
             (Want::OutboxRows { target, .. }, Loaded::Unreadable | Loaded::Unavailable) => {
                 self.loader.finish(&want);
@@ -226,12 +230,12 @@ impl Space {
         self.loader.finish(want)
     }
 
-    fn fail_load(&mut self, cx: &mut Context, want: &Want) {
+    fn fail_load(&mut self, cx: &mut Context, want: &Want, last_job: JobId) {
         mark!("a load fails for good");
         let what = self.describe_load(want);
         let error = EventError::new(EventErrorCode::LoadFailed, format!("no copy can read {what}"));
         for waiter in self.end_load(want) {
-            self.on_load_failed(cx, waiter, want, &error);
+            self.on_load_failed(cx, waiter, want, &error, last_job);
         }
     }
 }

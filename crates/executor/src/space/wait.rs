@@ -67,18 +67,26 @@ impl Space {
         waiter: Waiter,
         want: &Want,
         error: &EventError,
+        last_job: JobId,
     ) {
         let Some(job) = self.claim(waiter) else { return };
         // A derived value can do without its own old value.
         if matches!((&job.task, want), (Task::Derive(cell), Want::Doc(ix)) if cell == ix) {
             self.on_load_settled(waiter, 0);
         } else {
-            self.fail_waiters(cx, vec![waiter], error);
+            self.fail_waiters(cx, vec![waiter], error, last_job);
         }
     }
 
     /// Fails jobs for a load, and all that wait for them. A derived value keeps no trace of it.
-    fn fail_waiters(&mut self, cx: &mut Context, mut waiters: Vec<Waiter>, error: &EventError) {
+    /// `last_job` was the newest when the load was sent.
+    fn fail_waiters(
+        &mut self,
+        cx: &mut Context,
+        mut waiters: Vec<Waiter>,
+        error: &EventError,
+        last_job: JobId,
+    ) {
         while let Some(waiter) = waiters.pop() {
             let Some(job) = self.claim(waiter) else { continue };
             let (id, owner) = (waiter.job, job.owner(waiter.job));
@@ -89,6 +97,11 @@ impl Space {
                     waiters.append(&mut self.remove_job(id).waiters);
                     mark!("a derived value is stuck on a failed load");
                     self.mark_stuck(cell, cx.now);
+                }
+                // The store may have answered before this event or read was even made.
+                _ if owner > last_job => {
+                    mark!("a run that joined a failing load tries for itself");
+                    self.wake(id, false);
                 }
                 _ => {
                     // The derived value's reads are lost with its job, so the failure rests on everything.
@@ -125,7 +138,7 @@ impl Space {
             other
         } else if node.stuck && !demanded {
             let error = EventError::new(EventErrorCode::LoadFailed, "");
-            return self.fail_waiters(cx, vec![Waiter { job: id, ticket }], &error);
+            return self.fail_waiters(cx, vec![Waiter { job: id, ticket }], &error, self.last_job);
         } else {
             self.start_deriving(cell)
         };

@@ -1,7 +1,8 @@
 //! The load gate: no run sees a value that is still loading, and no waiter is forgotten.
 
-use tidewell_model::request::{LoadFault, Refusal, Selection};
-use tidewell_model::{ErrorCode, EventErrorCode};
+use tidewell_model::load::Loaded;
+use tidewell_model::request::{LoadFault, Refusal, Response, Selection};
+use tidewell_model::{ErrorCode, EventErrorCode, Message};
 
 use crate::language::{Op, get, id, increment, list, set};
 use crate::user::SPACE;
@@ -110,6 +111,28 @@ fn a_permanent_load_failure_fails_every_waiter_and_is_not_remembered() {
     assert!(world.take_started().len() <= 10, "the derived values spin");
     world.clear_faults();
     assert_eq!(world.run("b", vec![get("@d/outer")]), 11);
+    world.finish();
+}
+
+#[test]
+fn a_load_that_failed_before_an_event_or_read_was_made_does_not_fail_it() {
+    let mut world = World::default();
+    world.deploy("d", vec![("value", vec![get("switch"), Op::Follow("bad/")])]);
+    world.deploy_plain(&["a", "b", "c"]);
+    world.put("bad/1", 10);
+    world.settle();
+    world.fault("bad/", LoadFault::Fail);
+    let is_failure = |message: &Message| matches!(message, Message::Reply { result: Ok(Response::Loaded(reply)), .. } if reply.loaded.contains(&Loaded::Unreadable));
+    world.filter = Box::new(move |message| Some(if is_failure(message) { 300 } else { 0 }));
+    let failures = world.record(is_failure);
+    world.put("switch", 1);
+    world.post("a", vec![get("bad/1")]);
+    world.run_until("the load has failed", |_| !failures.borrow().is_empty());
+
+    world.clear_faults();
+    let late = [world.post("b", vec![get("bad/1")]), world.post("c", vec![get("@d/value")])];
+    assert_eq!(world.value("@d/value"), 11);
+    assert_eq!(late.map(|event| world.result(&event)), [10, 11]);
     world.finish();
 }
 
