@@ -76,6 +76,13 @@ fn every_fault_is_done_and_measured() {
     assert_eq!(found("loads", "waiters"), 160.0);
 }
 
+#[test]
+fn every_shape_answers_rightly_at_both_sizes() {
+    let words = ["bench", "shapes", "--scale", "0.005", "--each", "0s", "--binary", BINARY];
+    let table = Command::parse_from(words).args.time_shapes().unwrap();
+    assert!(table.0.len() > 20 && table.0.iter().all(|(usual, large)| large.size == 10 * usual.size));
+}
+
 fn start() -> (LocalCluster, Client, Arc<Counter>) {
     let cluster = LocalCluster::start(Options { binary: Some(BINARY.into()), ..Options::default() }).unwrap();
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use humantime::parse_duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -13,8 +13,8 @@ use serde_json::json;
 use super::cores::Cores;
 use super::trouble::{Fault, Runaway, beside_runaways};
 use super::workload::{Cold, Counter, Hot, Shape, Tidewell};
-use super::{Plan, Report, Run, Stage, Workload};
-use crate::client::{Client, Limits, Method, Request};
+use super::{Plan, Report, Run, Stage, Workload, shapes};
+use crate::client::{Client, Limits};
 use crate::local::{self, LocalCluster, Node};
 
 /// Each post holds a connection until it commits.
@@ -26,7 +26,7 @@ const EVENTS_PER_COLD_PROGRAM: u64 = 2;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    workload: Choice,
+    subject: Subject,
     #[command(flatten)]
     shape: Shape,
 
@@ -90,6 +90,29 @@ pub struct Args {
     executors: usize,
 }
 
+#[derive(Debug, clap::Subcommand)]
+enum Subject {
+    #[command(flatten)]
+    Workload(Choice),
+    /// Large programs and requests, one at a time, at a usual size and at ten times that
+    Shapes(shapes::Options),
+}
+
+/// The cluster under test, as the generator reaches it.
+struct Rig<'a> {
+    client: Client,
+    /// `None` if the benchmark did not start it.
+    cluster: Option<&'a mut LocalCluster>,
+    threads: usize,
+    connections: usize,
+}
+
+impl Rig<'_> {
+    fn nodes(&self) -> &[Node] {
+        self.cluster.as_ref().map_or(&[], |cluster| &cluster.nodes)
+    }
+}
+
 #[derive(Clone, Copy, Debug, clap::Subcommand)]
 enum Choice {
     /// The whole service: counters, inboxes and approval flows in 9,000 spaces
@@ -143,6 +166,11 @@ impl Choice {
 
 /// Runs the benchmark and prints its report, unless an answer was wrong.
 pub fn run(args: &Args) -> Result<()> {
+    if let Subject::Shapes(_) = args.subject {
+        let table = args.time_shapes()?;
+        print!("{}", if args.json { format!("{}\n", json!(table)) } else { table.to_string() });
+        return Ok(());
+    }
     let report = args.measure()?;
     if args.json {
         println!("{}", report.to_json());
@@ -155,13 +183,25 @@ pub fn run(args: &Args) -> Result<()> {
 impl Args {
     /// Blocks, and leaves the calling thread on the generator's cores.
     pub fn measure(&self) -> Result<Report> {
+        let Subject::Workload(choice) = self.subject else { bail!("the command names no workload") };
         let has_trouble = self.fault.is_some() || !self.runaways.is_empty();
         ensure!(
-            !(has_trouble && matches!(self.workload, Choice::Cold { .. })),
+            !(has_trouble && matches!(choice, Choice::Cold { .. })),
             "`cold` takes neither --fault nor --runaways"
         );
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        eprintln!("{}, seed {seed}", self.workload.name());
+        eprintln!("{}, seed {seed}", choice.name());
+        let report = self.with_rig(async |rig| self.drive(choice, rig, seed).await);
+        report.with_context(|| format!("the run with seed {seed} has no figures"))
+    }
+
+    /// As [`Self::measure`], for `shapes`.
+    pub fn time_shapes(&self) -> Result<shapes::Table> {
+        let Subject::Shapes(options) = &self.subject else { bail!("the command names a workload") };
+        self.with_rig(async |rig| options.time(&rig.client, rig.nodes(), self.shape.scale).await)
+    }
+
+    fn with_rig<T>(&self, measure: impl AsyncFnOnce(Rig<'_>) -> Result<T>) -> Result<T> {
         let cores = Cores::for_generator(self.generator_cores.as_ref(), self.server_cores.as_ref())?;
         let connections = make_room_for_connections()?;
         let mut cluster = self.url.is_empty().then(|| self.start_cluster()).transpose()?;
@@ -176,15 +216,17 @@ impl Args {
         let threads = cores.count().min(GENERATOR_THREADS);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-        let report = runtime.block_on(self.drive(client, seed, cluster.as_mut(), threads, connections));
+        let measured =
+            runtime.block_on(measure(Rig { client, cluster: cluster.as_mut(), threads, connections }));
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
-        report.with_context(|| format!("the run with seed {seed} has no figures"))
+        measured
     }
 
     fn start_cluster(&self) -> Result<LocalCluster> {
-        let injects = matches!(self.workload, Choice::Cold { .. }) || self.fault == Some(Fault::Loads);
+        let injects = matches!(self.subject, Subject::Workload(Choice::Cold { .. }) | Subject::Shapes(_))
+            || self.fault == Some(Fault::Loads);
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
         LocalCluster::start(local::Options {
             binary: self.binary.clone(),
@@ -196,17 +238,11 @@ impl Args {
         })
     }
 
-    async fn drive(
-        &self,
-        client: Client,
-        seed: u64,
-        cluster: Option<&mut LocalCluster>,
-        generator_cores: usize,
-        connections: usize,
-    ) -> Result<Report> {
-        let plans = self.plans(cluster.as_ref().map_or(&[], |cluster| &cluster.nodes));
+    async fn drive(&self, choice: Choice, rig: Rig<'_>, seed: u64) -> Result<Report> {
+        let plans = self.plans(choice, rig.nodes());
+        let Rig { client, cluster, threads: generator_cores, connections } = rig;
         let mut service = None;
-        let workload: Arc<dyn Workload> = match self.workload {
+        let workload: Arc<dyn Workload> = match choice {
             Choice::Tidewell | Choice::Cold { .. } => {
                 service.insert(Arc::new(Tidewell::new(&self.shape))).clone()
             }
@@ -223,7 +259,7 @@ impl Args {
         }
 
         let mut stages = Vec::new();
-        if let Choice::Cold { single } = self.workload {
+        if let Choice::Cold { single } = choice {
             let cold = Run::new(Arc::new(Cold::new(&self.shape)), client, seed);
             cold.prepare().await?;
             size = cold.workload.size();
@@ -239,7 +275,7 @@ impl Args {
         run.check().await?;
 
         Ok(Report {
-            workload: self.workload.name(),
+            workload: choice.name(),
             seed,
             shape: self.shape.clone(),
             size,
@@ -272,8 +308,8 @@ impl Args {
         Ok(stages)
     }
 
-    fn plans(&self, nodes: &[Node]) -> Vec<Plan> {
-        let target = [(self.workload.target_rate() * self.shape.scale).ceil() as u32];
+    fn plans(&self, choice: Choice, nodes: &[Node]) -> Vec<Plan> {
+        let target = [(choice.target_rate() * self.shape.scale).ceil() as u32];
         let plan = |&rate: &u32| Plan {
             name: if rate == 0 { "idle".to_owned() } else { format!("{rate} events/s") },
             rate: rate.into(),
@@ -293,10 +329,7 @@ async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64
     let named = |what: &str| format!("other spaces {what} the burst, {}", plan.name);
     let before = others.stage(Plan { name: named("before"), ..plan.clone() }).await?;
 
-    let evict = Request::new(Method::POST, "/v1/faults")
-        .json(&json!({ "kind": "evict", "space": cold.space_name(0) }));
-    let evicted = cold.client.send_retrying(&evict).await?.success();
-    evicted.context("dropping the cold space's cache, which needs a cluster with --allow-faults")?;
+    shapes::evict(&cold.client, &cold.space_name(0)).await?;
 
     let during = Plan { name: named("during"), warm_up: LEAD, duration: LONGEST_DRAIN, ..plan.clone() };
     let burst = async {

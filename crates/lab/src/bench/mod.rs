@@ -13,6 +13,7 @@ mod latency;
 mod progress;
 mod report;
 mod setup;
+pub mod shapes;
 mod stage;
 mod trouble;
 mod verify;
