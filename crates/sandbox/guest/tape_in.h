@@ -22,23 +22,47 @@ static JSAtom take_key(const uint8_t **at, int *flags) {
     return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
 }
 
+typedef struct { JSAtom atom; int flags; } Key;
+
+static JSShape *find_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
+    JSShape *shape = rt->shape_hash[get_shape_hash(hash, rt->shape_hash_bits)];
+    for (; shape; shape = shape->shape_hash_next) {
+        if (shape->hash != hash || shape->proto != prototype || shape->prop_count != count) continue;
+        const JSShapeProperty *found = get_shape_prop(shape);
+        uint32_t same = 0;
+        while (same < count && found[same].atom == keys[same].atom && found[same].flags == keys[same].flags) same++;
+        if (same == count) return js_dup_shape(shape);
+    }
+    return NULL;
+}
+
 // Makes the layout for objects with these keys in one step, where the engine would take one a key.
-static JSShape *take_shape(const uint8_t **at) {
-    uint32_t count = take_word(at), size = max_int(count, JS_PROP_INITIAL_HASH_SIZE);
-    JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
+static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count, uint32_t hash) {
+    uint32_t size = max_int(count, JS_PROP_INITIAL_HASH_SIZE);
     JSShape *shape = js_new_shape2(ctx, prototype, 1 << (32 - clz32(size - 1)), size);
     js_shape_hash_unlink(rt, shape);
     shape->is_hashed = false;
-    for (uint32_t i = 0; i < count; i++) {
-        int flags;
-        JSAtom key = take_key(at, &flags);
-        add_shape_property(ctx, &shape, NULL, key, flags);
-        shape->hash = shape_hash(rt, shape->hash, key, flags);
-        JS_FreeAtom(ctx, key);
-    }
+    for (uint32_t i = 0; i < count; i++) add_shape_property(ctx, &shape, NULL, keys[i].atom, keys[i].flags);
     // Only a hashed shape may be shared.
+    shape->hash = hash;
     shape->is_hashed = true;
     js_shape_hash_link(rt, shape);
+    return shape;
+}
+
+// Documents of one kind must share a shape: equal shapes lie in one chain, which freeing each would search.
+static JSShape *take_shape(const uint8_t **at) {
+    JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
+    uint32_t count = take_word(at), hash = shape_initial_hash(prototype);
+    Key *keys = js_malloc(ctx, (count + 1) * sizeof(Key));
+    for (uint32_t i = 0; i < count; i++) {
+        keys[i].atom = take_key(at, &keys[i].flags);
+        hash = shape_hash(rt, hash, keys[i].atom, keys[i].flags);
+    }
+    JSShape *shape = find_shape(prototype, keys, count, hash);
+    if (!shape) shape = make_shape(prototype, keys, count, hash);
+    for (uint32_t i = 0; i < count; i++) JS_FreeAtom(ctx, keys[i].atom);
+    js_free(ctx, keys);
     return shape;
 }
 

@@ -80,3 +80,18 @@ fn limits_count_the_parts_that_were_never_opened() {
     assert_eq!(space.error("return ctx.get('deep')").code, LimitExceeded);
     assert!(space.error("const all = []; for (;;) all.push(ctx.get('deep'))").message.contains("64 MiB"));
 }
+
+#[test]
+fn documents_with_the_same_keys_share_nothing_that_a_program_can_see() {
+    let (mut space, long) = (Space::new(), "x".repeat(300));
+    space.put("small", r#"{"a":1,"b":"y"}"#);
+    space.put("large", &format!(r#"{{"a":2,"b":"{long}"}}"#));
+    let steps = "const made = {}; made.a = 0; made.b = '';
+        const [s, t, u, k, l] = ctx.getMany(['small', 'small', 'small', 'large', 'large']);
+        Object.freeze(s); delete t.a; t.c = 3; k.b += '!'; made.d = 4;
+        return [s, t, u, made, Object.isFrozen(u), k.b.length, l.b.length, ctx.get('small')]";
+    let small = r#"{"a":1,"b":"y"}"#;
+    let expected =
+        format!(r#"[{small},{{"b":"y","c":3}},{small},{{"a":0,"b":"","d":4}},false,301,300,{small}]"#);
+    assert_eq!(space.result(steps), expected);
+}
