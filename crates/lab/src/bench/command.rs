@@ -137,6 +137,9 @@ enum Choice {
         /// One event instead of the burst
         #[arg(long)]
         single: bool,
+        /// How many of `tidewell`'s spaces the others are, in percent
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(1..=100))]
+        others: u8,
     },
 }
 
@@ -148,7 +151,7 @@ impl Choice {
             Self::Hot { doc_bytes, read_all } => {
                 format!("hot ({doc_bytes} B, {})", if read_all { "read whole" } else { "a few fields" })
             }
-            Self::Cold { single } => format!("cold ({})", if single { "one event" } else { "burst" }),
+            Self::Cold { single, .. } => format!("cold ({})", if single { "one event" } else { "burst" }),
         }
     }
 
@@ -243,8 +246,11 @@ impl Args {
         let Rig { client, cluster, threads: generator_cores, connections } = rig;
         let mut service = None;
         let workload: Arc<dyn Workload> = match choice {
-            Choice::Tidewell | Choice::Cold { .. } => {
-                service.insert(Arc::new(Tidewell::new(&self.shape))).clone()
+            Choice::Tidewell => service.insert(Arc::new(Tidewell::new(&self.shape))).clone(),
+            Choice::Cold { others, .. } => {
+                let shape =
+                    Shape { scale: self.shape.scale * f64::from(others) / 100.0, ..self.shape.clone() };
+                service.insert(Arc::new(Tidewell::new(&shape))).clone()
             }
             Choice::Counter { zipf } => Arc::new(Counter::new(&self.shape, zipf)),
             Choice::Hot { doc_bytes, read_all } => {
@@ -259,7 +265,7 @@ impl Args {
         }
 
         let mut stages = Vec::new();
-        if let Choice::Cold { single } = choice {
+        if let Choice::Cold { single, .. } = choice {
             let cold = Run::new(Arc::new(Cold::new(&self.shape)), client, seed);
             cold.prepare().await?;
             size = cold.workload.size();

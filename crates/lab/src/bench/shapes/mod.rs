@@ -52,8 +52,9 @@ impl Family {
     fn usual_size(self) -> u64 {
         match self {
             Self::Effects => 200,
+            Self::Deploy => 500,
             Self::Space => 5_000,
-            Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Direct | Self::Deploy => 1_000,
+            Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Direct => 1_000,
         }
     }
 
