@@ -104,6 +104,8 @@ pub struct Job {
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: BTreeSet<Span>,
     pub has_waited: bool,
+    /// How often it has waited for a single document.
+    pub lone_misses: u32,
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
     pub tried_old_value: bool,
     pub counted_outbox: bool,
@@ -151,6 +153,7 @@ impl Space {
             held_cells: BTreeSet::new(),
             held_spans: BTreeSet::new(),
             has_waited: false,
+            lone_misses: 0,
             tried_old_value: false,
             counted_outbox: false,
         };

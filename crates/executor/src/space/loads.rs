@@ -149,6 +149,9 @@ impl Space {
             (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(ix, found),
             (&Want::Doc(ix), _) if self.cache[ix].visible().is_some() => self.settle(&want, 0),
             (Want::Range { range, reverse, .. }, Loaded::Range(page)) => {
+                if !self.loader.had_waiters(&want) {
+                    self.on_neighbours(page.items.iter().map(|(.., value)| value.size()).sum(), cx.now);
+                }
                 self.cache.fill_range(range, *reverse, page);
                 self.settle(&want, 0);
             }

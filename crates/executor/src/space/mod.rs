@@ -8,7 +8,7 @@
 //! In the order in which an event meets them:
 //! - `opening` and `feed` keep the cache at one seq, and bring events in;
 //! - `schedule` picks the next step; `job`, `run` and `wait` take a run through its pauses;
-//! - `view` answers its reads, and `loads` fetches what is missing;
+//! - `view` answers its reads, `loads` fetches what is missing, and `neighbours` what may be next;
 //! - `graph` and `deploy` keep derived values; `journal` holds finished runs until they commit;
 //! - `wave` and `ledger` commit them; `turn` keeps conflicts from starving anyone;
 //! - `drain` delivers effects, and `query` answers clients' reads of derived values.
@@ -23,8 +23,10 @@ mod job;
 mod journal;
 mod ledger;
 mod loads;
+mod neighbours;
 mod opening;
 mod query;
+mod routed;
 mod run;
 mod schedule;
 mod turn;
@@ -102,6 +104,7 @@ pub struct Space {
     graph: graph::Graph,
     queue: Queue,
     loader: Loader,
+    no_neighbours_until: Millis,
 
     jobs: BTreeMap<JobId, Box<Job>>,
     last_job: JobId,
@@ -117,6 +120,7 @@ pub struct Space {
     waves: wave::Waves,
     pace: schedule::Pace,
     contention: turn::Contention,
+    routing: routed::Routing,
     queries: query::Queries,
     outbox: Outbox,
     quota: drain::Quota,
@@ -140,6 +144,7 @@ impl Space {
             graph: Default::default(),
             queue: Default::default(),
             loader: Default::default(),
+            no_neighbours_until: 0,
             jobs: Default::default(),
             last_job: JobId(0),
             ready_writers: Default::default(),
@@ -151,6 +156,7 @@ impl Space {
             waves: Default::default(),
             pace: Default::default(),
             contention: Default::default(),
+            routing: Default::default(),
             queries: Default::default(),
             outbox: Default::default(),
             quota: Default::default(),
@@ -218,6 +224,7 @@ impl Space {
             self.waves.next_timer(),
             self.contention.next_timer(),
             self.graph.retry_at,
+            self.routing.give_up_at,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -228,6 +235,9 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
+        if self.routing.give_up_at.is_some_and(|at| at <= cx.now) {
+            self.retract_routed(cx);
+        }
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }

@@ -290,7 +290,9 @@ impl Space {
         if lacks.loads.is_empty() {
             self.wait_for_first_need(cx, id);
         } else {
+            let lone = if let [Want::Doc(ix)] = lacks.loads[..] { Some(ix) } else { None };
             self.wait_for_loads(id, lacks.loads);
+            lone.into_iter().for_each(|ix| self.load_neighbours(cx, id, ix));
         }
     }
 

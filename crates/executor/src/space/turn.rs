@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::{Request, Response};
+use tidewell_model::trial::{DIRECT_WRITERS, DirectWriters};
 use tidewell_model::{Millis, Seq, mark};
 
 use super::Space;
@@ -71,7 +72,7 @@ impl Contention {
     }
 
     fn want_turn(&mut self) {
-        if self.turn == Turn::Unwanted {
+        if self.turn == Turn::Unwanted && DIRECT_WRITERS != DirectWriters::Retry {
             self.turn = Turn::Wanted;
         }
     }

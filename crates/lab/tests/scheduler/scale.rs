@@ -1,12 +1,12 @@
 //! Large shapes, judged by how many runs, loads and bytes they take and never by the time.
 
 use tidewell_executor::Config;
-use tidewell_model::request::Request;
+use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::run::ListQuery;
 use tidewell_model::{EventErrorCode, Json, Message, limits, wire};
 
 use crate::language::{Op, get, id, increment, list, padded, set};
-use crate::world::{Setup, World};
+use crate::world::{Setup, World, loads_in};
 
 fn fast() -> Setup {
     Setup { steps_per_ms: 200, ..Setup::default() }
@@ -74,6 +74,47 @@ fn a_loop_over_cold_documents_runs_once_in_a_cache_too_small_for_them() {
     assert_eq!(world.take_started().len(), 2);
     world.run_for(100);
     assert!(world.total(|stats| stats.cache_bytes) <= 100_000);
+    world.finish();
+}
+
+#[test]
+fn a_loop_over_cold_documents_takes_few_round_trips_in_any_order() {
+    for stride in [1, 1_999, 617] {
+        let mut world = World::new(fast());
+        world.deploy_plain(&["p"]);
+        world.put_all((0..2_000).filter(|n| n % 10 != 0).map(|n| (format!("docs/{n}"), Json::of(&1))));
+        let trips = world.record(|message| loads_in(message).next().is_some());
+        let reads = (0..2_000).map(|n| get(&format!("docs/{}", n * stride % 2_000)));
+        assert_eq!(world.run("p", reads.collect()), 1_800);
+        assert_eq!(world.take_started().len(), 1);
+        assert!(trips.borrow().len() < 200, "{} round trips at stride {stride}", trips.borrow().len());
+        world.finish();
+    }
+}
+
+#[test]
+fn a_loop_neither_waits_for_nor_fails_with_a_neighbour_that_it_does_not_read() {
+    for fault in [LoadFault::Fail, LoadFault::Delay(5_000), LoadFault::Flaky(5_000)] {
+        let mut world = World::new(fast());
+        world.deploy_plain(&["p"]);
+        world.put_all((100..=140).map(|n| (format!("docs/{n}"), Json::of(&1))));
+        world.fault("docs/140", fault);
+        let began = world.now;
+        assert_eq!(world.run("p", (100..140).map(|n| get(&format!("docs/{n}"))).collect()), 40);
+        assert!(world.now < began + 5_000);
+        world.clear_faults();
+        world.finish();
+    }
+}
+
+#[test]
+fn a_loop_over_small_documents_leaves_their_large_neighbours_in_the_store() {
+    let mut world = World::new(fast());
+    world.deploy_plain(&["p"]);
+    world.put_all((0..100).map(|n| (format!("users/{n}/name"), Json::of(&1))));
+    world.put_all((0..100).map(|n| (format!("users/{n}/photo"), padded(1, 200_000))));
+    assert_eq!(world.run("p", (0..100).map(|n| get(&format!("users/{n}/name"))).collect()), 100);
+    assert!(world.total(|stats| stats.cache_bytes) < 3 << 20);
     world.finish();
 }
 

@@ -1,0 +1,55 @@
+//! Reading ahead for a run that misses one document after another.
+//!
+//! Such a run is in a loop, mostly over documents that lie together, so those after each missed one come
+//! along with it. They cost less than the round trip that they share, so a wrong guess costs little. No
+//! one waits for them: if they are slow or unreadable, the run goes on as it would have.
+
+use std::sync::Arc;
+
+use tidewell_model::Millis;
+use tidewell_model::trial::{ON_MISS, OnMiss, READS_AHEAD};
+use tidewell_model::wave::IdRange;
+
+use super::Space;
+use crate::cache::{CellIx, JobId};
+use crate::context::Context;
+use crate::loader::Want;
+use crate::size::KIB;
+
+const MISSES_OF_A_LOOP: u32 = 8;
+/// The most documents that come along with one miss, and their size if they are like those read so far.
+const NEIGHBOURS: usize = 64;
+const NEIGHBOUR_BYTES: usize = 32 * KIB;
+/// Neighbours that turn out to be this large stop the space's guessing for a while.
+const TOO_MANY_BYTES: usize = 8 * NEIGHBOUR_BYTES;
+const REST: Millis = 1_000;
+
+impl Space {
+    /// The job has just begun to wait for this one document.
+    pub(super) fn load_neighbours(&mut self, cx: &Context, id: JobId, missed: CellIx) {
+        let may_guess = cx.now >= self.no_neighbours_until && !cx.is_short_of_memory() && READS_AHEAD;
+        let job = self.job(id);
+        job.lone_misses += 1;
+        if job.lone_misses < MISSES_OF_A_LOOP || !may_guess {
+            return;
+        }
+        let (priority, owner) = (job.priority(id), job.owner(id));
+        let attempt = &self.jobs[&owner].attempt;
+        let mut limit = NEIGHBOURS.min(NEIGHBOUR_BYTES * attempt.reads.len() / attempt.value_bytes.max(1));
+        if ON_MISS == OnMiss::Restart {
+            // Only a window that doubles keeps the reruns from costing the square of the loop.
+            limit = limit.max(attempt.reads.len());
+        }
+        let missed = &self.cache[missed].id;
+        if limit > 0 && !missed.is_derived() {
+            let range = Arc::new(IdRange { above: Some(missed.as_str().into()), ..IdRange::under("") });
+            self.load(Want::Range { range, reverse: false, limit: limit as u32 }, priority, None);
+        }
+    }
+
+    pub(super) fn on_neighbours(&mut self, bytes: usize, now: Millis) {
+        if bytes > TOO_MANY_BYTES && ON_MISS != OnMiss::Restart {
+            self.no_neighbours_until = now + REST;
+        }
+    }
+}
