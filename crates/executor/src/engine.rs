@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tidewell_model::run::Runner;
-use tidewell_model::trial::{ON_MISS, OnMiss};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunKey {
@@ -17,8 +16,6 @@ pub struct RunKey {
 }
 
 const PREEMPTED: u64 = u64::MAX;
-const SHORT_RUN: u64 = 64;
-const FEW_RUNS: usize = 48;
 
 pub struct Engine<R: Runner> {
     // Declared first, so that paused runs end before their runner does.
@@ -35,16 +32,7 @@ impl<R: Runner> Engine<R> {
     /// The run may have grown since it started, so others may have to go for it.
     pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> RunKey {
         self.make_room();
-        let key = self.keep(run, work_done);
-        let is_dropped = match ON_MISS {
-            OnMiss::Suspend => false,
-            OnMiss::Restart => true,
-            OnMiss::Either => work_done < SHORT_RUN && self.paused.len() > FEW_RUNS,
-        };
-        if is_dropped {
-            self.take(key);
-        }
-        key
+        self.keep(run, work_done)
     }
 
     pub fn keep_preempted(&mut self, run: R::Paused) -> RunKey {

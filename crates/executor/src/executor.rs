@@ -80,10 +80,6 @@ impl<R: Runner> Executor<R> {
                 let query = Query { asker: from, call, min_seq: holder.seq, selection };
                 self.wake(id, |space, cx| space.on_query(cx, query));
             }
-            Message::Routed(routed) => match self.ids.get(&routed.space) {
-                Some(&id) => self.wake(id, |space, _| space.on_routed(from, routed)),
-                None => self.cx.send(from, Message::Routed(routed)),
-            },
             Message::Inspect { id: call, space } => {
                 let waits = self.ids.get(&space).map(|id| Response::Waits(self.slots[id].space.waits()));
                 self.cx.reply(from, call, waits.ok_or(Refusal::Elsewhere(None)));

@@ -20,7 +20,6 @@ pub mod routing;
 pub mod run;
 pub mod storage;
 pub mod time;
-pub mod trial;
 pub mod watch;
 pub mod wave;
 pub mod wire;

@@ -58,17 +58,6 @@ pub enum Message {
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),
     Cluster(ClusterMessage),
-    /// From a store to a lease holder, and back when its place among the waves has come.
-    Routed(Box<Routed>),
-}
-
-/// A client's direct write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Routed {
-    pub asker: NodeId,
-    pub id: CallId,
-    pub space: Name,
-    pub commit: crate::request::Commit,
 }
 
 /// Matches a reply to its request.

@@ -107,9 +107,6 @@ impl Space {
     fn apply_change(&mut self, cx: &mut Context, change: Change) {
         self.waves.note_change(&change, cx.now);
         self.notice_lapsed_turn(change.seq);
-        if self.confirm_routed(cx, &change) {
-            return;
-        }
         self.withdraw_readers_of(cx, &change);
         for (id, value) in change.docs {
             let value = value.map(Ok);

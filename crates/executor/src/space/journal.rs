@@ -105,7 +105,7 @@ impl Space {
     }
 
     /// Lays a write over a document, or with `None` uncovers the stored value.
-    pub(super) fn show(&mut self, ix: CellIx, write: Option<Option<Json>>, cause: Cause) {
+    fn show(&mut self, ix: CellIx, write: Option<Option<Json>>, cause: Cause) {
         let pending = write.map(|value| value.map(Ok));
         let cell = &self.cache[ix];
         let stays = cell.visible() == pending.as_ref().or(cell.stored());
@@ -179,7 +179,7 @@ impl Space {
         self.journal.open.extract_if(.., depends).collect()
     }
 
-    pub(super) fn undo_writes(&mut self, withdrawn: &[Run]) {
+    fn undo_writes(&mut self, withdrawn: &[Run]) {
         let mut uncovered = BTreeMap::new();
         for run in withdrawn {
             run.footprint.release(&mut self.cache);
@@ -201,7 +201,7 @@ impl Space {
     }
 
     /// Returns the runs' events to their lines, and starts each program's first again at once.
-    pub(super) fn rerun(&mut self, cx: &mut Context, withdrawn: Vec<Run>) {
+    fn rerun(&mut self, cx: &mut Context, withdrawn: Vec<Run>) {
         self.withdrawn_runs += withdrawn.len() as u64;
         for run in withdrawn.iter().rev() {
             if let Some(later) = self.queue.job_of(&run.event.program) {

@@ -26,7 +26,6 @@ mod loads;
 mod neighbours;
 mod opening;
 mod query;
-mod routed;
 mod run;
 mod schedule;
 mod turn;
@@ -120,7 +119,6 @@ pub struct Space {
     waves: wave::Waves,
     pace: schedule::Pace,
     contention: turn::Contention,
-    routing: routed::Routing,
     queries: query::Queries,
     outbox: Outbox,
     quota: drain::Quota,
@@ -156,7 +154,6 @@ impl Space {
             waves: Default::default(),
             pace: Default::default(),
             contention: Default::default(),
-            routing: Default::default(),
             queries: Default::default(),
             outbox: Default::default(),
             quota: Default::default(),
@@ -224,7 +221,6 @@ impl Space {
             self.waves.next_timer(),
             self.contention.next_timer(),
             self.graph.retry_at,
-            self.routing.give_up_at,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -235,9 +231,6 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
-        if self.routing.give_up_at.is_some_and(|at| at <= cx.now) {
-            self.retract_routed(cx);
-        }
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }

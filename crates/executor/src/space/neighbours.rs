@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use tidewell_model::Millis;
-use tidewell_model::trial::{ON_MISS, OnMiss, READS_AHEAD};
 use tidewell_model::wave::IdRange;
 
 use super::Space;
@@ -27,7 +26,7 @@ const REST: Millis = 1_000;
 impl Space {
     /// The job has just begun to wait for this one document.
     pub(super) fn load_neighbours(&mut self, cx: &Context, id: JobId, missed: CellIx) {
-        let may_guess = cx.now >= self.no_neighbours_until && !cx.is_short_of_memory() && READS_AHEAD;
+        let may_guess = cx.now >= self.no_neighbours_until && !cx.is_short_of_memory();
         let job = self.job(id);
         job.lone_misses += 1;
         if job.lone_misses < MISSES_OF_A_LOOP || !may_guess {
@@ -35,11 +34,7 @@ impl Space {
         }
         let (priority, owner) = (job.priority(id), job.owner(id));
         let attempt = &self.jobs[&owner].attempt;
-        let mut limit = NEIGHBOURS.min(NEIGHBOUR_BYTES * attempt.reads.len() / attempt.value_bytes.max(1));
-        if ON_MISS == OnMiss::Restart {
-            // Only a window that doubles keeps the reruns from costing the square of the loop.
-            limit = limit.max(attempt.reads.len());
-        }
+        let limit = NEIGHBOURS.min(NEIGHBOUR_BYTES * attempt.reads.len() / attempt.value_bytes.max(1));
         let missed = &self.cache[missed].id;
         if limit > 0 && !missed.is_derived() {
             let range = Arc::new(IdRange { above: Some(missed.as_str().into()), ..IdRange::under("") });
@@ -48,7 +43,7 @@ impl Space {
     }
 
     pub(super) fn on_neighbours(&mut self, bytes: usize, now: Millis) {
-        if bytes > TOO_MANY_BYTES && ON_MISS != OnMiss::Restart {
+        if bytes > TOO_MANY_BYTES {
             self.no_neighbours_until = now + REST;
         }
     }

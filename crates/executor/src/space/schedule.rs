@@ -73,7 +73,6 @@ impl Space {
     }
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
-        self.release_routed(cx);
         self.ask_for_turn_if_wanted(cx);
         let closing_for = self.update_phase(cx);
         if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.contention.holds_turn() {
@@ -104,7 +103,7 @@ impl Space {
 
     /// How long the space has been closing, if it is.
     fn update_phase(&mut self, cx: &Context) -> Option<Millis> {
-        if self.waves.in_flight() || !self.turn_allows_wave() || !self.routing.allows_wave() {
+        if self.waves.in_flight() || !self.turn_allows_wave() {
             self.pace.closing_since = None;
         } else if self.pace.closing_since.is_none() && self.has_wave_work(cx) {
             let least = if self.contention.holds_turn() { LEAST_BATCH_IN_TURN } else { LEAST_BATCH };

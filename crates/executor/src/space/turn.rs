@@ -12,7 +12,6 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::request::{Request, Response};
-use tidewell_model::trial::{DIRECT_WRITERS, DirectWriters};
 use tidewell_model::{Millis, Seq, mark};
 
 use super::Space;
@@ -72,7 +71,7 @@ impl Contention {
     }
 
     fn want_turn(&mut self) {
-        if self.turn == Turn::Unwanted && DIRECT_WRITERS != DirectWriters::Retry {
+        if self.turn == Turn::Unwanted {
             self.turn = Turn::Wanted;
         }
     }

@@ -188,7 +188,6 @@ impl Space {
             Verdict::Conflict | Verdict::TooLarge => {
                 mark!("a wave is refused");
                 cx.stats.conflicts += 1;
-                self.retract_routed(cx);
                 self.journal.unsend();
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
                 self.withdraw_queries(None);

@@ -66,7 +66,6 @@ impl<R: Runner> Lane<R> {
 pub fn lane_of(message: &Message, lanes: usize) -> Option<usize> {
     let space = match message {
         Message::Feed(feed) => &feed.space,
-        Message::Routed(routed) => &routed.space,
         Message::Query { space, .. } | Message::Inspect { space, .. } => space,
         Message::Reply { id, .. } => return Some(id.lane.into()).filter(|&lane| lane < lanes),
         _ => return None,

@@ -97,7 +97,6 @@ impl<E: Engine> StoreHost<E> {
             }
             Message::ClearFaults { id, hash } => self.pass_to_shard(hash, Some(id), from, message),
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), None, from, message),
-            Message::Routed(ref routed) => self.pass_to_shard(routed.space.space_hash(), None, from, message),
             Message::Reread(job) => self.reads.push(*job),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {

@@ -34,31 +34,6 @@ impl Shard {
         }
     }
 
-    /// Sends a direct write round by the lease's holder, or gives the request back. One without a key
-    /// cannot be sent again if it is lost, and one with expectations cannot be foreseen.
-    pub(super) fn route(
-        &mut self,
-        context: &mut Context<'_>,
-        asker: Asker,
-        space: &Name,
-        request: Request,
-    ) -> Option<Request> {
-        use tidewell_model::message::{Message, Routed};
-        use tidewell_model::trial::{DIRECT_WRITERS, DirectWriters};
-        let routes = DIRECT_WRITERS == DirectWriters::Route;
-        match request {
-            Request::Commit(commit) if routes && commit.key.is_some() && commit.expect.is_empty() => {
-                let Some(holder) = self.header(context, space).ok().and_then(|header| header.holder()) else {
-                    return Some(Request::Commit(commit));
-                };
-                let routed = Routed { asker: asker.node, id: asker.id, space: space.clone(), commit };
-                context.out.immediate.push(Action::Send(holder.node, Message::Routed(Box::new(routed))));
-                None
-            }
-            other => Some(other),
-        }
-    }
-
     fn answer(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
         match request {
             Request::Commit(_)

@@ -124,14 +124,7 @@ impl Shard {
                     return redirect(context, asker);
                 }
                 self.meter.count(hash);
-                if let Some(request) = self.route(context, asker, &space, request) {
-                    self.call(context, asker, &space, request);
-                }
-            }
-            Message::Routed(routed) if self.range.contains(routed.space.space_hash()) => {
-                let asker = Asker { node: routed.asker, id: routed.id };
-                let request = tidewell_model::request::Request::Commit(routed.commit);
-                self.call(context, asker, &routed.space, request);
+                self.call(context, asker, &space, request);
             }
             Message::ClearFaults { id, hash } if self.range.contains(hash) => {
                 self.clear_faults(context, Asker { node: from, id });
