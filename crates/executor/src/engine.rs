@@ -16,6 +16,10 @@ pub struct RunKey {
 }
 
 const PREEMPTED: u64 = u64::MAX;
+/// Each paused run has a memory of its own, which falls out of the processor's caches when there are many.
+/// So beyond a few, a run that has read little is not kept.
+const FEW_RUNS: usize = 48;
+const SHORT_RUN: u64 = 64;
 
 pub struct Engine<R: Runner> {
     // Declared first, so that paused runs end before their runner does.
@@ -30,9 +34,13 @@ impl<R: Runner> Engine<R> {
     }
 
     /// The run may have grown since it started, so others may have to go for it.
-    pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> RunKey {
+    /// `None` if it is cheaper to start it again.
+    pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> Option<RunKey> {
+        if work_done < SHORT_RUN && self.paused.len() >= FEW_RUNS {
+            return None;
+        }
         self.make_room();
-        self.keep(run, work_done)
+        Some(self.keep(run, work_done))
     }
 
     pub fn keep_preempted(&mut self, run: R::Paused) -> RunKey {

@@ -270,9 +270,10 @@ impl Space {
                 return Progress::Preempted;
             }
             Step::Blocked(paused) => {
+                let reads = self.jobs[&self.jobs[&id].owner(id)].attempt.reads.len() as u64;
                 let job = self.job(id);
-                let work_done = job.attempt.reads.len() as u64 + job.slices * SLICE_WORTH;
-                job.paused = Some(engine.keep_blocked(paused, work_done));
+                let work_done = reads + job.slices * SLICE_WORTH;
+                job.paused = engine.keep_blocked(paused, work_done);
                 self.on_blocked(cx, id, lacks);
             }
         }

@@ -79,7 +79,7 @@ impl Space {
             return self.end_closing(cx);
         }
         // A preempted run may be waiting for the memory of another, so none may be left standing.
-        if self.preempted.len() > usize::from(!self.journal.is_full()) {
+        if self.preempted.len() > usize::from(self.has_room_for_a_run()) {
             return self.resume_preempted(cx, engine);
         }
         if let Some(job) = self.ready_readers.pop_front() {
@@ -133,7 +133,11 @@ impl Space {
     fn can_run_handler(&self, cx: &Context) -> bool {
         let has_work =
             !self.ready_writers.is_empty() || (self.queue.has_turns() && self.may_take_on_more(cx));
-        has_work && !self.journal.is_full()
+        has_work && self.has_room_for_a_run()
+    }
+
+    fn has_room_for_a_run(&self) -> bool {
+        !self.journal.is_full() && !self.expects_held_writes()
     }
 
     fn may_take_on_more(&self, cx: &Context) -> bool {

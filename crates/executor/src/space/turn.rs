@@ -7,7 +7,8 @@
 //! slow load holds others up for a bounded time, and the job still gets through in the end.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
-//! time takes its turn at once, and fills the wave for longer.
+//! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
+//! that wave, so while it is in flight only one more run is risked, to see whether they still conflict.
 
 use std::collections::BTreeSet;
 
@@ -38,6 +39,7 @@ enum Turn {
 #[derive(Default)]
 pub struct Contention {
     turn: Turn,
+    last_wave_had_turn: bool,
     refusals: u32,
     contended_until: Millis,
     shields: BTreeSet<(Millis, JobId)>,
@@ -198,6 +200,12 @@ impl Space {
 
     /// True if there was one.
     pub(super) fn end_turn(&mut self) -> bool {
-        std::mem::take(&mut self.contention.turn) != Turn::Unwanted
+        self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
+        self.contention.last_wave_had_turn
+    }
+
+    /// Whether more runs would most likely lose to the writes that the last turn held back.
+    pub(super) fn expects_held_writes(&self) -> bool {
+        self.contention.last_wave_had_turn && self.waves.in_flight() && !self.journal.open.is_empty()
     }
 }
