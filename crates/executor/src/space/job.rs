@@ -104,8 +104,9 @@ pub struct Job {
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: BTreeSet<Span>,
     pub has_waited: bool,
-    /// How often it has waited for a single document.
+    /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
+    pub last_miss: Option<DocId>,
     /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
     pub tried_old_value: bool,
     pub counted_outbox: bool,
@@ -154,6 +155,7 @@ impl Space {
             held_spans: BTreeSet::new(),
             has_waited: false,
             lone_misses: 0,
+            last_miss: None,
             tried_old_value: false,
             counted_outbox: false,
         };

@@ -1,8 +1,8 @@
 //! Reading ahead for a run that misses one document after another.
 //!
-//! Such a run is in a loop, mostly over documents that lie together, so those after each missed one come
-//! along with it. They cost less than the round trip that they share, so a wrong guess costs little. No
-//! one waits for them: if they are slow or unreadable, the run goes on as it would have.
+//! Such a run is in a loop, mostly over documents that lie together, so the next ones in its direction
+//! come along with each. They cost less than the round trip that they share, so a wrong guess costs little.
+//! No one waits for them: if they are slow or unreadable, the run goes on as it would have.
 
 use std::sync::Arc;
 
@@ -27,7 +27,9 @@ impl Space {
     /// The job has just begun to wait for this one document.
     pub(super) fn load_neighbours(&mut self, cx: &Context, id: JobId, missed: CellIx) {
         let may_guess = cx.now >= self.no_neighbours_until && !cx.is_short_of_memory();
+        let missed = self.cache[missed].id.clone();
         let job = self.job(id);
+        let reverse = job.last_miss.replace(missed.clone()).is_some_and(|last| last > missed);
         job.lone_misses += 1;
         if job.lone_misses < MISSES_OF_A_LOOP || !may_guess {
             return;
@@ -35,10 +37,11 @@ impl Space {
         let (priority, owner) = (job.priority(id), job.owner(id));
         let attempt = &self.jobs[&owner].attempt;
         let limit = NEIGHBOURS.min(NEIGHBOUR_BYTES * attempt.reads.len() / attempt.value_bytes.max(1));
-        let missed = &self.cache[missed].id;
         if limit > 0 && !missed.is_derived() {
-            let range = Arc::new(IdRange { above: Some(missed.as_str().into()), ..IdRange::under("") });
-            self.load(Want::Range { range, reverse: false, limit: limit as u32 }, priority, None);
+            let bound = Some(missed.as_str().into());
+            let (above, below) = if reverse { (None, bound) } else { (bound, None) };
+            let range = Arc::new(IdRange { above, below, ..IdRange::under("") });
+            self.load(Want::Range { range, reverse, limit: limit as u32 }, priority, None);
         }
     }
 
