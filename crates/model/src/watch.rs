@@ -77,13 +77,6 @@ impl<T: Default> TargetMap<T> {
         self.ids.is_empty() && self.prefixes.is_empty()
     }
 
-    pub fn get(&self, target: &Target) -> Option<&T> {
-        match target {
-            Target::Id(id) => self.ids.get(id),
-            Target::Prefix(prefix) => self.prefixes.get(&prefix.len())?.get(prefix),
-        }
-    }
-
     pub fn entry(&mut self, target: &Target) -> &mut T {
         match target {
             Target::Id(id) => self.ids.entry(id.clone()).or_default(),

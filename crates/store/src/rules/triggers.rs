@@ -1,10 +1,11 @@
 //! `onChange`: the events that a commit causes, queued by that same commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tidewell_model::event::Source;
-use tidewell_model::wave::{DerivedValue, is_under};
+use tidewell_model::watch::{Target, TargetMap};
+use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text, limits};
 
 use super::Edit;
@@ -21,8 +22,7 @@ const TRIGGER_BYTES: usize = 64;
 /// The `onChange` prefixes of a space's programs.
 #[derive(Debug, Default)]
 pub(super) struct Triggers {
-    /// By length first, so that matching an id costs one look-up for each length in use.
-    programs: BTreeMap<usize, BTreeMap<Text, BTreeSet<Name>>>,
+    programs: TargetMap<BTreeSet<(Text, Name)>>,
     count: usize,
 }
 
@@ -33,28 +33,24 @@ impl Triggers {
 
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
         for prefix in prefixes {
-            let programs = self.programs.entry(prefix.len()).or_default().entry(prefix.clone()).or_default();
-            self.count += usize::from(programs.insert(program.clone()));
+            let programs = self.programs.entry(&Target::Prefix(prefix.clone()));
+            self.count += usize::from(programs.insert((prefix.clone(), program.clone())));
         }
     }
 
     pub fn remove(&mut self, program: &Name, prefixes: &[Text]) {
         for prefix in prefixes {
-            let Some(of_length) = self.programs.get_mut(&prefix.len()) else { continue };
-            let Some(programs) = of_length.get_mut(prefix) else { continue };
-            self.count -= usize::from(programs.remove(program));
+            let target = Target::Prefix(prefix.clone());
+            let programs = self.programs.entry(&target);
+            self.count -= usize::from(programs.remove(&(prefix.clone(), program.clone())));
             if programs.is_empty() {
-                of_length.remove(prefix);
+                self.programs.remove(&target);
             }
         }
     }
 
     fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (&'a Text, &'a Name)> {
-        self.programs
-            .range(..=id.len())
-            .filter_map(|(&length, of_length)| of_length.get_key_value(id.get(..length)?))
-            .filter(|(prefix, _)| is_under(id, prefix))
-            .flat_map(|(prefix, programs)| programs.iter().map(move |program| (prefix, program)))
+        self.programs.selecting(id).flatten().map(|(prefix, program)| (prefix, program))
     }
 }
 
