@@ -20,7 +20,7 @@ parked run one rerun for each write to a busy document.
 
 Room for paused runs is bounded, and the run that has read least is dropped first. With room for 1,000,
 8,000 events of 4,000 cold programs, each four levels deep, took 11,000 starts and 160,009 loads for
-160,000 ids.
+160,000 ids. Short runs have since come to be restarted sooner: see [a miss in mid-run](miss-in-mid-run.md).
 
 ## Derived values
 
@@ -63,7 +63,8 @@ events of 100 programs on one document, 1 ms a run and 1 ms each way:
 | With a backlog, also after two withdrawals within 100 ms, and fill the wave for 25 ms | 2,185 | 2,181 | 24 ms; 40 ms |
 
 The second is kept. Without a backlog reruns are cheap, and direct writes are not held.
-The test is `a_space_with_a_backlog_loses_few_runs_to_a_direct_writer`.
+The test is `a_space_with_a_backlog_loses_few_runs_to_a_direct_writer`. [A hot document](hot-document.md) compares turns
+with their rivals on a real cluster.
 
 ## Gaps in the feed
 
