@@ -1,9 +1,13 @@
-.PHONY: run build dist test lint format test-packages
+.PHONY: run demo build dist test lint format node-packages test-packages
 .NOTPARALLEL:
 
-# Builds, then runs the examples on a local cluster.
+# Builds, then runs the examples on a local cluster. On a terminal it goes on as `make demo` does.
 run: build
-	examples/run target/release/tidewell
+	@if [ -t 0 ] && [ -t 1 ]; then $(MAKE) --no-print-directory demo; else examples/run target/release/tidewell; fi
+
+# Runs the examples, and keeps their cluster up with a demo page and the console.
+demo: build node_modules
+	examples/run --stay target/release/tidewell
 
 build:
 	scripts/install-packages build
@@ -14,7 +18,7 @@ dist: build node_modules
 	scripts/package target/release
 
 # Every step uses the dev profile and the whole workspace, so RocksDB is compiled only once.
-test: lint
+test: test-packages lint
 	cargo test --workspace --locked --no-fail-fast
 	examples/run target/debug/tidewell
 	npm test
@@ -28,9 +32,12 @@ format: node_modules
 	cargo fmt --all
 	npm run --silent format
 
-node_modules: package-lock.json | test-packages
+node_modules: package-lock.json | node-packages
 	npm ci --no-audit --no-fund
 	touch node_modules
+
+node-packages:
+	scripts/install-packages node
 
 test-packages:
 	scripts/install-packages test

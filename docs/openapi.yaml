@@ -274,6 +274,43 @@ paths:
                         text: *text
         default: *error
 
+  /v1/spaces/{space}/graph:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: getGraph
+      summary: A page of derived values, each with what it last read
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, next]
+                properties:
+                  next: *next
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, stale, inputs]
+                      properties:
+                        id: *text
+                        stale: { type: boolean }
+                        inputs:
+                          type: array
+                          items:
+                            oneOf:
+                              - { type: object, required: [id], properties: { id: *text } }
+                              - type: object
+                                required: [prefix, above, below]
+                                properties:
+                                  prefix: *text
+                                  above: &bound { type: [string, "null"] }
+                                  below: *bound
+        default: *error
+
   /v1/spaces/{space}/queue:
     parameters: [$ref: "#/components/parameters/space"]
     get:
@@ -394,6 +431,19 @@ paths:
     get: { operationId: health, summary: Whether the process runs, security: [], responses: *plain }
   /readyz:
     get: { operationId: readiness, summary: Whether the node should get requests, security: [], responses: *plain }
+  /console:
+    get:
+      operationId: console
+      summary: The console's page
+      security: []
+      responses: { "200": { description: The page, content: { text/html: { schema: *text } } } }
+  /console/{file}:
+    parameters: [{ name: file, in: path, required: true, schema: *text }]
+    get:
+      operationId: consoleFile
+      summary: A script, style sheet or image of the console
+      security: []
+      responses: { "200": { description: The file, content: { "*/*": { schema: *text } } }, default: *error }
   /metrics:
     get:
       operationId: metrics

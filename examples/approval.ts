@@ -9,7 +9,7 @@ type Config = {
   ledger: string;
   remindAfterMs: number;
 };
-type Expense = {
+export type Expense = {
   amount: number;
   purpose: string;
   state: "waiting" | "declined" | "paying" | "paid" | "unpaid";

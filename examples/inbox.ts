@@ -1,7 +1,7 @@
 // An inbox with an unread count that is never out of step with its messages.
 import { type Context, program } from "tidewell";
 
-type Message = { from: string; text: string; read: boolean };
+export type Message = { from: string; text: string; read: boolean };
 
 const prefix = (ctx: Context) => `${ctx.program}/messages/`;
 

@@ -104,10 +104,10 @@ export class Cluster {
     readonly nodes: Node[],
   ) {}
 
-  static async start(stores: number, executors: number): Promise<Cluster> {
+  static async start(stores: number, executors: number, ...more: string[]): Promise<Cluster> {
     const folder = scratchFolder();
     const flags = `--stores ${stores} --executors ${executors} --threads 2 --port ${await reservePorts()}`;
-    const service = new Service(BINARY, ["cluster", "up", "--dir", folder, ...flags.split(" ")]);
+    const service = new Service(BINARY, ["cluster", "up", "--dir", folder, ...flags.split(" "), ...more]);
     await service.prints(/The cluster serves/);
     const { token, nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
     return new Cluster(service, folder, token, nodes);

@@ -11,7 +11,7 @@ use crate::outbox::OutboxRow;
 use crate::program::{Code, Program};
 use crate::routing::Route;
 use crate::watch::{Position, Target};
-use crate::wave::{IdRange, Wave};
+use crate::wave::{GraphNode, IdRange, Wave};
 use crate::{ApiError, BootId, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
 
 /// A request to the leader of a space's shard. Each says which [`Response`] it gets.
@@ -35,6 +35,8 @@ pub enum Request {
     Program(Name),
     /// `Programs`.
     Programs { after: Option<Name>, limit: u32 },
+    /// `Graph`.
+    Graph { after: Option<DocId>, limit: u32 },
     /// `Failures`, oldest first.
     Failures { after: Seq, limit: u32 },
     /// `Event`.
@@ -174,6 +176,7 @@ pub enum Response {
         source: String,
     },
     Programs(Page<(Name, Program)>),
+    Graph(Page<(DocId, GraphNode)>),
     /// Each with the cursor that `after` takes.
     Failures(Page<(Seq, Failure)>),
     Logs(Page<LogEntry>),

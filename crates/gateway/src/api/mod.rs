@@ -2,8 +2,10 @@
 
 mod cluster;
 mod commits;
+mod console;
 mod events;
 mod faults;
+mod graph;
 mod operations;
 mod programs;
 mod queue;
@@ -190,6 +192,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
     match route {
         Route::Health => Ok(ok(&json!({ "status": "ok" }))),
         Route::Readiness => status::readiness(gateway),
+        Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
@@ -221,6 +224,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Deploy(program) => programs::deploy(scope, program, body).await,
         SpaceRoute::RemoveProgram(program) => programs::remove(scope, program).await,
         SpaceRoute::Upgrade => programs::upgrade(scope, body).await,
+        SpaceRoute::Graph => graph::page(scope).await,
         SpaceRoute::Failures => operations::failures(scope).await,
         SpaceRoute::RetryFailure(id) => operations::retry(scope, id).await,
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,

@@ -11,6 +11,7 @@ pub enum Route<'a> {
     Health,
     Readiness,
     Metrics,
+    Console(&'a str),
     Cluster,
     Retire(&'a str),
     Recover,
@@ -31,6 +32,7 @@ pub enum SpaceRoute<'a> {
     Deploy(&'a str),
     RemoveProgram(&'a str),
     Upgrade,
+    Graph,
     Failures,
     RetryFailure(&'a str),
     DismissFailure(&'a str),
@@ -60,7 +62,11 @@ impl<'a> Route<'a> {
         if let Some(name) = path.strip_prefix("/v1/cluster/nodes/") {
             return (method == "DELETE").then_some(Self::Retire(name));
         }
+        if let Some(file) = path.strip_prefix("/console/") {
+            return (method == "GET").then_some(Self::Console(file));
+        }
         Some(match (method, path) {
+            ("GET", "/console") => Self::Console(""),
             ("GET", "/healthz") => Self::Health,
             ("GET", "/readyz") => Self::Readiness,
             ("GET", "/metrics") => Self::Metrics,
@@ -82,6 +88,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness => "health",
             Self::Metrics => "metrics",
+            Self::Console(_) => "console",
             Self::Cluster | Self::Retire(_) | Self::Recover => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
             Self::Connect => "connect",
@@ -93,7 +100,7 @@ impl<'a> Route<'a> {
     /// Those that do check their parameters themselves.
     pub fn takes_query(self) -> bool {
         use SpaceRoute::*;
-        matches!(self, Self::Space(_, Post { .. } | Event(_) | Programs | Failures | Logs | List))
+        matches!(self, Self::Space(_, Post { .. } | Event(_) | Programs | Graph | Failures | Logs | List))
     }
 }
 
@@ -117,6 +124,7 @@ impl<'a> SpaceRoute<'a> {
             ("PUT", ["programs", name]) => Self::Deploy(name),
             ("DELETE", ["programs", name]) => Self::RemoveProgram(name),
             ("POST", ["upgrade"]) => Self::Upgrade,
+            ("GET", ["graph"]) => Self::Graph,
             ("GET", ["failures"]) => Self::Failures,
             ("POST", ["failures", id, "retry"]) => Self::RetryFailure(id),
             ("DELETE", ["failures", id]) => Self::DismissFailure(id),
@@ -137,7 +145,7 @@ impl<'a> SpaceRoute<'a> {
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => "post",
             Self::Event(_) => "event",
-            Self::Programs | Self::Program(_) => "programs",
+            Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",
             Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
             Self::Logs => "logs",

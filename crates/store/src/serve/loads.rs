@@ -70,7 +70,7 @@ impl Snapshot<'_> {
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
             Load::Code(hash) => self.rows.get(&CODE, hash).map(Loaded::Code),
             Load::Programs { after } => self.programs(after.as_ref(), u32::MAX).map(Loaded::Programs),
-            Load::Graph { after } => self.graph(after.as_ref()).map(Loaded::Graph),
+            Load::Graph { after } => self.graph(after.as_ref(), u32::MAX).map(Loaded::Graph),
             Load::Changes { after } => self.changes(*after).map(Loaded::Changes),
             Load::Events { after, limit } => self.events(*after, *limit).map(Loaded::Events),
             Load::OutboxSpans { after } => self.outbox_spans(after.as_ref()).map(Loaded::OutboxSpans),
@@ -89,8 +89,8 @@ impl Snapshot<'_> {
     }
 
     /// A malformed node is served as stale, so that computing it again mends it.
-    fn graph(&self, after: Option<&DocId>) -> Result<Page<(DocId, GraphNode)>> {
-        self.page(&GRAPH, &Span::all().after(after), u32::MAX, |key, row| {
+    pub(super) fn graph(&self, after: Option<&DocId>, limit: u32) -> Result<Page<(DocId, GraphNode)>> {
+        self.page(&GRAPH, &Span::all().after(after), limit, |key, row| {
             Ok(id_in(key)
                 .map(|id| (id, decode(row).unwrap_or(GraphNode { inputs: Vec::new(), stale: true }))))
         })

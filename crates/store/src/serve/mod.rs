@@ -92,6 +92,9 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         Request::Programs { after, limit } => {
             snapshot.programs(after.as_ref(), *limit).map(|page| Some(Response::Programs(page)))
         }
+        Request::Graph { after, limit } => {
+            snapshot.graph(after.as_ref(), *limit).map(|page| Some(Response::Graph(page)))
+        }
         Request::Failures { after, limit } => snapshot.failures(*after, *limit).map(Some),
         Request::Logs { after, limit } => snapshot.logs(*after, *limit).map(Some),
         Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),

@@ -71,6 +71,7 @@ impl Shard {
             Request::Read(selection) => self.read(call, selection),
             Request::Program(_)
             | Request::Programs { .. }
+            | Request::Graph { .. }
             | Request::Failures { .. }
             | Request::Logs { .. }
             | Request::Backlog => self.pass_to_reader(call, request),

@@ -1,0 +1,74 @@
+// The documents and derived values under a prefix, as they change.
+import { type Api, ApiError, type Doc, type Update } from "./api.js";
+import { badge, code, count, form, group, h, json, muted, note, row, table } from "./dom.js";
+import { Panel, type View } from "./view.js";
+
+const MOST_ROWS = 200;
+const FRESH_MS = 1500;
+
+/** Keeps the row of a document that has not changed, and lights up those that have. */
+class Rows {
+  #rows: Map<string, HTMLElement> | undefined;
+
+  draw(docs: Doc[]) {
+    const earlier = this.#rows;
+    this.#rows = new Map();
+    for (const doc of docs) {
+      const key = `${doc.version} ${doc.id}`;
+      this.#rows.set(key, earlier?.get(key) ?? docRow(doc, earlier !== undefined));
+    }
+    return table(["Id", "Value", "Version"], [...this.#rows.values()], "No documents.");
+  }
+}
+
+function docRow({ id, version, value, error }: Doc, isFresh: boolean) {
+  const content = error ? group(badge(error.code, "bad"), ` ${error.message}`) : json(value);
+  const element = row(code(id), content, muted(String(version)));
+  element.classList.toggle("fresh", isFresh);
+  setTimeout(() => element.classList.remove("fresh"), FRESH_MS);
+  return element;
+}
+
+function follow(api: Api, space: string, prefix: string, panel: Panel) {
+  const rows = new Rows();
+  const show = (docs: Doc[], remark: string) =>
+    panel.show({ docs, remark }, () => group(rows.draw(docs), note(remark)));
+
+  const state = new Map<string, Doc>();
+  const apply = ({ reset, docs }: Update) => {
+    if (reset) state.clear();
+    for (const doc of docs) "value" in doc || doc.error ? state.set(doc.id, doc) : state.delete(doc.id);
+    const first = [...state.values()].sort((a, b) => (a.id < b.id ? -1 : 1)).slice(0, MOST_ROWS);
+    show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
+  };
+
+  const query = new URLSearchParams({ prefix });
+  let canWatch = true;
+  panel.repeat(api.signal, async () => {
+    try {
+      if (canWatch) await api.watch(`${space}/watch?${query}${prefix ? "" : "&prefix=@"}`, apply);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "limit_exceeded")) throw error;
+      canWatch = false;
+    }
+    const { docs } = await api.get<{ docs: Doc[] }>(`${space}/docs?${query}&limit=${MOST_ROWS}`);
+    show(docs, `Too much to watch, so the first ${docs.length} are polled. Give a longer prefix.`);
+  });
+}
+
+export const documents: View = (api, space) => {
+  const input = h("input", {
+    "aria-label": "Prefix",
+    placeholder: "Prefix, then Enter",
+    spellcheck: "false",
+  });
+  let leaving = new AbortController();
+  const start = () => {
+    leaving.abort();
+    leaving = new AbortController();
+    follow(api.until(leaving.signal), space, input.value, panel);
+  };
+  const panel = new Panel("Documents", form(start, input));
+  start();
+  return [panel.element];
+};

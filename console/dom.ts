@@ -1,0 +1,81 @@
+// Elements. A string always becomes a text node, so users' text cannot turn into markup.
+
+export type Child = Node | string | false | undefined;
+type Attributes = Record<string, string | number>;
+
+function fill<Made extends Element>(element: Made, attributes: Attributes, children: Child[]): Made {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  for (const child of children) if (child) element.append(child);
+  return element;
+}
+
+export function h<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  attributes: Attributes = {},
+  ...children: Child[]
+) {
+  return fill(document.createElement(tag), attributes, children);
+}
+
+export function svg(tag: keyof SVGElementTagNameMap, attributes: Attributes = {}, ...children: Child[]) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+export const code = (text: string) => h("code", {}, text);
+export const muted = (text: string) => h("span", { class: "muted" }, text);
+export const empty = (text: string) => h("p", { class: "empty" }, text);
+export const note = (text: string) => h("p", { class: "note" }, text);
+export const group = (...children: Child[]) => h("div", {}, ...children);
+export const count = (value: number) => value.toLocaleString("en");
+export const time = (unixMs: number) => muted(new Date(unixMs).toLocaleString("sv"));
+
+export function badge(text: string, tone: "good" | "warn" | "bad" | "plain" = "plain") {
+  return h("span", { class: `badge ${tone}` }, text);
+}
+
+export function button(label: string, onclick: () => void) {
+  return Object.assign(h("button", { type: "button" }, label), { onclick });
+}
+
+export function form(submit: () => void, ...children: Child[]) {
+  const element = h("form", {}, ...children);
+  element.onsubmit = (event) => {
+    event.preventDefault();
+    submit();
+  };
+  return element;
+}
+
+export function duration(ms: number): string {
+  if (ms < 1000) return `${Number(ms.toPrecision(3))} ms`;
+  return ms < 120_000 ? `${Number((ms / 1000).toPrecision(3))} s` : `${count(Math.round(ms / 60_000))} min`;
+}
+
+export function shorten(text: string, length: number): string {
+  return text.length > length ? `${text.slice(0, length - 1)}…` : text;
+}
+
+/** One line, which opens to the whole value if it is long. */
+export function json(value: unknown) {
+  const line = JSON.stringify(value);
+  if (line.length <= 100) return code(line);
+  return folded(code(shorten(line, 100)), JSON.stringify(value, null, 2));
+}
+
+export function folded(summary: Child, text: string) {
+  return h("details", {}, h("summary", {}, summary), h("pre", {}, text));
+}
+
+export function figures(values: Record<string, Child>) {
+  const entries = Object.entries(values);
+  const items = entries.map(([label, value]) => group(h("dt", {}, label), h("dd", {}, value)));
+  return h("dl", { class: "figures" }, ...items);
+}
+
+export const row = (...cells: Child[]) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)));
+
+export function table(headings: string[], rows: Node[], otherwise: string) {
+  if (rows.length === 0) return empty(otherwise);
+  const head = h("tr", {}, ...headings.map((heading) => h("th", {}, heading)));
+  return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, head), h("tbody", {}, ...rows)));
+}

@@ -1,0 +1,35 @@
+// What committed runs have logged, newest first.
+import { badge, code, group, h, muted, note, row, table, time } from "./dom.js";
+import { Panel, type View } from "./view.js";
+
+const TONES = { debug: "plain", info: "plain", warn: "warn", error: "bad" } as const;
+const MOST_LINES = 500;
+
+type Line = Record<"program" | "origin" | "text", string> & {
+  number: number;
+  at: number;
+  level: keyof typeof TONES;
+};
+
+function drawLines(lines: Line[]) {
+  const rows = lines.map(({ at, level, program, origin, text }) =>
+    row(time(at), badge(level, TONES[level]), code(program), h("pre", {}, text), muted(origin)),
+  );
+  return group(
+    table(["Time", "Level", "Program", "Text", "From"], rows.reverse(), "Nothing has been logged."),
+    lines.length === MOST_LINES && note(`The newest ${MOST_LINES} lines are shown.`),
+  );
+}
+
+export const logs: View = (api, space) => {
+  const panel = new Panel("Logs");
+  let lines: Line[] = [];
+  const follow = async () => {
+    const path = `${space}/logs?limit=10000&after=${lines.at(-1)?.number ?? 0}`;
+    const page = await api.get<{ logs: Line[]; next: number | null }>(path);
+    lines = [...lines, ...page.logs].slice(-MOST_LINES);
+    panel.show(lines, drawLines);
+    if (page.next !== null) panel.refresh();
+  };
+  return [panel.repeat(api.signal, follow)];
+};

@@ -1,0 +1,102 @@
+// The frame: signing in, choosing a space and a view. The URL's fragment holds both choices.
+import { Api } from "./api.js";
+import { cluster } from "./cluster.js";
+import { documents } from "./documents.js";
+import { button, code, empty, form, h } from "./dom.js";
+import { failures } from "./failures.js";
+import { logs } from "./logs.js";
+import { overview } from "./overview.js";
+import { programs } from "./programs.js";
+import type { View } from "./view.js";
+
+const SPACE_VIEWS = {
+  Overview: overview,
+  Documents: documents,
+  Programs: programs,
+  Logs: logs,
+  Failures: failures,
+};
+const VIEWS: [string, View][] = Object.entries({ Cluster: cluster, ...SPACE_VIEWS });
+const TOKEN_KEY = "tidewell-token";
+
+let leaving = new AbortController();
+
+const address = (view: string, space: string) =>
+  `#${new URLSearchParams({ view: view.toLowerCase(), space })}`;
+const brand = () => h("h1", {}, h("img", { src: "/console/icon.svg", alt: "" }), "tidewell");
+
+/** A token in the fragment moves to the tab's storage, so that a copied address does not hold it. */
+function readAddress(): URLSearchParams {
+  const place = new URLSearchParams(location.hash.slice(1));
+  const token = place.get("token");
+  if (token) {
+    sessionStorage.setItem(TOKEN_KEY, token);
+    place.delete("token");
+    history.replaceState(null, "", `#${place}`);
+  }
+  return place;
+}
+
+/** The one space that a user's token is for. This only picks a first view: the node checks the token. */
+function spaceOf(token: string): string | undefined {
+  try {
+    return JSON.parse(atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"))).space;
+  } catch {
+    return undefined;
+  }
+}
+
+function signIn() {
+  const input = h("input", { type: "password", required: "", autofocus: "", autocomplete: "off" });
+  const submit = () => {
+    sessionStorage.setItem(TOKEN_KEY, input.value.trim());
+    render();
+  };
+  return h(
+    "main",
+    { class: "sign-in" },
+    brand(),
+    form(submit, h("label", {}, "Token", input), h("button", { class: "primary" }, "Sign in")),
+    h("p", { class: "muted" }, code("tidewell token --admin"), " prints one. It stays in this tab."),
+  );
+}
+
+function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  render();
+}
+
+function navigation(current: string, space: string) {
+  const link = (name: string) =>
+    h("a", { href: address(name, space), "aria-current": name === current ? "page" : "false" }, name);
+  const input = h("input", { value: space, placeholder: "Name, then Enter", spellcheck: "false" });
+  const choose = () => {
+    location.hash = address(current in SPACE_VIEWS ? current : "Overview", input.value.trim());
+  };
+  const chooser = form(choose, h("label", {}, "Space", input));
+  const links = Object.keys(SPACE_VIEWS).map(link);
+  return h("nav", {}, brand(), link("Cluster"), chooser, ...links, button("Sign out", signOut));
+}
+
+function render(): void {
+  leaving.abort();
+  leaving = new AbortController();
+  const place = readAddress();
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (!token) {
+    document.body.replaceChildren(signIn());
+    return;
+  }
+  const space = place.get("space") || spaceOf(token) || "";
+  const wanted = VIEWS.find(([name]) => name.toLowerCase() === place.get("view"));
+  const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Cluster", cluster]);
+  const panels =
+    name in SPACE_VIEWS && !space
+      ? [empty("Type the name of a space to look at.")]
+      : view(new Api(token, leaving.signal), `/v1/spaces/${encodeURIComponent(space)}`);
+  document.title = `${name} · tidewell`;
+  document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels));
+}
+
+addEventListener("hashchange", render);
+render();

@@ -1,0 +1,66 @@
+// A space's status, and what is waiting on what.
+import { badge, code, count, duration, figures, group, muted, row, table } from "./dom.js";
+import { polled, type View } from "./view.js";
+
+type Status = Record<"seq" | "pendingEvents" | "pendingEffects" | "oldestPendingMs", number> & {
+  executor: string | null;
+  leader: string;
+  replicas: string[];
+  stuck: boolean;
+  overloaded: boolean;
+};
+type Backlog = { pending: number; waitingFor: string };
+type Queue = {
+  programs: (Backlog & { program: string; oldest: { id: string; stream: string; waitedMs: number } })[];
+  targets: (Backlog & { space: string })[];
+  delayedSends: number;
+  httpRequests: number;
+};
+
+function state({ stuck, overloaded, executor, seq }: Status) {
+  if (stuck) return badge("stuck", "bad");
+  if (overloaded) return badge("overloaded", "warn");
+  return executor ? badge("active", "good") : badge(seq === 0 ? "never written" : "idle");
+}
+
+function drawStatus(status: Status) {
+  return group(
+    figures({
+      State: state(status),
+      Seq: count(status.seq),
+      "Pending events": count(status.pendingEvents),
+      "Pending effects": count(status.pendingEffects),
+      "Longest wait": duration(status.oldestPendingMs),
+    }),
+    table(
+      ["Executor", "Leader", "Copies"],
+      [row(status.executor ?? muted("none"), status.leader, status.replicas.join(", "))],
+      "",
+    ),
+  );
+}
+
+function drawQueue({ programs, targets, delayedSends, httpRequests }: Queue) {
+  const rows = [
+    ...programs.map(({ program, pending, oldest, waitingFor }) =>
+      row(
+        group("Events for ", code(program)),
+        count(pending),
+        group(code(oldest.stream), ` for ${duration(oldest.waitedMs)} `, muted(oldest.id)),
+        waitingFor,
+      ),
+    ),
+    ...targets.map(({ space, pending, waitingFor }) =>
+      row(group("Effects for ", code(space)), count(pending), muted("–"), waitingFor),
+    ),
+  ];
+  return group(
+    figures({ "Delayed sends": count(delayedSends), "HTTP requests": count(httpRequests) }),
+    table(["What", "Pending", "Oldest", "Waiting for"], rows, "No event or effect is waiting."),
+  );
+}
+
+export const overview: View = (api, space) => [
+  polled(api, "Status", space, drawStatus),
+  polled(api, "Waiting", `${space}/queue`, drawQueue),
+];

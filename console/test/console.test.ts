@@ -1,0 +1,159 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, type TestContext, test } from "node:test";
+import { Cluster, eventually, ROOT } from "../../sdk/test/support.js";
+import { between, readSample } from "../metrics.js";
+import { browse, photograph, region, sees } from "./browser.js";
+import type Shop from "./shop.js";
+
+const MARKUP = '<img src=x onerror="alert(1)">';
+
+let cluster: Cluster;
+let node: string;
+
+before(async () => {
+  cluster = await Cluster.start(3, 1, "--allow-faults");
+  node = cluster.nodes[0]?.url ?? "";
+});
+after(() => cluster.stop());
+
+function ask(path: string, token = cluster.token, body?: object) {
+  const headers = { authorization: `Bearer ${token}` };
+  return fetch(node + path, { headers, method: body ? "POST" : "GET", body: JSON.stringify(body) });
+}
+
+async function openShop(space: string) {
+  await cluster.command("deploy", "--space", space, join(ROOT, "console/test/shop.ts"));
+  const client = cluster.client(space);
+  return { client, shop: client.program<typeof Shop>("shop") };
+}
+
+async function visit(t: TestContext, place: string, token = cluster.token) {
+  return (await browse(t))(`${node}/console#${place}&token=${token}`);
+}
+
+test("it shows nothing without a good token, and then the nodes and their traffic", async (t) => {
+  const page = await (await browse(t))(`${node}/console`);
+  const signIn = async (token: string) => {
+    await page.getByLabel("Token").fill(token);
+    await page.keyboard.press("Enter");
+  };
+  await photograph(page, "sign-in");
+  await signIn("wrong");
+  await sees(page, "Nodes and shards", "(unauthorized)");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await signIn(cluster.token);
+  await sees(page, "Nodes and shards", "4 of 4", "store-1 (this node)", "executor-1");
+
+  const client = cluster.client("busy", { url: node });
+  await eventually("the writes to be plotted", async () => {
+    await client.put("noise", 1);
+    return /all [1-9].*median [\d.]+ m?s/.test(
+      (await region(page, "Traffic at this node").textContent()) ?? "",
+    );
+  });
+  await photograph(page, "cluster");
+});
+
+test("documents are live and exact, and markup in them stays text", async (t) => {
+  const { client } = await openShop("live");
+  await client.put("stock/tea", 3);
+  const page = await visit(t, "view=documents&space=live");
+  await sees(page, "Documents", "stock/tea3", "@shop/total3");
+  assert.doesNotMatch(page.url(), /token/);
+
+  await client.commit({ set: { "stock/tea": 41, [MARKUP]: { text: MARKUP, large: 2n ** 64n + 1n } } });
+  await sees(page, "Documents", "stock/tea41", "@shop/total41", `${MARKUP}{"text"`, "18446744073709551617");
+  assert.equal(await page.locator("main img").count(), 0);
+  await assert.rejects(page.evaluate("document.body.innerHTML = '<p>'"), /TrustedHTML/);
+  await photograph(page, "documents");
+
+  await page.getByLabel("Prefix").fill("stock/");
+  await page.keyboard.press("Enter");
+  await sees(page, "Documents", "Showing 1 of 1");
+  await client.delete("stock/tea");
+  await sees(page, "Documents", "No documents");
+});
+
+test("a space that is too large to watch still shows its first documents", async (t) => {
+  for (const part of ["a", "b"]) {
+    const set = Object.fromEntries(Array.from({ length: 5001 }, (_, n) => [`${part}/${n}`, n]));
+    await cluster.client("large").commit({ set });
+  }
+  await sees(await visit(t, "view=documents&space=large"), "Documents", "a/0", "the first 200 are polled");
+});
+
+test("the graph has what each derived value read, in pages, for operators only", async (t) => {
+  await (await openShop("graph")).shop.get("low");
+  const graph = async (query: string) => (await ask(`/v1/spaces/graph/graph?${query}`)).json();
+  await eventually("a stored graph", async () => !JSON.stringify(await graph("")).includes('"stale":true'));
+  assert.deepEqual(await graph("limit=1"), {
+    nodes: [{ id: "@shop/low", stale: false, inputs: [{ id: "@shop/total" }, { id: "settings/minimum" }] }],
+    next: "@shop/low",
+  });
+  assert.deepEqual(await graph("after=@shop/low"), {
+    nodes: [{ id: "@shop/total", stale: false, inputs: [{ prefix: "stock/", above: null, below: null }] }],
+    next: null,
+  });
+  const tokenFor = (can: string) =>
+    cluster.command("token", "--space", "graph", "--user", "ada", "--can", can);
+  assert.equal((await ask("/v1/spaces/graph/graph", await tokenFor("read,deploy"))).status, 403);
+
+  const page = await visit(t, "view=programs", await tokenFor("operate,deploy"));
+  await sees(page, "Programs", "shop", "sell");
+  await sees(page, "Dependency graph", "stock/*", "settings/minimum", "@shop/total", "@shop/low");
+  assert.equal(await page.locator(".edge").count(), 3);
+  await photograph(page, "programs");
+});
+
+test("one failure is retried and another dismissed, and markup in errors and logs stays text", async (t) => {
+  const { client, shop } = await openShop("failing");
+  for (const item of [MARKUP, "tea"]) await assert.rejects(shop.call("sell", { item }), /out of/);
+  const page = await visit(t, "view=failures&space=failing");
+  await sees(page, "Failures", `out of ${MARKUP}`, "out of tea");
+  assert.equal(await page.locator("main img").count(), 0);
+  await photograph(page, "failures");
+
+  await client.commit({ set: { [`stock/${MARKUP}`]: 2, "stock/tea": 2 } });
+  const failure = (hasText: string) => page.getByRole("article").filter({ hasText });
+  await failure(MARKUP).getByRole("button", { name: "Retry" }).click();
+  page.once("dialog", (dialog) => dialog.accept());
+  await failure("out of tea").getByRole("button", { name: "Dismiss" }).click();
+  await sees(page, "Failures", "No failures");
+
+  await page.getByRole("link", { name: "Logs" }).click();
+  await sees(page, "Logs", `sold ${MARKUP}`);
+  assert.deepEqual([await client.get(`stock/${MARKUP}`), await client.get("stock/tea")], [1, 2]);
+  await photograph(page, "logs");
+});
+
+test("the overview says what an event waits for", async (t) => {
+  const { shop } = await openShop("slow");
+  const outage = { kind: "load", space: "slow", prefix: "stock/", mode: "flaky", ms: 600_000 };
+  for (const fault of [outage, { kind: "evict", space: "slow" }]) {
+    assert.ok((await ask("/v1/faults", cluster.token, fault)).ok);
+  }
+  await shop.post("sell", { item: "tea" });
+  const page = await visit(t, "view=cluster");
+  await page.getByLabel("Space", { exact: true }).fill("slow");
+  await page.keyboard.press("Enter");
+  await sees(page, "Status", "Pending events1", "executor-1");
+  await sees(page, "Waiting", "Events for shop", "stock/tea");
+  await photograph(page, "overview");
+});
+
+test("rates and percentiles are those of the requests between two readings", () => {
+  const reading = (fast: number, slow: number) =>
+    [
+      `tidewell_http_requests_total{route="post",status="200"} ${fast}`,
+      `tidewell_http_requests_total{route="post",status="503"} ${slow}`,
+      `tidewell_http_requests_total{route="metrics",status="200"} ${fast}`,
+      `tidewell_http_request_duration_seconds_bucket{le="0.002",route="post"} ${fast}`,
+      `tidewell_http_request_duration_seconds_bucket{le="0.004",route="post"} ${fast + slow}`,
+      `tidewell_http_request_duration_seconds_bucket{le="+Inf",route="post"} ${fast + slow}`,
+    ].join("\n");
+  const earlier = readSample(reading(1000, 0), 0);
+  const expected = { at: 2000, rate: 50, errorRate: 10, median: 1.25, slowest: 3.9 };
+  assert.deepEqual(between(earlier, readSample(reading(1080, 20), 2000)), expected);
+  assert.deepEqual(between(earlier, readSample(reading(80, 20), 2000)), expected, "after a restart");
+});

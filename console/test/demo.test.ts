@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { Client } from "tidewell";
+import { BINARY, ENV, eventually, ROOT, reservePorts, Service } from "../../sdk/test/support.js";
+import { browse, photograph, region, sees } from "./browser.js";
+
+const press = (page: Page, name: string) => page.getByRole("button", { name }).first().click();
+
+test("two tabs of the demo see each other, and its approval flow goes on without them", async (t) => {
+  const env = { ...ENV, EXAMPLES_PORT: String(await reservePorts()) };
+  const examples = new Service(join(ROOT, "examples/run"), ["--stay", BINARY], ROOT, env);
+  t.after(() => examples.stop());
+  const [, demoUrl = "", consoleUrl = ""] = await eventually(
+    "the URLs",
+    () =>
+      /Demo: +(\S+)\nConsole: (\S+)\n/.exec(examples.output) ??
+      assert.ok(examples.isRunning, examples.output),
+  );
+  const open = await browse(t);
+  const [first, second] = [await open(demoUrl), await open(demoUrl)];
+
+  await sees(second, "Counter", "5 odd");
+  await press(first, "+1");
+  await sees(second, "Counter", "6 even");
+
+  await second.getByLabel("Message").fill("<b>Hello</b>");
+  await press(second, "Send");
+  await sees(first, "Inbox", "<b>Hello</b> from visitor");
+  const unread = await region(first, "Inbox").getByRole("button", { name: "Mark read" }).count();
+  await sees(first, "Inbox", `${unread} unread`);
+  await press(first, "Mark read");
+  await sees(second, "Inbox", `${unread - 1} unread`);
+
+  await first.getByLabel("Purpose").fill("a lamp");
+  await press(first, "Submit");
+  await sees(second, "Expenses", "100 for a lamp", "1 waiting");
+  await Promise.all([first.close(), second.close()]);
+
+  // Only the manager's space is asked, so nothing wakes the one that holds the timer.
+  const { origin, hash } = new URL(consoleUrl);
+  const manager = new Client({
+    url: origin,
+    space: "manager",
+    token: new URLSearchParams(hash).get("token") ?? "",
+  });
+  async function countReminders() {
+    let reminders = 0;
+    for await (const { value } of manager.list("inbox/"))
+      reminders += Number(/^Reminder.*lamp/.test(value.text));
+    return reminders;
+  }
+  const whenClosed = await countReminders();
+  await eventually("a reminder", async () => (await countReminders()) > whenClosed);
+
+  const back = await open(demoUrl);
+  await sees(back, "Inbox", "Reminder: 100 for a lamp");
+  await sees(back, "Expenses", new RegExp(`a lamp reminded [${whenClosed + 1}-3]×`));
+  await photograph(back, "demo");
+  await press(back, "Approve");
+  await sees(back, "Expenses", /a lamp reminded .×paid/, "0 waiting");
+  await sees(back, "Budget", "650");
+
+  await sees(await open(consoleUrl), "Nodes and shards", "5 of 5");
+  await examples.stop();
+  await eventually("the page's server to end", () => fetch(demoUrl).then(() => false, Boolean));
+});

@@ -1,0 +1,66 @@
+// What every view is made of: panels that keep themselves current, and say so when they cannot.
+import { type Api, ApiError } from "./api.js";
+import { type Child, empty, h } from "./dom.js";
+
+/** `space` is the path of the chosen space in the API. */
+export type View = (api: Api, space: string) => Node[];
+
+const POLL_MS = 2000;
+
+export class Panel {
+  readonly element: HTMLElement;
+  readonly #problem = h("p", { class: "problem", role: "alert" });
+  readonly #body = h("div", { class: "body" }, empty("Loading…"));
+  #shown: string | undefined;
+  #wake = () => {};
+
+  constructor(title: string, tools?: Child) {
+    const header = h("header", {}, h("h2", {}, title), tools);
+    this.element = h("section", { "aria-label": title }, header, this.#problem, this.#body);
+  }
+
+  /** Redraws only if the data differs, so that selected text and opened details stay. */
+  show<Data>(data: Data, draw: (data: Data) => Node): void {
+    const text = JSON.stringify(data);
+    if (text !== this.#shown) this.#body.replaceChildren(draw(data));
+    this.#shown = text;
+    this.#problem.textContent = "";
+  }
+
+  /** Does `work` again after each pause, until the view is left or the token is refused. */
+  repeat(signal: AbortSignal, work: () => Promise<void>): HTMLElement {
+    const loop = async () => {
+      while (!signal.aborted) {
+        const woken = new Promise<void>((resolve) => {
+          this.#wake = resolve;
+        });
+        try {
+          await work();
+        } catch (error) {
+          if (signal.aborted) return;
+          this.#problem.textContent = describe(error);
+          if (this.#shown === undefined) this.#body.replaceChildren();
+          if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) return;
+        }
+        await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, POLL_MS))]);
+      }
+    };
+    void loop();
+    return this.element;
+  }
+
+  /** Cuts the pause short. */
+  refresh(): void {
+    this.#wake();
+  }
+}
+
+export function describe(error: unknown): string {
+  if (error instanceof ApiError) return `${error.message} (${error.code})`;
+  return `No answer from the node: ${error instanceof Error ? error.message : error}`;
+}
+
+export function polled<Data>(api: Api, title: string, path: string, draw: (data: Data) => Node) {
+  const panel = new Panel(title);
+  return panel.repeat(api.signal, async () => panel.show(await api.get<Data>(path), draw));
+}
