@@ -77,6 +77,8 @@ Reasoned about, not built:
 - A hash map for the buffer. Writes would be cheaper, but scans need a second, sorted index.
 - Ingesting sorted files. Without its own write-ahead log, RocksDB then no longer recovers to a prefix.
 
+The last two were built later, once the whole cluster had been profiled: see [the budget of one event](event-budget.md).
+
 ## What reading raft-engine 0.4.2 turned up
 
 - **Replaced entries can come back.** Purging moves an idle group's entries to a second queue of files. If

@@ -1,0 +1,119 @@
+# The budget of one event
+
+35,000 events a second on nine cores leave 257 µs of CPU for each, and about 200 if queues are to stay short.
+`tidewell`'s 25,000 on twelve leave 480. **Neither rate was reached within the latency limits.** This entry
+says where the time goes, what was tried, and what is left.
+
+## Method
+
+Every figure is from `tidewell-lab bench` with default flags, with each thread's CPU time from
+`/proc/PID/task/*/schedstat`, divided by client events. Two kinds of 32-core EPYC VM were used:
+
+- A **shared** one, at load averages of 40 to 300, for `perf` profiles. Its latencies mean little. `nice` did
+  nothing there, since Linux applies it only within a session's scheduling group.
+- Two **quiet** ones, A and B, on which old and new code ran alternately, three times each, for 10 s after 8 to
+  10 s of warm-up. B was about 10% slower on the same old code, so compare only within one.
+
+That warm-up is too short for uniform `counter`: after 10 s at 35,000 a second, a third of events still load
+their document. The runs are also shorter than a cycle of compaction, whose cost swings from 9 to 36 µs.
+
+## The budget
+
+`counter`, uniform. A client event is 1.3 runs and about 8 rows on each of three copies. The parts are shares
+of one profile of a saturated cluster on the shared machine (with jemalloc), scaled to the 200 µs measured on A.
+
+| Part | Budget, µs | Found | Measured alone |
+|---|---|---|---|
+| HTTP | 20 | 25 | 15 |
+| Transport: TLS, system calls, decoding feeds, waves and replies | 15 | 19 | |
+| Store rules: accept, wave, outbox | 15 | 23 | 6–9 |
+| Raft, and encoding what the store sends | 10 | 20 | |
+| Log, three copies | 5 | 4 | |
+| Apply, three copies | 10 | 5 | |
+| Write-back, three copies | 15 | 16 | |
+| Compaction, three copies | 15 | 18 | |
+| Loads | 5 | 5 | |
+| Scheduler: feed, wave, outbox | 15 | 27 | |
+| Sandbox | 30 | 32 | 25 a run |
+| Unassigned | | 6 | |
+| **All** | **155** | **200** | |
+
+The kernel's 19% is spread over these rows. The profile is flat. Copying is about 10% and the allocator 7 to
+9%. The rest is mostly functions that touch a space's state first, so presumably misses of the CPU's caches:
+an event finds its space, program, document and snapshot cold, which no part measured alone had shown.
+
+## Results
+
+By thread, in µs an event, on A. The old code is the baseline, offered 35,000 a second and saturated.
+`c04c5a9` was offered 48,000, in a second stage, so its documents were loaded and the baseline's were not all.
+
+| | Completed a second | Handlers | Sockets | Store | Log | Readers | Write-back and flush | Compaction |
+|---|---|---|---|---|---|---|---|---|
+| Baseline | 33,700–36,400 | 74–85 | 54–59 | 53–57 | 3–4 | 6–7 | 37–38 | 11–15 |
+| `c04c5a9` | 42,200–44,900 | 47–51 | 45–47 | 46–50 | 3–4 | under 2 | 20–21 | 32–36 |
+
+Like for like, with the ranges of three runs:
+
+| Machine | Workload, offered | Code | Completed | Commit p50, ms | Commit p99, ms |
+|---|---|---|---|---|---|
+| A | `counter`, 35,000 | baseline | 33,700–36,400 | 1,270–2,507 | 1,870–3,090 |
+| A | | `c04c5a9` | 35,500–35,800 | 36–52 | 294–455 |
+| B | `counter`, 28,000 | baseline | 25,300–30,100 | 815–2,173 | 1,616–2,939 |
+| B | | `47a94fb` | 27,900–28,100 | 56–72 | 332–399 |
+| B | `counter`, 35,000 | baseline | 30,700–33,000 | 1,599–2,449 | 2,339–3,344 |
+| B | | `47a94fb` | 35,100–35,700 | 179–294 | 507–864 |
+| B | `counter --zipf`, 35,000 | `47a94fb` | 34,100–34,800 | 87–101 | 638, 711, missed |
+| B | `tidewell --doc-scale 0.05`, 18,000 | `47a94fb` | 17,900–18,000 | 25 | 73–110 |
+| B | the same, 25,000 | `47a94fb` | 23,300–24,100 | 73–118 | missed: 4–6% refused |
+
+Saturated, `tidewell` costs about 460 µs: handlers 152, sockets 105, store 97, compaction 53, write-back 27,
+readers 15, log 12. Loading it at that size takes 31 s, and `counter` 8.5 s. Loading was not tuned.
+
+On B, a small idle cluster's stores used 1.2–2.0% of a core and its executors 0.5–1.0%. At 100 events a second
+a commit took 3.1–3.5 ms at the median, against a target of 3. Neither was tuned. On the shared machine a
+third of the idle profile was switching threads: a store wakes every 10 ms, and so does a handler thread that
+holds a lease.
+
+## Attempts
+
+They were measured together, except where a thread's own time tells them apart.
+
+| Change | Why | Outcome |
+|---|---|---|
+| The write buffer as an append-only list with hash chains | Its tree was 6% of all CPU. | `Buffer::write` fell to 1.6%. A first version, with a tree of spaces and linked lists, still took 4%; indexing each batch in short loops of its own did the rest. |
+| A full buffer becomes one file that RocksDB ingests | Memtables and their flush took 38 µs. | 13–21 µs. On B, with compaction, 41–44 against 64–72. |
+| Compacting the first level at 8 files, not 4, and leaving a small database uncompressed | LZ4 was a quarter of compaction. | Not told apart. |
+| Keeping idle sandbox machines up to the paused runs' budget, not 64 | Under a backlog each load made and unmapped a machine: a quarter of handlers' time was in the kernel, which kept the backlog going. | 5% in the kernel. On B at 28,000, handlers take 88 µs against 99–125. The machines stay in memory after a burst. |
+| Readers that wake one another, in place of a channel | Its receivers spun and yielded: half of their CPU. | A ninth of the switches on the shared machine. No gain in CPU on the quiet ones. |
+| A busy node writes to each peer once in 1–2 ms; four entries in flight, not 16; fewer threads | At 15,000 a second the cluster used 8.1 of 9 cores. | 6.3, on the shared machine. It adds up to 2 ms to each of a commit's eight hops, under load only. |
+| Lower priority for compaction and write-back | All three copies compact at the same moment. | No visible gain in p99. Not measured alone. |
+| jemalloc | mimalloc's free lists were 7–9%. | 6.7% with RocksDB's allocations. Not kept. glibc's was far worse. |
+
+**Ingesting** had been ruled out, because RocksDB does not order an ingested file against unlogged memtables.
+With nothing in memtables that cannot arise. One file has to hold all tables to be atomic, so they now share a
+key space. RocksDB does not slow ingestion when compaction is behind, so the engine waits at 24 files, and
+leaders hold back new work before the buffers are full.
+
+**Expiry** with `--retention 8s`, at 10,000 a second on the shared machine, took 2.3% of the profile, on the
+store's thread.
+
+## Wrong guesses
+
+- That memtables were the engine's cost. Much of it moved to compaction, which is now the largest part that
+  does nothing for a request.
+- That the tail was background threads taking cores. Lowering their priority did not cure it.
+- That the parts' own benchmarks would add up. Store rules cost three times as much in a cluster.
+
+## What would close the gap
+
+None of this was built.
+
+- **Find the tail.** Even at 20,000 a second on the shared machine, seconds with a p99 of 35 ms alternate with
+  seconds of over 100. Suspects, untested: the log's syncs behind the engine's files on the one disk that
+  all three stores share, and first touches of memory, which are slow in these VMs. Clearing new pages for
+  compaction's output was 9% of one `tidewell` profile.
+- **Fewer rows.** A key, an outcome, a mark and an outbox counter are each compacted several times. Keeping
+  keys and outcomes in files by age, dropped whole, would spare most of that, and the sweep.
+- **Fewer messages.** A wave's reply repeats its feed, and trims could ride on waves: about a sixth of them.
+- **Fewer allocations** between decoding a request and the log entry, where each row is copied several times.
+- Fat link-time optimisation and profile-guided builds were not tried.
