@@ -81,13 +81,13 @@ They were measured together, except where a thread's own time tells them apart.
 | Change | Why | Outcome |
 |---|---|---|
 | The write buffer as an append-only list with hash chains | Its tree was 6% of all CPU. | `Buffer::write` fell to 1.6%. A first version, with a tree of spaces and linked lists, still took 4%; indexing each batch in short loops of its own did the rest. |
-| A full buffer becomes one file that RocksDB ingests | Memtables and their flush took 38 µs. | 13–21 µs. On B, with compaction, 41–44 against 64–72. |
+| A full buffer becomes one file that RocksDB ingests | Memtables and their flush took 38 µs. | 13–21 µs. On B, with compaction, 42–44 against 64–72. |
 | Compacting the first level at 8 files, not 4, and leaving a small database uncompressed | LZ4 was a quarter of compaction. | Not told apart. |
 | Keeping idle sandbox machines up to the paused runs' budget, not 64 | Under a backlog each load made and unmapped a machine: a quarter of handlers' time was in the kernel, which kept the backlog going. | 5% in the kernel. On B at 28,000, handlers take 88 µs against 99–125. The machines stay in memory after a burst. |
-| Readers that wake one another, in place of a channel | Its receivers spun and yielded: half of their CPU. | A ninth of the switches on the shared machine. No gain in CPU on the quiet ones. |
+| Readers that wake one another, in place of a channel | Its receivers spun and yielded: two fifths of their CPU. | A ninth of the switches on the shared machine. No gain in CPU on the quiet ones. |
 | A busy node writes to each peer once in 1–2 ms; four entries in flight, not 16; fewer threads | At 15,000 a second the cluster used 8.1 of 9 cores. | 6.3, on the shared machine. It adds up to 2 ms to each of a commit's eight hops, under load only. |
 | Lower priority for compaction and write-back | All three copies compact at the same moment. | No visible gain in p99. Not measured alone. |
-| jemalloc | mimalloc's free lists were 7–9%. | 6.7% with RocksDB's allocations. Not kept. glibc's was far worse. |
+| jemalloc | mimalloc's free lists were 7–9%. | 6.7% with RocksDB's allocations. Not kept. |
 
 **Ingesting** had been ruled out, because RocksDB does not order an ingested file against unlogged memtables.
 With nothing in memtables that cannot arise. One file has to hold all tables to be atomic, so they now share a
@@ -99,8 +99,7 @@ store's thread.
 
 ## Wrong guesses
 
-- That memtables were the engine's cost. Much of it moved to compaction, which is now the largest part that
-  does nothing for a request.
+- That a cheaper engine would be enough. It saved 25 µs of about 270 on B, and no other part is large.
 - That the tail was background threads taking cores. Lowering their priority did not cure it.
 - That the parts' own benchmarks would add up. Store rules cost three times as much in a cluster.
 
