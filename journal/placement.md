@@ -87,3 +87,13 @@ the same loads. One end must also be 15% off the mean. These margins were reason
 After a lost majority, the numbers of effects between two spaces can disagree, as
 [operations](../docs/operations.md#a-lost-majority) describes. Mending that needs an epoch in each pair's
 numbering. Shards never merge, so a cluster that has shrunk keeps many small ones.
+
+## A node that never found the new controller
+
+The test that grows a cluster to twelve stores and shrinks it hung once, for six minutes, with four running
+nodes shown as down, the controller among them. The control group had just moved from `store-1` to `store-9`.
+Any request for `/v1/cluster` cured the node that it was sent to, which first suggested a lost wake-up in the
+runtime. It was a livelock. A node moved on to the next member of its map at every second unanswered report,
+and a redirect did not count as an answer: `store-1` said "not me", `store-2` said "`store-9`", and then it was
+time to move on, to `store-1`. The map that named `store-9` could only come from `store-9`'s own report. The
+question put the count out of step. Now only silence from the node last asked makes a node move on.

@@ -25,6 +25,7 @@ const FETCH_INTERVAL: Millis = 500;
 const SILENT_FETCHES: u32 = 6;
 /// Waits for an answer double this many times.
 const MAX_DOUBLINGS: u32 = 3;
+const TRIES_AT_ONE_NODE: u32 = 2;
 /// After this many reports without an answer, the control group may be on nodes that the map lacks.
 const REPORTS_BEFORE_SEEDS: u32 = 8;
 /// A large map is saved at most this often.
@@ -68,6 +69,8 @@ pub struct Member {
     seeds: BTreeMap<usize, NodeId>,
     seeds_without_map: BTreeMap<NodeId, NodeInfo>,
     controller: Option<NodeId>,
+    /// Reports sent since `controller` was chosen or last answered.
+    tries: u32,
     /// Greetings or reports sent since the last answer.
     unanswered: u32,
     send_at: Millis,
@@ -94,6 +97,7 @@ impl Member {
             seeds: BTreeMap::new(),
             seeds_without_map: BTreeMap::new(),
             controller: None,
+            tries: 0,
             unanswered: 0,
             send_at: 0,
             early_at: 0,
@@ -216,14 +220,14 @@ impl Member {
                 self.learn(news);
             }
             ToMember::Heard { news, relay, report_after } => {
-                (self.controller, self.unanswered) = (Some(from), 0);
+                (self.controller, self.tries, self.unanswered) = (Some(from), 0, 0);
                 self.send_at = now + self.rng.random_range(report_after * 3 / 4..=report_after);
                 self.learn(news);
                 self.set_relay(relay);
             }
             ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
             ToMember::AskInstead(leader) if self.controller == Some(from) => {
-                self.controller = leader.or_else(|| self.next_controller());
+                (self.controller, self.tries) = (leader.or_else(|| self.next_controller()), 0);
                 if leader.is_some() {
                     self.send_at = self.send_at.min(now + self.rng.random_range(0..self.patience()));
                 }
@@ -284,9 +288,10 @@ impl Member {
     }
 
     fn report(&mut self, now: Millis, activity: Activity) {
-        if self.controller.is_none() || self.unanswered > 0 && self.unanswered.is_multiple_of(2) {
-            self.controller = self.next_controller();
+        if self.controller.is_none() || self.tries >= TRIES_AT_ONE_NODE {
+            (self.controller, self.tries) = (self.next_controller(), 0);
         }
+        self.tries += 1;
         if self.unanswered > 0 && self.unanswered.is_multiple_of(REPORTS_BEFORE_SEEDS) {
             self.greet_seeds();
         }
