@@ -101,3 +101,28 @@ The last three were wrong guesses about what a fault under load brings about:
 
 **Load can hide a bug as well as show it.** Random runs cover the broad ground, and each narrow safety argument
 needs a test that is built to defeat it and has been seen to fail.
+
+## An hour, and separate machines
+
+Both runs were made at commit 87b3e4b, just after the baseline, so they predate placement,
+watches, admission control and the present write-back. They are to be repeated.
+
+**An hour of mixed faults** on one busy machine, with `--memory 256MiB` and `bench tidewell --scale 0.01
+--doc-scale 0.05 --rate 500` beside the recorded clients, broke no promise: 745,275 runs, 281,668 effects and
+360,178 reads were checked, and every answer of the benchmark was right. In six periods of ten minutes the
+executors' peak memory stayed between 325 and 436 MiB, and the stores' between 376 and 629 MiB. Logs peaked
+between 300 and 890 MiB, once at 1,437 MiB, and fell again. Nodes were restarted every few seconds, so the run
+says little about slow leaks.
+
+**Three machines of four cores**, each with a store and an executor, and a fourth for the clients, ran for 290 s
+under the recorded clients and 2,000 events a second of the same workload. Two machines lost power alone and all
+three twice together, with unsynced writes dropped. There were two partitions, one of them one-way, a 2-second
+pause, a disk held to 30 operations a second for 22 s, and one machine was destroyed and replaced by an empty one.
+No promise was broken in 120,546 runs, and every answer was right.
+
+The slow disk cost the most time: the median wait rose to 2 to 5 s while it lasted, though two good copies were
+at hand. We guess that this is because a leader answers only after its own sync, and nothing moves leadership
+away from a slow disk. That was not looked into.
+
+The first attempt showed nothing: the clients had refused their command line, and the faults fell on an idle
+cluster.
