@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{MapChange, NodeInfo};
 use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::genesis::GENESIS_VERSION;
 
@@ -64,6 +65,8 @@ pub enum AtlasError {
     UnknownFormat(u8),
     #[error("the cluster map is damaged: {0}")]
     Damaged(#[from] postcard::Error),
+    #[error("the cluster map fails its checksum")]
+    WrongChecksum,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -75,11 +78,16 @@ pub struct Atlas {
 }
 
 impl Atlas {
+    /// With a checksum: a wrong version or generation would outrank every true one, and spread to other nodes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&self.since(0))
+        let mut bytes = encode(&self.since(0));
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AtlasError> {
+        let checked = bytes.split_last_chunk().filter(|(map, sum)| xxh3_64(map).to_le_bytes() == **sum);
+        let (bytes, _) = checked.ok_or(AtlasError::WrongChecksum)?;
         let mut atlas = Self::default();
         atlas.apply(decode(bytes)?);
         Ok(atlas)
@@ -222,6 +230,19 @@ mod tests {
         assert!(copy.apply(newest.since(1)));
         assert!(!copy.apply(late));
         assert_eq!(copy, newest);
+    }
+
+    #[test]
+    fn a_saved_map_with_a_flipped_bit_or_a_missing_end_is_refused() {
+        let mut atlas = Atlas::default();
+        atlas.insert(1, control(&[1, 2, 3]));
+        let saved = atlas.to_bytes();
+        for bit in 0..8 * saved.len() {
+            let mut damaged = saved.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Atlas::from_bytes(&damaged).is_err(), "bit {bit}");
+            assert!(Atlas::from_bytes(&saved[..bit / 8]).is_err());
+        }
     }
 
     #[test]
