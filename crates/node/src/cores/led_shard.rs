@@ -18,12 +18,14 @@ pub(super) struct LedShard {
     pub rules: Shard,
     pub route: Route,
     pub out: Output,
+    /// The rules could not let go of the spaces that a split took, and must never run again.
+    pub is_broken: bool,
     intake: Intake,
 }
 
 impl LedShard {
     pub fn new(rules: Shard, route: Route) -> Self {
-        Self { rules, route, out: Output::default(), intake: Intake::default() }
+        Self { rules, route, out: Output::default(), is_broken: false, intake: Intake::default() }
     }
 
     pub fn handle<E: Engine>(&mut self, around: &mut Surroundings<E>, from: NodeId, message: Message) {
@@ -62,7 +64,9 @@ impl LedShard {
         around: &mut Surroundings<E>,
         step: impl FnOnce(&mut Shard, &mut Context),
     ) {
-        let Some(mut leader) = around.replicas.leader(self.route.shard) else { return };
+        let Some(mut leader) = around.replicas.leader(self.route.shard).filter(|_| !self.is_broken) else {
+            return;
+        };
         let range = leader.range();
         let has_split = range != self.route.range;
         self.route.range = range;
@@ -70,6 +74,7 @@ impl LedShard {
         let mut context =
             Context { now, txn: &mut leader, executors, route: &self.route, out: &mut self.out };
         if has_split && let Err(error) = self.rules.shrink(&mut context, range) {
+            self.is_broken = true;
             return self.out.read_errors.push(error);
         }
         step(&mut self.rules, &mut context);

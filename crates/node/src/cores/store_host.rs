@@ -263,6 +263,8 @@ impl<E: Engine> StoreHost<E> {
             read_errors.extend(led.out.read_errors.drain(..).map(|error| (group, error)));
         }
         read_errors.into_iter().for_each(|(group, error)| self.report_corrupt(group, &error));
+        let broken = self.led.iter().filter(|(_, led)| led.is_broken).map(|(&group, _)| group);
+        Vec::from_iter(broken).into_iter().for_each(|group| self.stop_leading(group));
         strays.into_iter().for_each(|(from, message)| self.receive(from, message));
     }
 
