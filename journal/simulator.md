@@ -31,7 +31,7 @@ something stuck for good. With the changes below, that for 560 still in its firs
 |---|---|---|---|
 | 600 | A handler thread stood still for over 3 s, so its executor asked for its leases to be moved. Stores remembered that until the process restarted, as a guard against late beats. With one executor, nothing ever ran again. | A drain outlasts its last beat by a second. | `an_executor_that_has_stopped_draining_gets_leases_again` |
 | 560 | A copy pulled a snapshot from a follower, which kept its log meanwhile. The entries after it were to come from the leader, which did not. So it needed another snapshot, for as long as the load lasted. Keeping 32 flushes' worth was also too little for a slow transfer, since flushes count the whole process's writes. | The puller tells the source of its entries to keep them, and they are kept while they are smaller than the state. | `the_log_is_kept_for_a_snapshot_that_outlasts_many_flushes` |
-| 370 | Two founders elected a leader before the third had recovered, and one of the two was then wiped. The group waited for an operator. | None in the product. To the copy that is left, this looks exactly like two wiped disks that took acknowledged writes with them, so waiting is right. The fault model now says that a new cluster's copies count as emptied until they have caught up, and the simulator keeps to that. | |
+| 370 | Two founders elected a leader before the third had recovered, and one of the two was then wiped. The group waited for an operator. | At first the fault model was narrowed instead, since the slow founder looked just like a second wiped disk. A review undid that: no founder now takes part until all have synced that they saw the group before its first election. | `a_slow_founder_is_not_taken_for_a_second_lost_disk` |
 
 A wrong first fix for 560 had every probe of a recovering copy hold the log. An existing test of the log's
 bound refused it: each plain restart then kept far more log than it needed.

@@ -96,11 +96,11 @@ impl<E: Engine, T> Replicas<E, T> {
                 self.sources.on_pull(from, id, pull, context.now);
             }
             (Some(group), message) => group.receive(context, from, message),
-            (None, Message::Probe(probe)) => {
+            (None, Message::Probe(probe)) if !probe.is_founding => {
                 let answer = Answer::blank(probe.nonce, context.rumour(id));
                 context.peers.send(from, id, &Message::Answer(Box::new(answer)));
             }
-            (None, message @ Message::Raft { .. }) => {
+            (None, message @ (Message::Raft { .. } | Message::Probe(_))) => {
                 let (group, context) = self.group_or_blank(id);
                 group.receive(context, from, message);
             }

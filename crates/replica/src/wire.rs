@@ -105,6 +105,8 @@ pub(crate) struct Probe {
     /// `None` from a recovered copy that only wonders whether it is still a member.
     pub nonce: Option<u64>,
     pub applied: Position,
+    /// The sender is a founder, and waits for the receiver to take part too.
+    pub is_founding: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -125,6 +125,14 @@ impl<T> Group<T> {
         }
     }
 
+    /// No founder has voted yet, so this copy has nothing to forget. It says so only once that is synced.
+    pub(super) fn note_founding(&mut self, context: &mut Context<T>) {
+        if std::mem::take(&mut self.lost) {
+            self.written.note_vote(&self.raft, context.log.token());
+            self.touch_log(context);
+        }
+    }
+
     /// Carries on from a record that no entry led to. Keeps the log if it passes through the record.
     pub(super) fn follow_record(&mut self, context: &mut Context<T>) {
         if self.log().holds(self.record.applied) {
@@ -158,6 +166,11 @@ impl<T> Group<T> {
         self.raft = raft;
         context.reshaped = true;
     }
+}
+
+/// Whether a group has its first members, and has held no election.
+pub(super) fn is_founding(generation: u64, term: u64) -> bool {
+    generation == 1 && term <= Position::BIRTH.term
 }
 
 fn new_raft(config: &Config, log: GroupLog) -> Raft<GroupLog> {

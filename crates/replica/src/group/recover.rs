@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use tidewell_model::{Millis, NodeId, mark};
 
+use super::birth::is_founding;
 use super::install::{Install, Rewrite};
 use super::{Election, Group, Phase};
 use crate::Entry;
@@ -275,6 +276,15 @@ impl<T> Group<T> {
                     && !self.is_majority_lost(context, recovery, &survey)
             }
         };
+        if is_complete && recovery.survivors.is_none() && is_founding(survey.last_generation, survey.term) {
+            // A founder that is left behind would look emptied, and one lost disk like two.
+            let is_lost = |node| recovery.answers.get(node).is_some_and(|answer| answer.lost);
+            let must_wait = survey.contenders.iter().any(is_lost);
+            self.note_founding(context);
+            if must_wait {
+                return mark!("a founder waits for the others to know that they are founders");
+            }
+        }
         if is_complete && survey.last_generation > 0 {
             mark!("a recovering copy has all its answers");
             self.spend_vote(context, survey.term.max(Position::BIRTH.term));

@@ -3,6 +3,7 @@
 use tidewell_model::NodeId;
 
 use super::Group;
+use super::birth::is_founding;
 use crate::context::Context;
 use crate::layout::Layout;
 use crate::wire::{Answer, Append, Fetched, Message, Probe};
@@ -10,7 +11,9 @@ use crate::wire::{Answer, Append, Fetched, Message, Probe};
 impl<T> Group<T> {
     pub(super) fn send_probe(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
         if to != context.me() {
-            context.peers.send(to, self.id, &Message::Probe(Probe { nonce, applied: self.record.applied }));
+            let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
+            let probe = Probe { nonce, applied: self.record.applied, is_founding };
+            context.peers.send(to, self.id, &Message::Probe(probe));
         }
     }
 
@@ -20,6 +23,9 @@ impl<T> Group<T> {
         }
         if probe.nonce.is_some() {
             self.forget_progress(from);
+        }
+        if probe.is_founding && self.record.layout.generation == 0 {
+            self.ask_too(context, from);
         }
         self.learn_commit(context, probe.applied);
         self.send_answer(context, from, probe.nonce);

@@ -83,6 +83,13 @@ pub fn id(node: usize) -> NodeId {
 impl Cluster {
     /// Founds shards 1, 2, … of equal ranges on the first three nodes.
     pub fn new(seed: u64, nodes: usize, shards: u64, tune: fn(&mut Config)) -> Self {
+        let mut cluster = Self::unfounded(seed, nodes, shards, tune);
+        (0..nodes).for_each(|node| cluster.found(node));
+        cluster.await_that("founding", |cluster| cluster.is_whole());
+        cluster
+    }
+
+    pub fn unfounded(seed: u64, nodes: usize, shards: u64, tune: fn(&mut Config)) -> Self {
         let (width, copies) = (u64::MAX / shards, nodes.min(3));
         let founding = |n: u64| {
             let last = if n + 1 == shards { u64::MAX } else { (n + 1) * width - 1 };
@@ -106,11 +113,7 @@ impl Cluster {
             routes: BTreeMap::new(),
             in_flight: BTreeMap::new(),
         };
-        for node in 0..nodes {
-            cluster.start(node);
-            cluster.found(node);
-        }
-        cluster.await_that("founding", |cluster| cluster.is_whole());
+        (0..nodes).for_each(|node| cluster.start(node));
         cluster
     }
 

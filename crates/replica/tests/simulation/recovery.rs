@@ -5,7 +5,7 @@ use tidewell_model::storage::{HashRange, Table, View};
 use tidewell_replica::Role;
 
 use crate::chaos::tiny;
-use crate::cluster::{Cluster, Disk, id};
+use crate::cluster::{Cluster, Disk, STEP_MS, id};
 use crate::history::{SPACES, hash, key};
 use crate::serving::usual;
 
@@ -177,6 +177,25 @@ fn a_crash_between_a_split_and_its_sync_is_not_taken_for_a_lost_disk() {
     cluster.restart_with(0, Disk::default());
     cluster.restart_with(1, without_sync);
     cluster.check();
+}
+
+/// Node 2 answers the other founders, and crashes before or soon after it has founded the group itself. If
+/// they served while it still looked emptied, one disk that really is would stop the group.
+#[test]
+fn a_slow_founder_is_not_taken_for_a_second_lost_disk() {
+    for seed in 0..80 {
+        let mut cluster = Cluster::unfounded(seed, 3, 1, usual);
+        cluster.weather.max_sync_ms = 30;
+        (0..2 + seed as usize % 2).for_each(|node| cluster.found(node));
+        cluster.run(seed / 2 * STEP_MS);
+        cluster.crash(2);
+        cluster.run(3_000);
+        cluster.offer_write(0);
+        cluster.run(100);
+        cluster.restart_with(1, Disk::default());
+        cluster.start(2);
+        cluster.check();
+    }
 }
 
 #[test]

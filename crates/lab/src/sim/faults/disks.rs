@@ -26,12 +26,8 @@ impl Injector {
         self.cure_later(Cure::FreeDisk(store));
     }
 
-    /// Waits until no other store's disk is damaged. A founder's counts as emptied until it has caught up
-    /// for the first time, because nobody can tell it from one that was.
+    /// Waits until no other store's disk is damaged.
     async fn allow_damage(&mut self, store: usize) -> Result<()> {
-        if self.clients.is_none() && self.damaged.is_none() {
-            self.heal().await?;
-        }
         if let Some(other) = self.damaged.replace(store).filter(|&other| other != store) {
             // What nobody has read cannot have been replaced.
             self.machines[other].disk.engine.mend();
