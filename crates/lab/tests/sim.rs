@@ -16,7 +16,7 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
-    let summary = run_all(0..100, run_seed);
+    let summary = run_all(0..120, run_seed);
     assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
 }
 

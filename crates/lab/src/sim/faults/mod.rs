@@ -8,7 +8,7 @@ mod outage;
 mod placement;
 mod work;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -96,6 +96,8 @@ pub struct Injector {
     backups: BTreeMap<usize, Disk>,
     /// The one store whose disk may be damaged without the others knowing yet.
     damaged: Option<usize>,
+    /// The nodes whose retirement has been asked for.
+    leaving: BTreeSet<usize>,
     /// No packet that is still under way was held back.
     calm_at: Millis,
     /// Requests that the injector has made.
@@ -107,8 +109,20 @@ pub struct Injector {
 impl Injector {
     pub fn new(world: &Arc<World>, machines: Vec<Machine>) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(world.rng().random());
-        let (clients, cures, backups, damaged, calm_at, errands, done) = Default::default();
-        Self { world: world.clone(), rng, machines, clients, cures, backups, damaged, calm_at, errands, done }
+        let (clients, cures, backups, damaged, leaving, calm_at, errands, done) = Default::default();
+        Self {
+            world: world.clone(),
+            rng,
+            machines,
+            clients,
+            cures,
+            backups,
+            damaged,
+            leaving,
+            calm_at,
+            errands,
+            done,
+        }
     }
 
     /// Plays faults for this long, and then heals everything.

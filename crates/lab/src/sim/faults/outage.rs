@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 
-use super::{Cure, Injector, Kind};
+use super::{Cure, Injector};
 use crate::chaos::{Clients, Effort, until};
 use crate::check::history::Outcome;
 use crate::check::script::{End, Script, Step, cold_cell, program_name};
@@ -26,8 +26,8 @@ impl Injector {
     pub(super) async fn do_without(&mut self, node: usize) -> Result<()> {
         let Some(clients) = self.clients.clone() else { return Ok(()) };
         self.heal().await?;
-        let executors = self.machines.iter().filter(|machine| !machine.is_store()).count();
-        let has_spare_executor = executors > 1 && !self.world.knobs.has(Kind::Retire);
+        let has_spare_executor = (0..self.machines.len())
+            .any(|other| other != node && !self.machines[other].is_store() && !self.leaving.contains(&other));
         if !self.machines[node].is_store() && !has_spare_executor {
             return Ok(());
         }

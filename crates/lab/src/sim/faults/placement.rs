@@ -28,7 +28,9 @@ impl Injector {
     /// The cluster refuses if it cannot do without the node.
     pub(super) fn retire(&mut self) {
         let Some(clients) = self.clients.clone() else { return };
-        let name = self.machines[self.rng.random_range(LASTING_SEEDS..self.machines.len())].info.name.clone();
+        let node = self.rng.random_range(LASTING_SEEDS..self.machines.len());
+        self.leaving.insert(node);
+        let name = self.machines[node].info.name.clone();
         self.errands.spawn_local(async move { drop(clients.client.retire(&name).await) });
     }
 
