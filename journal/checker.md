@@ -126,3 +126,29 @@ away from a slow disk. That was not looked into.
 
 The first attempt showed nothing: the clients had refused their command line, and the faults fell on an idle
 cluster.
+
+## A review by fresh eyes
+
+Fault tests had been changed by the authors of the code under test, so each change was held against what it replaced.
+
+| Change | Verdict |
+|---|---|
+| No disk is damaged before all founders have caught up | **Weaker, and the system was wrong**: one wiped disk stopped a group. Fixed and undone. |
+| No executor has an outage in a run that retires nodes | The test was wrong, but the exemption too wide. It now spares only the last executor that is staying. |
+| The replica's storm waits for damaged marks to clear, and gives some deposed leaders only reads | Stricter. The other half of the seeds keeps the old load. |
+| The old-disk test keeps the good copy down; two aimed tests of handover | Stricter, or new. |
+| Early effects pass in runs with clock jumps | Right, since delays use the wall clock. The guarantees did not say so. |
+| A request that cannot be repeated is never doubled | Right: the transport drops what a broken connection held, and the caller resends only after a refusal. |
+
+Reading found two more bugs that no run had. Both now have a test.
+
+- **The saved map had no checksum.** A raised generation in it would keep recovery waiting, and spread to the other
+  copies. The injector changes one byte among all of a store's files, and the simulator never damaged the map.
+- **A leader that could not read a header during a split went on serving**, and vouched for watches of spaces that
+  had left it.
+
+Ingesting files was suspected and cleared. Its known flaw needs unlogged memtables, and there are none. One file holds
+all tables and records, and RocksDB syncs it, its folder and the manifest before the next begins. That was read in
+RocksDB's source; only `kill -9` tests it.
+
+Left open, and listed in the guarantees: the control group has no generation in the map to guard it against revival.

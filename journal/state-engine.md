@@ -75,7 +75,8 @@ Reasoned about, not built:
 
 - A persistent tree for the buffer. With a snapshot after nearly every batch, most writes would copy a path.
 - A hash map for the buffer. Writes would be cheaper, but scans need a second, sorted index.
-- Ingesting sorted files. Without its own write-ahead log, RocksDB then no longer recovers to a prefix.
+- Ingesting sorted files. Without its own write-ahead log, RocksDB then no longer recovers to a prefix. It was
+  [built later](event-budget.md), in a form that uses no memtable at all.
 
 The last two were built later, once the whole cluster had been profiled: see [the budget of one event](event-budget.md).
 
