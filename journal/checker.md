@@ -152,3 +152,12 @@ all tables and records, and RocksDB syncs it, its folder and the manifest before
 RocksDB's source; only `kill -9` tests it.
 
 Left open, and listed in the guarantees: the control group has no generation in the map to guard it against revival.
+
+With the fixes, the simulator's seeds 0 to 2,599 and the replica's 0 to 5,299 passed. Two runs of `chaos` then went side
+by side for six minutes each, in release builds, with all faults and the `tidewell` benchmark at 500 events/s. Neither
+broke a promise, and every answer of the benchmark was right.
+
+| Stores | Seed | Rounds of faults | Damaged disks | Runs | Effects | Clients' reads | Watchers' updates |
+|---|---|---|---|---|---|---|---|
+| 3 | 179113 | 52 | 10 | 85,706 | 32,442 | 41,384 | 26,956 |
+| 5 | 205195 | 51 | 9 | 84,448 | 32,061 | 39,974 | 29,801 |
