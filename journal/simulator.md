@@ -94,3 +94,15 @@ A seed took about 0.4 s of one core in the dev profile. The only peak in the pro
 in-memory engine scanning all its rows for each estimate of a shard's size; it now keeps sums. The rest is
 flat: allocation and copying a third, the runtime's timers a tenth, the programs a tenth. With placement, the
 audit and the final expiry, a seed takes about 0.6 s.
+
+## The first 22,500 seeds of the long run
+
+Seeds 100,000 to 104,999 ran at commit 2630744, and 105,000 to 122,499 at 1e3b61f. Eight failed, none with a
+wrong answer or lost data. A seed replays only at its own commit. The run of 100,000 has yet to be made.
+
+| Seeds | What happened | State |
+|---|---|---|
+| 117504 | A follower agreed to go quiet and was wiped. The leader heard of the new start before it had itself gone quiet, so there was nothing to wake, and it then went quiet on the old consent. The empty copy counted as caught up, so the simulator wiped another. | Fixed: `a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled`. Its first two forms, with one group, passed without the fix: only another, busy group makes the new start known soon enough. |
+| 121192 | A leader met a read error, and then wrote a key that its shard did not own and panicked. | It fits "Stop serving a shard whose split cannot be read", which was found by reading. Not replayed with that fix. |
+| 104496 | The leader died while a follower lagged behind the new leader's oldest entry, in the upper half of a fresh split. That follower went into recovery, which waits for every voter, so two healthy copies served nothing until the dead one returned. | **Open.** A running copy that only lags has forgotten nothing, so the leader's answer alone should do. Not built. |
+| 102678, 105212, 112401, 113775, 115937 | One space with a 16 KiB cache or 4 KiB waves handled 10 to 18 events a second, against 20 to 50 offered. It was still working off its backlog, or refusing the probe, after 120 s. | **Open.** The spaces moved steadily, so the deadline looks wrong, and should be renewed while the backlog reaches new lows. But under memory pressure the executor also seems to keep only one event of each page that it fetches, which is slower than it need be. |

@@ -89,6 +89,11 @@ impl<T> Leadership<T> {
         }
     }
 
+    /// A follower's consent to go quiet does not outlive the start that gave it.
+    pub(super) fn forget_quiet_round(&mut self) {
+        self.quiet_round = None;
+    }
+
     /// The greatest value that a quorum of voters has reached. The leader has reached any.
     fn reached_by_quorum(&self, layout: &Layout, value: impl Fn(&Follower) -> u64) -> u64 {
         let mut values = [0; MAX_MEMBERS];

@@ -182,6 +182,7 @@ impl<T> Group<T> {
             let is_news = self.leadership.is_some() || change != PeerChange::Returned;
             if is_news {
                 self.wake(context);
+                self.leadership.iter_mut().for_each(|leadership| leadership.forget_quiet_round());
             }
             if is_leader && change == PeerChange::Restarted {
                 self.election.lose_leader(context);

@@ -334,3 +334,26 @@ fn the_log_is_kept_for_a_snapshot_that_outlasts_many_flushes() {
         cluster.check();
     }
 }
+
+/// A leader used to go quiet on the word of a follower that had since lost its disk, and to go on
+/// counting it as caught up.
+#[test]
+fn a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::new(seed, 3, 12, usual);
+        // Some groups are then about to go quiet, while others make the new start known at once.
+        for space in 0..10 + seed % 17 {
+            cluster.offer_write(space % SPACES);
+            cluster.run(30);
+        }
+        cluster.restart_with(2, Disk::default());
+        cluster.run(5_000);
+        for group in 1..=12 {
+            let role = cluster.role(2, group);
+            assert!(
+                matches!(role, Some(Role::Follower | Role::Leader)),
+                "seed {seed}, group {group}: {role:?}"
+            );
+        }
+    }
+}
