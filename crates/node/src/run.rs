@@ -17,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
+use crate::cores::handover::Handover;
 use crate::cores::store_host;
 use crate::executor::ExecutorThreads;
 use crate::membership::Membership;
@@ -25,9 +26,8 @@ use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
 use crate::{Options, https, store};
 
-/// How long a node that was told to stop waits for its leaderships and leases to move.
-const HANDOVER: Duration = Duration::from_millis(1_500);
-/// How long it then goes on answering the clients that are still connected.
+const HANDOVER_POLL: Duration = Duration::from_millis(100);
+/// How long a node that has handed over goes on answering the clients that are still connected.
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const BYTES_PER_CONNECTION: u64 = 16 << 10;
 const MIN_CONNECTIONS: u64 = 4_096;
@@ -116,10 +116,18 @@ impl Node {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
-        // Nothing needs saving: stopping is as safe as a crash, and handing over only spares clients a wait.
-        let _ = tokio::time::timeout(HANDOVER, hand_over(&switchboard.parts().duty)).await;
+        self.hand_over().await;
         let _ = tokio::time::timeout(LAST_ANSWERS, gateway.close()).await;
         Ok(())
+    }
+
+    async fn hand_over(&self) {
+        let duty = &self.switchboard.parts().duty;
+        let handover = Handover::begin(self.options.role, self.clock.now().mono);
+        duty.begin_stopping();
+        while !handover.is_over(self.clock.now().mono, &duty.activity()) {
+            tokio::time::sleep(HANDOVER_POLL).await;
+        }
     }
 
     fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
@@ -195,16 +203,5 @@ impl Node {
             max_message_bytes: limits::MESSAGE_BYTES,
         };
         Transport::start(config, self.switchboard.clone())
-    }
-}
-
-async fn hand_over(duty: &Duty) {
-    duty.begin_stopping();
-    let left = || match duty {
-        Duty::Store(inbox) => inbox.activity().led.len() as u64,
-        Duty::Executor(threads) => threads.activity().spaces,
-    };
-    while left() > 0 {
-        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

@@ -3,11 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use tidewell_control::Activity;
-use tidewell_gateway::{FIRST_LANE, Gateway};
-use tidewell_model::cluster::{ClusterMessage, MapChange};
+use tidewell_gateway::Gateway;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::{Message, NodeId, wire};
 use tidewell_net::{Handler, PeerId, Transport};
 
+use crate::cores::routing::{Routed, route};
 use crate::executor::ExecutorThreads;
 use crate::membership::Membership;
 use crate::store::StoreInbox;
@@ -83,11 +84,10 @@ impl Switchboard {
         let Some(parts) = self.parts.get() else { return };
         let mut for_duty = Vec::new();
         for message in messages {
-            match message {
-                Message::Reply { id, result } if id.lane >= FIRST_LANE => parts.gateway.on_reply(id, result),
-                Message::Cluster(ClusterMessage::ToMember(bytes)) => parts.membership.receive(from, bytes),
-                Message::Push(push) => parts.gateway.on_push(from, push),
-                other => for_duty.push(other),
+            match route(&parts.gateway, from, message) {
+                Some(Routed::Member(bytes)) => parts.membership.receive(from, bytes),
+                Some(Routed::Duty(message)) => for_duty.push(message),
+                None => {}
             }
         }
         if !for_duty.is_empty() {

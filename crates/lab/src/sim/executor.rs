@@ -97,8 +97,7 @@ impl Duty for SimExecutor {
         Activity { spaces, stopping: self.draining, ..Activity::default() }
     }
 
-    fn hand_over(&mut self) -> bool {
+    fn begin_stopping(&mut self) {
         self.draining = true;
-        self.activity().spaces == 0
     }
 }

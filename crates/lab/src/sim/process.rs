@@ -9,10 +9,12 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::Rng;
 use tidewell_control::{Activity, Atlas, Member, MemberAction};
-use tidewell_gateway::{Backend, CompileError, FIRST_LANE, Gateway, TokenKey};
-use tidewell_model::cluster::{Answer, ClusterMessage, MapChange, NodeInfo, Question, Role};
+use tidewell_gateway::{Backend, CompileError, Gateway, TokenKey};
+use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
 use tidewell_model::program::Code;
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_node::cores::handover::Handover;
+use tidewell_node::cores::routing::{Routed, route};
 use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -28,9 +30,6 @@ use super::world::{Input, World};
 /// The wall clock's reading when a run begins.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
-/// How long a process that has been asked to stop tries to hand its work over.
-const HANDOVER: Millis = 1_500;
-
 type Asker = oneshot::Sender<Result<Answer, ApiError>>;
 
 pub fn token_key() -> TokenKey {
@@ -44,8 +43,8 @@ pub trait Duty {
     /// Works on what has been taken in, and says when it next wants to, at the latest.
     fn work(&mut self) -> Result<Millis, WriteError>;
     fn activity(&self) -> Activity;
-    /// Passes its work on to other nodes. True once none is left.
-    fn hand_over(&mut self) -> bool;
+    /// Begins to hand leaderships or leases over to other nodes.
+    fn begin_stopping(&mut self);
 }
 
 /// A process's way to the world.
@@ -113,6 +112,7 @@ impl Backend for Port {
 
 pub struct Process {
     name: Name,
+    role: Role,
     port: Arc<Port>,
     gateway: Arc<Gateway>,
     member: Member,
@@ -120,6 +120,7 @@ pub struct Process {
     /// The last question to the controller, by its number.
     asked: Option<(u64, Asker)>,
     duty: Box<dyn Duty>,
+    handover: Option<Handover>,
 }
 
 impl Process {
@@ -158,7 +159,8 @@ impl Process {
             Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
             Role::Executor => (None, Box::new(SimExecutor::new(&port))),
         };
-        Self { name: info.name.clone(), port, gateway, member, saved_map, asked: None, duty }
+        let (name, role) = (info.name.clone(), info.role);
+        Self { name, role, port, gateway, member, saved_map, asked: None, duty, handover: None }
     }
 
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
@@ -170,7 +172,7 @@ impl Process {
     /// Ends when the process does.
     async fn drive(mut self, mut inputs: UnboundedReceiver<Input>) {
         let world = self.port.world.clone();
-        let (mut batch, mut stop_at) = (Vec::new(), None);
+        let mut batch = Vec::new();
         loop {
             let span = tracing::info_span!("node", id = %self.name, at = world.elapsed()).entered();
             batch.drain(..).for_each(|input| self.take_in(input));
@@ -180,10 +182,7 @@ impl Process {
             if self.port.conditions().retired {
                 return tracing::info!("retired");
             }
-            if self.port.conditions().stopping
-                && (self.duty.hand_over()
-                    || world.elapsed() >= *stop_at.get_or_insert(world.elapsed() + HANDOVER))
-            {
+            if self.port.conditions().stopping && self.has_handed_over() {
                 return tracing::info!("stopped");
             }
             let worked = self.duty.work();
@@ -195,6 +194,15 @@ impl Process {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn has_handed_over(&mut self) -> bool {
+        let now = self.port.now().mono;
+        let handover = self.handover.get_or_insert_with(|| {
+            self.duty.begin_stopping();
+            Handover::begin(self.role, now)
+        });
+        handover.is_over(now, &self.duty.activity())
     }
 
     fn pass_on_questions(&mut self) {
@@ -217,19 +225,16 @@ impl Process {
 
     fn take_in(&mut self, input: Input) {
         match input {
-            Input::Message(_, Message::Reply { id, result }) if id.lane >= FIRST_LANE => {
-                self.gateway.on_reply(id, result);
-            }
-            Input::Message(from, Message::Cluster(ClusterMessage::ToMember(bytes))) => {
-                self.member.receive(self.port.now().mono, from, &bytes);
-            }
-            Input::Message(from, Message::Push(push)) => self.gateway.on_push(from, push),
+            Input::Message(from, message) => match route(&self.gateway, from, message) {
+                Some(Routed::Member(bytes)) => self.member.receive(self.port.now().mono, from, &bytes),
+                Some(Routed::Duty(message)) => {
+                    self.member.contacted_by(self.port.now().mono, from);
+                    self.duty.take_in(Input::Message(from, message));
+                }
+                None => {}
+            },
             Input::LinkDown(node) => {
                 self.gateway.on_unreachable(node);
-                self.duty.take_in(input);
-            }
-            Input::Message(from, _) => {
-                self.member.contacted_by(self.port.now().mono, from);
                 self.duty.take_in(input);
             }
         }
@@ -254,7 +259,7 @@ impl Process {
                 }
             }
             MemberAction::Meet(_) => {}
-            MemberAction::Drain => _ = self.duty.hand_over(),
+            MemberAction::Drain => self.duty.begin_stopping(),
             MemberAction::Retired => self.port.hardware.conditions.lock().retired = true,
             MemberAction::Stop(reason) => panic!("a node was told to stop: {reason}"),
         }

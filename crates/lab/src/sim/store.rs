@@ -215,9 +215,8 @@ impl Duty for SimStore {
         Ok(self.under_way.first_key_value().map_or(tick_at, |(&(done_at, _), _)| done_at.min(tick_at)))
     }
 
-    fn hand_over(&mut self) -> bool {
+    fn begin_stopping(&mut self) {
         self.host.begin_stopping();
-        self.activity().led.is_empty()
     }
 
     fn activity(&self) -> Activity {

@@ -2,9 +2,11 @@
 //! exactly this.
 
 mod bulk;
+pub mod handover;
 mod intake;
 pub mod lanes;
 mod led_shard;
+pub mod routing;
 mod steering;
 pub mod store_host;
 pub mod store_work;
