@@ -64,22 +64,18 @@ pub struct Client {
 
 impl Client {
     pub fn new(urls: &[impl AsRef<str>], token: &str) -> anyhow::Result<Self> {
-        Self::with_limits(urls, token, Limits::default())
+        let pools = urls.iter().map(|url| Pool::new(url.as_ref()));
+        Self::of_pools(pools.collect::<anyhow::Result<_>>()?, token)
     }
 
-    pub fn with_limits(urls: &[impl AsRef<str>], token: &str, limits: Limits) -> anyhow::Result<Self> {
-        ensure!(!urls.is_empty(), "a client needs the URL of at least one node");
-        let pools = urls.iter().map(|url| Pool::new(url.as_ref(), limits.connections_per_node));
-        Self::of_pools(pools.collect::<anyhow::Result<_>>()?, token, limits)
-    }
-
-    fn of_pools(pools: Arc<[Pool]>, token: &str, limits: Limits) -> anyhow::Result<Self> {
+    fn of_pools(pools: Arc<[Pool]>, token: &str) -> anyhow::Result<Self> {
+        ensure!(!pools.is_empty(), "a client needs the URL of at least one node");
         Ok(Self {
             pools,
             next_node: Arc::default(),
             homes: None,
             authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
-            limits,
+            limits: Limits::default(),
         })
     }
 
@@ -96,15 +92,8 @@ impl Client {
 
     /// A client of simulated nodes.
     pub fn through(connectors: Vec<Connector>, token: &str) -> anyhow::Result<Self> {
-        let pool = |(index, connector)| {
-            Ok(Pool::new(&format!("http://node-{index}"), Limits::default().connections_per_node)?
-                .through(connector))
-        };
-        Self::of_pools(
-            connectors.into_iter().enumerate().map(pool).collect::<anyhow::Result<_>>()?,
-            token,
-            Limits::default(),
-        )
+        let pool = |(index, connector)| Ok(Pool::new(&format!("http://node-{index}"))?.through(connector));
+        Self::of_pools(connectors.into_iter().enumerate().map(pool).collect::<anyhow::Result<_>>()?, token)
     }
 
     /// Nodes are numbered from 0, in the order of their URLs.

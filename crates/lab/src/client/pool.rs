@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Response, TransportError};
+use super::{Limits, Response, TransportError};
 
 type Connection = SendRequest<Full<Bytes>>;
 
@@ -36,7 +36,7 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub(super) fn new(url: &str, connections: usize) -> anyhow::Result<Self> {
+    pub(super) fn new(url: &str) -> anyhow::Result<Self> {
         let expected = || format!("{url:?} is not a node's URL: expected http://HOST:PORT");
         let uri: Uri = url.parse().with_context(expected)?;
         ensure!(uri.scheme_str() == Some("http") && uri.path() == "/", expected());
@@ -45,7 +45,7 @@ impl Pool {
             connector: None,
             host: address.parse().with_context(expected)?,
             address,
-            permits: Semaphore::new(connections),
+            permits: Semaphore::new(Limits::default().connections_per_node),
             idle: Mutex::default(),
         })
     }

@@ -163,7 +163,7 @@ impl Generator {
         }));
         let homes = Arc::new(Homes::new(layout.entries(self.entry())));
         let limits = Limits { connections_per_node: 1_024, ..Limits::default() };
-        let client = Client::with_limits(&layout.urls(), &layout.token()?, limits)?.with_homes(homes.clone());
+        let client = Client::new(&layout.urls(), &layout.token()?)?.limited(limits).with_homes(homes.clone());
         let directory = Arc::new(Directory {
             client: client.clone(),
             homes,
