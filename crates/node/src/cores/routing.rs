@@ -5,7 +5,6 @@ use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::ClusterMessage;
 use tidewell_model::{Message, NodeId};
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are for the duty")]
 pub enum Routed {
     Member(Bytes),
     /// For the threads of a store or an executor. The member is told of the contact, since a node that
