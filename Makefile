@@ -1,5 +1,7 @@
 .PHONY: run demo build dist test lint format node-packages test-packages
 .NOTPARALLEL:
+SHELL := bash
+.SHELLFLAGS := -o pipefail -c
 
 # Builds, then runs the examples on a local cluster. On a terminal it goes on as `make demo` does.
 run: build
@@ -18,8 +20,11 @@ dist: build node_modules
 	scripts/package target/release
 
 # Every step uses the dev profile and the whole workspace, so RocksDB is compiled only once.
+# A run that fails ends with the messages of its failed tests, which would otherwise lie far above.
 test: test-packages lint
-	cargo test --workspace --locked --no-fail-fast
+	mkdir -p target
+	cargo test --workspace --locked --no-fail-fast 2>&1 | tee target/test.log || \
+		{ grep -E -A 6 "^thread '.*panicked at|^Error: " target/test.log | cut -c 1-400; exit 1; }
 	examples/run target/debug/tidewell
 	npm test
 
