@@ -8,10 +8,10 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
-use tidewell_model::cluster::{Answer, Question};
+use tidewell_model::cluster::{Answer, ClusterStatus, NodeInfo, NodeStatus, Question, Role};
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::program::Code;
-use tidewell_model::request::{Docs, Holder, Refusal, Request, Response};
+use tidewell_model::request::{Docs, Holder, Refusal, Request, Response, SpaceStatus};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, ErrorCode, Json, Message, NodeId, Now};
@@ -62,7 +62,9 @@ impl Backend for Cluster {
     }
 
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
-        Box::pin(std::future::pending())
+        let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
+        let status = ClusterStatus { nodes, shards: 1, under_replicated: 0, changing: 0 };
+        Box::pin(async { Ok(Answer::Status(status)) })
     }
 
     fn readiness(&self) -> Result<(), String> {
@@ -72,6 +74,12 @@ impl Backend for Cluster {
     fn compile(&self, _: &str) -> Result<Code, CompileError> {
         unreachable!("these tests deploy nothing")
     }
+}
+
+fn member(name: &str, role: Role) -> NodeStatus {
+    let (name, machine, address, url) = (name.parse().unwrap(), "".into(), "".into(), "".into());
+    let info = NodeInfo { name, role, machine, zone: None, address, url };
+    NodeStatus { info, up: true, draining: false, control: false, shards: 0, leads: 0, spaces: 0 }
 }
 
 struct Rig {
@@ -169,6 +177,26 @@ async fn a_derived_read_asks_the_store_again_when_the_lease_has_moved() {
     assert_has(&reply, &[r#"{"seq":3,"docs":[],"next":null}"#]);
     let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
     assert_eq!(targets, [STORE, EXECUTOR, STORE, EXECUTOR]);
+}
+
+#[tokio::test]
+async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
+    let [store, executor] = ["store-1", "executor-1"].map(|name| NodeId::of(&name.parse().unwrap()));
+    let status = SpaceStatus {
+        seq: 1,
+        executor: Some(executor),
+        epoch: 1,
+        leader: store,
+        replicas: vec![store],
+        pending_events: 0,
+        pending_effects: 0,
+        oldest_pending_ms: 0,
+        stuck: false,
+        overloaded: false,
+    };
+    let rig = Rig::new(false, [Ok(Response::Status(status))]).await;
+    let names = [r#""executor":"executor-1""#, r#""leader":"store-1""#, r#""replicas":["store-1"]"#];
+    assert_has(&rig.exchange("GET /v1/spaces/s", "").await, &names);
 }
 
 #[tokio::test]

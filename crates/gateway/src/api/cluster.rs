@@ -5,7 +5,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::cluster::{self, CONTROL_GROUP, NodeStatus, Question, Stranded};
+use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, NodeStatus, Question, Stranded};
 use tidewell_model::{ApiError, Name};
 
 use super::{Answer, ok};
@@ -29,11 +29,16 @@ async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, A
     asked.await.map_err(|_| unavailable("the control group did not answer in time"))?
 }
 
+pub async fn ask_status(gateway: &Gateway) -> Result<ClusterStatus, ApiError> {
+    match ask(gateway, Question::Status).await? {
+        cluster::Answer::Status(status) => Ok(status),
+        _ => Err(wrong_response()),
+    }
+}
+
 pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
-    let cluster::Answer::Status(mut status) = ask(gateway, Question::Status).await? else {
-        return Err(wrong_response());
-    };
+    let mut status = ask_status(gateway).await?;
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
     let show = |NodeStatus { info, up, draining, control, shards, leads, spaces }: &NodeStatus| {
         json!({

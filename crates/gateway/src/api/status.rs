@@ -2,10 +2,10 @@
 
 use hyper::StatusCode;
 use serde_json::json;
-use tidewell_model::NodeId;
 use tidewell_model::request::{Request, Response};
+use tidewell_model::{ApiError, HashMap, Name, NodeId};
 
-use super::{Answer, Scope, ok};
+use super::{Answer, Scope, cluster, ok};
 use crate::Gateway;
 use crate::auth::{Claims, Right};
 use crate::calls::{unavailable, wrong_response};
@@ -16,8 +16,10 @@ const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 pub async fn space(scope: &Scope<'_>) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let Response::Status(status) = scope.ask(Request::Status).await? else { return Err(wrong_response()) };
-    let name =
-        |id: NodeId| scope.gateway.backend.name_of(id).map_or_else(|| format!("{id:?}"), |it| it.to_string());
+    let nodes = status.replicas.iter().chain([&status.leader]).chain(&status.executor);
+    let names = names_of(scope.gateway, nodes.copied().collect()).await?;
+    // Only a node that has just been retired has no name.
+    let name = |id: NodeId| names.get(&id).map_or_else(|| format!("{id:?}"), Name::to_string);
     Ok(ok(&json!({
         "seq": status.seq,
         "executor": status.executor.map(name),
@@ -30,6 +32,16 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "stuck": status.stuck,
         "overloaded": status.overloaded,
     })))
+}
+
+/// A leader may use a node that has joined so lately that this node's map lacks it.
+async fn names_of(gateway: &Gateway, nodes: Vec<NodeId>) -> Result<HashMap<NodeId, Name>, ApiError> {
+    let known = nodes.into_iter().map(|id| Some((id, gateway.backend.name_of(id)?))).collect();
+    if let Some(names) = known {
+        return Ok(names);
+    }
+    let members = cluster::ask_status(gateway).await?.nodes;
+    Ok(members.into_iter().map(|member| (member.info.id(), member.info.name)).collect())
 }
 
 pub fn readiness(gateway: &Gateway) -> Answer {
