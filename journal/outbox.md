@@ -46,3 +46,22 @@ The executor must fail a run that would overfill the outbox, but sees neither de
 others' trims. It keeps an upper estimate: the store's last count, plus every effect since. Failing on that
 alone would refuse runs in a space that had long since drained, so a run that does not fit is put off, once,
 until the store has counted again.
+
+## After a loss of data
+
+A takeover from a lost majority can turn one side of a pair back in time. At first this was only documented: a
+source gave out numbers again and the target dropped those effects as duplicates, or a target waited for ever for a
+row that the source had trimmed. Reading the code for the fix showed more of the same kind. Seqs were reused too, so
+an `expect` could match another write's version, and a new HTTP request could carry an old one's idempotency key. And
+the order to replace the leases lived in the heir's memory, so its crash left a holder with lost writes in its cache.
+
+| Option | Verdict |
+|---|---|
+| The source adopts a mark that is beyond its last row (*reasoned*) | It cannot tell once it has made as many rows as it lost. |
+| Renumber the pending rows (*reasoned*) | Those that were delivered but not yet trimmed would be applied twice. |
+| A repair command (*reasoned*) | Effects are dropped until someone runs it. |
+| Eras, and a delivery that says which numbers have no row | Chosen. No stored row changes shape. |
+
+The era is the count of takeovers, which the group's generation already holds, so it is durable and passes to both halves
+of a split. Seqs, epochs and outbox numbers go on from the era times 2^44. The cost is that the drainer now has one
+thing to get right: it tells a target to skip only what a load from a committed snapshot has shown to be empty.

@@ -246,6 +246,7 @@ fn the_survivor_of_a_lost_majority_takes_over_only_on_the_operators_word() {
         cluster.operate(&["recover", "--lost", &both, "--accept-data-loss"])?;
         client.post_and_wait(&add_one("shop", "second")).await?;
         ensure!(client.get("shop", "n").await? == 2);
+        ensure!(client.status("shop").await?.seq > 1 << 44, "a lost seq could be given out again");
         cluster.add(Role::Store)?;
         cluster.add(Role::Store)?;
         lost.iter().try_for_each(|store| cluster.remove(store))?;

@@ -1,11 +1,12 @@
 //! Drains a space's committed outbox rows, each target with its own queue and backoff.
 //!
-//! Nothing here needs the lease or has to be right for effects to apply once: a target takes only the
-//! row after its mark, and answers with that mark. So the mark corrects whatever this end assumed, and
-//! a row is deleted only when a mark has passed it.
+//! Nothing here needs the lease: a target takes only the row after its mark, and answers with that mark.
+//! So the mark corrects whatever this end assumed, and a row is deleted only when a mark has passed it.
+//! A target is told to skip numbers only where a load from the store found no row.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tidewell_model::era::Era;
 use tidewell_model::load::Page;
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
@@ -32,8 +33,12 @@ const TRIM_TARGETS: usize = 10_000;
 struct Target {
     delivered: u64,
     last: u64,
+    /// What `last` was when the latest load began.
+    last_at_load: u64,
     /// The first of those rows. The rest are in the store.
     rows: VecDeque<OutboxRow>,
+    /// A load found no row between this number and `delivered + 1`.
+    none_after: Option<u64>,
     bytes: usize,
     failures: u32,
 }
@@ -57,7 +62,7 @@ impl Target {
         while let Some(row) = self.rows.pop_front_if(|row| row.number <= delivered) {
             self.bytes -= row.size();
         }
-        self.delivered = delivered;
+        (self.delivered, self.none_after) = (delivered, None);
     }
 
     fn drop_rows(&mut self) {
@@ -67,7 +72,7 @@ impl Target {
 }
 
 pub enum Errand {
-    Deliver(Name, Vec<OutboxRow>),
+    Deliver { target: Name, follows: u64, rows: Vec<OutboxRow> },
     Load(Want),
 }
 
@@ -144,13 +149,14 @@ impl Outbox {
         Some(Want::OutboxSpans { after: Some(after) })
     }
 
-    /// `last_asked` is the last row that was known to exist when the load was made.
-    pub fn on_rows(&mut self, name: Name, rows: Vec<OutboxRow>, last_asked: u64) {
+    pub fn on_rows(&mut self, name: Name, rows: Vec<OutboxRow>) {
         self.loading -= 1;
         self.edit(&name, |target| {
             // Rows that are gone were trimmed, and so delivered.
-            let trimmed = rows.first().map_or(last_asked, |row| row.number - 1);
-            target.move_to(target.delivered.max(trimmed));
+            let trimmed = rows.first().map_or(target.last_at_load, |row| row.number - 1);
+            let asked_after = target.delivered;
+            target.move_to(asked_after.max(trimmed));
+            target.none_after = rows.first().map(|_| asked_after);
             target.append(rows, TARGET_BYTES);
         });
         self.line.push_back(name);
@@ -175,11 +181,13 @@ impl Outbox {
         }
         self.edit(&name, |target| target.failures = 0);
         self.marks.insert(name.clone(), mark);
-        self.rows_to_trim += mark - before;
+        // The mark may have leapt to another era.
+        let passed = if Era::of_number(mark) == Era::of_number(before) { mark - before } else { 1 };
+        self.rows_to_trim += passed;
         let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + TRIM_DELAY };
         self.trim_at = Some(self.trim_at.map_or(at, |set| set.min(at)));
         self.line.push_back(name);
-        mark - before
+        passed
     }
 
     pub fn next_errand(&mut self) -> Option<Errand> {
@@ -187,7 +195,8 @@ impl Outbox {
             let target = &self.targets[&name];
             if !target.rows.is_empty() {
                 let rows = target.rows.iter().take(ROWS_A_DELIVERY).cloned().collect();
-                return Some(Errand::Deliver(name, rows));
+                let follows = target.none_after.unwrap_or(target.delivered);
+                return Some(Errand::Deliver { target: name, follows, rows });
             } else if target.delivered < target.last {
                 self.to_load.push_back(name);
             } else {
@@ -199,7 +208,8 @@ impl Outbox {
         }
         let name = self.to_load.pop_front()?;
         self.loading += 1;
-        let target = &self.targets[&name];
+        let target = self.targets.get_mut(&name).expect("a target is kept while it is in line");
+        target.last_at_load = target.last;
         // One row is enough to find out whether a target is back.
         let most = if target.failures > 0 { 1 } else { ROWS_A_LOAD };
         let limit = target.last.saturating_sub(target.delivered).clamp(1, most.into()) as u32;

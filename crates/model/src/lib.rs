@@ -4,6 +4,7 @@
 pub mod backlog;
 pub mod caller;
 pub mod cluster;
+pub mod era;
 pub mod error;
 pub mod event;
 pub mod feed;

@@ -48,7 +48,7 @@ pub enum MaybeSecret {
 }
 
 /// A committed row of the outbox of one space for one target. The store numbers rows from 1,
-/// without gaps, and the target takes only the next number.
+/// without gaps within an [era](crate::era), and the target takes only the next one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxRow {
     pub number: u64,

@@ -71,7 +71,8 @@ pub enum Request {
     /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
     Release { epoch: Epoch, seen: Seq },
     /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
-    Deliver { source: Name, rows: Vec<OutboxRow> },
+    /// The outbox has no row between number `follows` and the first of them, and will never have one.
+    Deliver { source: Name, follows: u64, rows: Vec<OutboxRow> },
     /// `Done`. Deletes outbox rows up to each target's mark. Needs no lease.
     Trim { marks: Vec<(Name, u64)> },
 }

@@ -38,8 +38,8 @@ impl Space {
     pub(super) fn drain_outbox(&mut self, cx: &mut Context) {
         while let Some(errand) = self.outbox.next_errand() {
             match errand {
-                Errand::Deliver(target, rows) => {
-                    let request = Request::Deliver { source: self.name.clone(), rows };
+                Errand::Deliver { target, follows, rows } => {
+                    let request = Request::Deliver { source: self.name.clone(), follows, rows };
                     let token = (self.id, Purpose::Deliver { target: target.clone() });
                     cx.call(target, request, cx.now + DELIVERY_DEADLINE, token);
                 }

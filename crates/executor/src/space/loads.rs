@@ -206,8 +206,8 @@ impl Space {
                 self.queue.on_fetched(&program, first, page.items, arrival(cx));
             }
             (_, Loaded::OutboxSpans(page)) => next = self.outbox.on_spans(page, seq),
-            (Want::OutboxRows { target, after, limit }, Loaded::OutboxRows(page)) => {
-                self.outbox.on_rows(target, page.items, after + u64::from(limit));
+            (Want::OutboxRows { target, .. }, Loaded::OutboxRows(page)) => {
+                self.outbox.on_rows(target, page.items)
             }
             (want, _) => unreachable!("the store answers {want:?} in kind"),
         }

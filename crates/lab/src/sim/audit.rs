@@ -35,7 +35,7 @@ impl Audit {
     pub fn read(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
             Message::Feed(feed) => self.read_feed(from, to, feed),
-            Message::Call { space, request: Request::Deliver { source, rows }, .. } => {
+            Message::Call { space, request: Request::Deliver { source, rows, .. }, .. } => {
                 self.read_rows(source, space, rows)
             }
             Message::Call { space, request: Request::Wave(wave), .. } => {

@@ -1,6 +1,6 @@
 //! The executor against the real store core, on a seeded wire and a simulated clock.
 //!
-//! Every test ends in [`world::World::finish`], which replays all commits one at a time and checks each
+//! Every test that loses no commit ends in [`world::World::finish`], which replays all commits one at a time and checks each
 //! result, write, derived value, read and effect against that.
 
 mod conflicts;
@@ -8,6 +8,7 @@ mod derived;
 mod handover;
 mod language;
 mod loads;
+mod lost_commits;
 mod oracle;
 mod outbox;
 mod random;

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_executor::testing::ScriptedRunner;
 use tidewell_executor::{Config, Executor, Stats};
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
+use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::feed::Beat;
 use tidewell_model::load::{Load, Loaded, Page};
 use tidewell_model::request::{Refusal, Request, Response};
@@ -73,7 +74,8 @@ pub struct World {
     /// The answers that the client has had, by the number of its call.
     pub answers: BTreeMap<u64, Result<Response, Refusal>>,
     pub calls: u64,
-    tables: MemoryTables,
+    pub tables: MemoryTables,
+    generation: u64,
     shard: Shard,
     executors: Executors,
     wire: BTreeMap<(Millis, u64), Arrival>,
@@ -135,6 +137,7 @@ impl World {
             calls: 0,
             shard: open_shard(&tables, 0),
             tables,
+            generation: route().generation,
             executors: Executors::new(STORE, "store".into()),
             wire: BTreeMap::new(),
             sent: 0,
@@ -167,6 +170,25 @@ impl World {
     pub fn change_leader(&mut self) {
         let old = std::mem::replace(&mut self.shard, open_shard(&self.tables, self.now));
         old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
+    }
+
+    /// A takeover by a survivor that has one space's rows only as they were in `old`.
+    pub fn lose_commits(&mut self, space: &str, old: &MemoryTables) {
+        let prefix = [&name(space).space_hash().to_be_bytes(), space.as_bytes(), &[0]].concat();
+        let rows = |tables: &MemoryTables, of_space: bool| {
+            tables
+                .0
+                .clone()
+                .into_iter()
+                .filter(|((_, key), _)| key.starts_with(&prefix) == of_space)
+                .collect::<Vec<_>>()
+        };
+        self.tables =
+            MemoryTables([rows(&self.tables, false), rows(old, true)].concat().into_iter().collect());
+        self.generation += FORCED_LEAP;
+        self.wire.clear();
+        self.change_leader();
+        self.with_shard(Shard::end_leases_of_past_eras);
     }
 
     pub fn total(&self, stat: impl Fn(Stats) -> u64) -> u64 {
@@ -256,7 +278,7 @@ impl World {
     }
 
     fn with_shard(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>)) {
-        let (mut out, route) = (Output::default(), route());
+        let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
         act(
             &mut self.shard,

@@ -1,13 +1,11 @@
 //! A store's part in placement: the controller, if it leads the control group, and the foreman that
 //! carries out orders on the groups that it leads.
 
-use std::collections::BTreeSet;
-
 use tidewell_control::{Controller, Errand, Foreman, Holding, Policy, ShardReport, Step};
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
-use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{Message, Millis, NodeId, SpaceHash};
 use tidewell_replica::{CopyStatus, Engine, GroupStatus, Replicas, Role};
 use tidewell_store::Action;
 
@@ -21,15 +19,13 @@ pub(super) struct Steering {
     /// `None` until this process has a map. Empty unless that was a new cluster's first.
     genesis: Option<MapChange>,
     router: Router,
-    /// Groups that this node is taking over from a lost majority, and does not lead yet.
-    pub taken_over: BTreeSet<ShardId>,
     pub outgoing: Vec<(NodeId, Message)>,
 }
 
 impl Steering {
     pub fn new(me: NodeId, policy: Policy) -> Self {
-        let (controller, foreman, genesis, router, taken_over, outgoing) = Default::default();
-        Self { me, policy, controller, foreman, genesis, router, taken_over, outgoing }
+        let (controller, foreman, genesis, router, outgoing) = Default::default();
+        Self { me, policy, controller, foreman, genesis, router, outgoing }
     }
 
     pub fn has_map(&self) -> bool {
@@ -87,10 +83,11 @@ impl Steering {
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
         match self.foreman.receive(now, bytes, holdings) {
             Some(Errand::Reply(message)) => self.outgoing.push((from, *message)),
-            Some(Errand::TakeOver { group, survivors }) => match groups.force(group, &survivors) {
-                Ok(()) => _ = self.taken_over.insert(group),
-                Err(refusal) => tracing::error!(group, "cannot take the group over: {refusal}"),
-            },
+            Some(Errand::TakeOver { group, survivors }) => {
+                if let Err(refusal) = groups.force(group, &survivors) {
+                    tracing::error!(group, "cannot take the group over: {refusal}");
+                }
+            }
             None => {}
         }
     }

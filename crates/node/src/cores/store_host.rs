@@ -291,9 +291,7 @@ impl<E: Engine> StoreHost<E> {
             Ok(rules) => {
                 tracing::info!(shard = group, term, "leading");
                 let mut led = LedShard::new(rules, Route { range, ..route });
-                if self.steering.taken_over.remove(&group) {
-                    led.run(&mut self.around, Shard::revoke_all_leases);
-                }
+                led.run(&mut self.around, Shard::end_leases_of_past_eras);
                 self.led.insert(group, led);
             }
             Err(error) => self.report_corrupt(group, &error),

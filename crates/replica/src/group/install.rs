@@ -7,6 +7,7 @@
 //! Rows are deleted for two reasons only: a checked chunk of a newer state has arrived, or a committed
 //! layout proves removal. Either way, only rows in a range that the group itself claims.
 
+use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{NodeId, mark};
 
 use super::recover::{Goal, Recovery, Step};
@@ -15,9 +16,6 @@ use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
 use crate::wire::{Chunk, Cursor, Message, Pull};
-
-/// Forcing moves the term, index and generation past anything that a lost copy can have reached.
-const FORCED_LEAP: u64 = 1 << 32;
 
 pub(super) struct Install {
     pub source: NodeId,

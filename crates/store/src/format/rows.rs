@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::era::Era;
 use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::load::Versioned;
@@ -65,11 +66,19 @@ pub struct CodeUse {
     pub manifest: Manifest,
 }
 
-/// The outbox for one target holds the rows `delivered + 1 ..= last`.
+/// The outbox for one target holds the rows `delivered + 1 ..= last`, but for a gap before each era.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutboxEnds {
     pub delivered: u64,
     pub last: u64,
+}
+
+impl OutboxEnds {
+    /// The same rows, with the next number in this era.
+    pub fn in_era(self, era: Era) -> Self {
+        let last = self.last.max(era.floor());
+        Self { delivered: if self.delivered == self.last { last } else { self.delivered }, last }
+    }
 }
 
 /// A failure, with what a retry needs besides.

@@ -2,6 +2,7 @@
 //!
 //! The target takes only the row after its mark for that source, and moves the mark in the same
 //! write. So each row is applied once and in order, however many executors deliver it, however often.
+//! The mark skips only numbers that the source has no row for, which takes a loss of data on one side.
 
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
@@ -14,7 +15,7 @@ use crate::problem::{Problem, Result};
 
 impl Edit<'_> {
     /// Returns the mark.
-    pub fn deliver(&mut self, source: &Name, rows: Vec<OutboxRow>) -> Result<u64> {
+    pub fn deliver(&mut self, source: &Name, follows: u64, rows: Vec<OutboxRow>) -> Result<u64> {
         let old_mark = match self.cache.marks.get(source) {
             Some(mark) => mark,
             None => self.stored.get(&MARKS, source)?.unwrap_or(0),
@@ -23,6 +24,10 @@ impl Edit<'_> {
             mark!("an effect is delivered again");
         }
         let mut mark = old_mark;
+        if let Some(first) = rows.first().filter(|row| follows <= mark && mark + 1 < row.number) {
+            tracing::warn!(space = %self.space(), %source, "effects go on after a loss of data");
+            mark = first.number - 1;
+        }
         for row in rows.into_iter().skip_while(|row| row.number <= old_mark) {
             let must_wait = matches!(row.parcel, Parcel::Letter { .. })
                 && self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS;
@@ -31,12 +36,12 @@ impl Edit<'_> {
                 break;
             }
             mark += 1;
+            self.counters.effects_accepted += 1;
             self.receive(source, row)?;
         }
         if mark > old_mark {
             self.put(&MARKS, source, &mark);
             self.cache.marks.set(source, mark);
-            self.counters.effects_accepted += mark - old_mark;
         }
         Ok(mark)
     }

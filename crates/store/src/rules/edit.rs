@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
@@ -28,6 +29,7 @@ pub struct Setting<'a> {
     pub now: Now,
     /// The shard's age clock: see the `expiry` module.
     pub age: Millis,
+    pub era: Era,
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
@@ -141,7 +143,7 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn next_seq(&mut self) -> Seq {
-        self.header.seq += 1;
+        self.header.seq = self.header.seq.max(self.setting.era.floor()) + 1;
         self.header.seq
     }
 

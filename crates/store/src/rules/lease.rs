@@ -37,6 +37,15 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Comes before every rule. A holder from an earlier era may have lost commits in its cache.
+    pub fn enter_era(&mut self) -> Result<()> {
+        let floor = self.setting.era.floor();
+        if (1..floor).contains(&self.header.seq) {
+            self.header.seq = floor;
+        }
+        if self.header.epoch < floor { self.revoke() } else { Ok(()) }
+    }
+
     /// Lets the holder go, unless there is work or a watcher, or something that it has not seen.
     pub fn release(&mut self, seen: Seq) -> Result<bool> {
         if self.needs_holder() || seen < self.header.seq {
@@ -53,7 +62,7 @@ impl Edit<'_> {
     }
 
     fn grant(&mut self, lessee: Lessee) {
-        self.header.epoch += 1;
+        self.header.epoch = self.header.epoch.max(self.setting.era.floor()) + 1;
         self.header.lease = Some(lessee);
         self.header.last_wave = None;
         self.counters.leases_granted += 1;

@@ -1,17 +1,40 @@
 //! The source's side of effects: numbering rows for each target, and deleting delivered ones.
 
 use tidewell_model::Name;
+use tidewell_model::era::Era;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{OutboxRow, Parcel};
 
 use super::Edit;
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
+use crate::format::{Reader, Span};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// The rows that one edit adds for one target.
 pub(super) struct Outgoing {
     ends: OutboxEnds,
     rows: Vec<OutboxRow>,
+}
+
+impl Reader<'_> {
+    /// The numbers of the rows between these ends.
+    pub fn outbox_numbers(
+        &self,
+        target: &Name,
+        OutboxEnds { delivered, last }: OutboxEnds,
+    ) -> Result<Vec<u64>> {
+        if Era::of_number(delivered) == Era::of_number(last) {
+            return Ok((delivered + 1..=last).collect());
+        }
+        let key = |number| (target.clone(), number);
+        let span = Span::under(target).after(Some(&key(delivered))).before(Some(&key(last + 1)));
+        let mut numbers = Vec::new();
+        self.scan(&OUTBOX, &span, |key, _| {
+            numbers.extend(key.last_chunk().copied().map(u64::from_be_bytes));
+            Ok(true)
+        })?;
+        Ok(numbers)
+    }
 }
 
 impl Edit<'_> {
@@ -22,6 +45,7 @@ impl Edit<'_> {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or_default(),
             };
+            let ends = ends.in_era(self.setting.era);
             self.outgoing.insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
@@ -53,10 +77,11 @@ impl Edit<'_> {
             if delivered <= ends.delivered {
                 continue;
             }
-            for number in ends.delivered + 1..=delivered {
+            let numbers = self.stored.outbox_numbers(target, OutboxEnds { last: delivered, ..ends })?;
+            for &number in &numbers {
                 self.delete(&OUTBOX, &(target.clone(), number));
             }
-            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(delivered - ends.delivered);
+            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.len() as u64);
             self.set_outbox_ends(target, OutboxEnds { delivered, ..ends });
         }
         Ok(())

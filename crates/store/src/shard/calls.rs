@@ -110,8 +110,8 @@ impl Shard {
             }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
-            Request::Deliver { source, rows } => {
-                self.run(call, |edit| edit.deliver(&source, rows).map(Response::Delivered))
+            Request::Deliver { source, follows, rows } => {
+                self.run(call, |edit| edit.deliver(&source, follows, rows).map(Response::Delivered))
             }
             Request::Trim { marks } => self.run(call, |edit| edit.trim(&marks).map(|()| Response::Done)),
         }

@@ -1,5 +1,6 @@
 //! What a leader does unasked. Each chore looks only at what is due, and does a bounded amount of it.
 
+use tidewell_model::era::Era;
 use tidewell_model::{Millis, Name, mark};
 
 use super::leases::Due;
@@ -46,9 +47,11 @@ impl Shard {
         self.edit(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
     }
 
-    /// For a shard that may have lost commits, which its holders' caches would still show.
-    pub fn revoke_all_leases(&mut self, context: &mut Context<'_>) {
-        self.leases.all().iter().for_each(|space| self.move_lease(context, space));
+    /// For a new leader, so that no lease outlasts its era for want of a request.
+    pub fn end_leases_of_past_eras(&mut self, context: &mut Context<'_>) {
+        for space in self.leases.with_epoch_below(Era::of_generation(context.route.generation).floor()) {
+            self.chore(context, &space, |_| Ok(()));
+        }
     }
 
     fn move_lease(&mut self, context: &mut Context<'_>, space: &Name) {

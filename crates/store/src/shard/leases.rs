@@ -191,8 +191,13 @@ impl Leases {
         movable.map(|(space, _)| space.clone()).take(limit).collect()
     }
 
-    pub fn all(&self) -> Vec<Name> {
-        self.by_holder.values().flatten().cloned().collect()
+    pub fn with_epoch_below(&self, epoch: Epoch) -> Vec<Name> {
+        self.by_holder
+            .values()
+            .flatten()
+            .filter(|&space| self.watches[space].epoch < epoch)
+            .cloned()
+            .collect()
     }
 
     /// A space that makes much of its holder's load would only take the trouble along. It moves only off

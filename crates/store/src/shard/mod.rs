@@ -18,6 +18,7 @@ mod waiters;
 
 use std::collections::BTreeSet;
 
+use tidewell_model::era::Era;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
@@ -218,6 +219,7 @@ impl Shard {
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
+            era: Era::of_generation(context.route.generation),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             wait_limit: self.strain.wait_limit(space, self.totals.pending_events),
@@ -229,7 +231,7 @@ impl Shard {
         let (before, cached_before) = (resident.header, resident.cache.bytes());
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
         let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
-        let (value, edited) = match rule(&mut edit) {
+        let (value, edited) = match edit.enter_era().and_then(|()| rule(&mut edit)) {
             Ok(value) => {
                 self.strain.on_commit(space, edit.longest_wait, self.totals.pending_events, context.now.mono);
                 (value, edit.finish())

@@ -210,9 +210,10 @@ impl World {
     }
 
     pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> u64 {
+        let follows = rows.first().map_or(0, |row| row.number - 1);
         expect!(
             Response::Delivered,
-            self.ok(target, Request::Deliver { source: name(source), rows: rows.to_vec() })
+            self.ok(target, Request::Deliver { source: name(source), follows, rows: rows.to_vec() })
         )
     }
 
