@@ -33,6 +33,7 @@ paths:
                   pendingEffects: *count
                   oldestPendingMs: *count
                   stuck: { type: boolean }
+                  unreadable: { type: [string, "null"] }
                   overloaded: { type: boolean }
         default: &error { $ref: "#/components/responses/Error" }
 

@@ -22,6 +22,7 @@ pub enum Purpose {
     Release,
     Deliver { target: Name },
     Trim,
+    Report,
 }
 
 pub struct Context {

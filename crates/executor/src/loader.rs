@@ -174,6 +174,11 @@ impl Loader {
         self.retries.iter().filter_map(BTreeMap::first_key_value).map(|((at, _), _)| *at).min()
     }
 
+    /// Those that are waiting to be tried again.
+    pub fn failing(&self) -> impl Iterator<Item = &Want> {
+        self.retries.iter().flat_map(BTreeMap::values)
+    }
+
     /// As [`Self::next`], of the loads whose wait after an outage is over.
     pub fn next_retry(&mut self, now: Millis, has_room: bool) -> Option<Want> {
         let queues = &mut self.retries[..1 + usize::from(has_room)];

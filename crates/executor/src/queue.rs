@@ -189,6 +189,12 @@ impl Queue {
         Some(Next::Run(event, waited))
     }
 
+    /// The seqs of the program's newest events, in rising order.
+    pub fn last_seqs(&self, program: &Name, limit: usize) -> Vec<Seq> {
+        let Some(Line { waiting, .. }) = self.lines.get(program) else { return Vec::new() };
+        waiting.range(waiting.len().saturating_sub(limit)..).map(|queued| queued.seq).collect()
+    }
+
     pub fn job_of(&self, program: &Name) -> Option<JobId> {
         self.lines.get(program)?.job
     }

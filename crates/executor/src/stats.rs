@@ -26,6 +26,8 @@ pub struct Stats {
     pub conflicts: u64,
     pub turns_taken: u64,
     pub loads: u64,
+    /// Tries to load a space's own records that no copy could read.
+    pub unreadable_loads: u64,
     pub effects_delivered: u64,
 }
 

@@ -32,6 +32,8 @@ pub struct ProgramBacklog {
 /// What programs and targets wait for, in words, such as `the load of "tasks/42"`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {
+    /// For the programs that are not listed, if it is more than their turn.
+    pub others: Option<String>,
     pub programs: Vec<(Name, String)>,
     pub targets: Vec<(Name, String)>,
 }

@@ -75,6 +75,8 @@ pub enum Request {
     Deliver { source: Name, follows: u64, rows: Vec<OutboxRow> },
     /// `Done`. Deletes outbox rows up to each target's mark. Needs no lease.
     Trim { marks: Vec<(Name, u64)> },
+    /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.
+    Unreadable { epoch: Epoch, records: Text, held_up: HeldUp },
 }
 
 impl Request {
@@ -98,6 +100,23 @@ impl Request {
         match self {
             Self::Post { wait, .. } | Self::Event { wait, .. } => *wait,
             _ => 0,
+        }
+    }
+}
+
+/// The pending events that cannot run without some records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeldUp {
+    After(Seq),
+    /// In rising order.
+    These(Vec<Seq>),
+}
+
+impl HeldUp {
+    pub fn contains(&self, event: Seq) -> bool {
+        match self {
+            Self::After(seq) => event > *seq,
+            Self::These(seqs) => seqs.binary_search(&event).is_ok(),
         }
     }
 }
@@ -251,8 +270,10 @@ pub struct SpaceStatus {
     pub pending_events: u64,
     pub pending_effects: u64,
     pub oldest_pending_ms: Millis,
-    /// It has work that no executor takes, or that has not moved for half a minute.
+    /// It has work that no executor takes, that has not moved for half a minute, or that needs what is `unreadable`.
     pub stuck: bool,
+    /// Records of its own that no copy can read, such as "the space's programs".
+    pub unreadable: Option<Text>,
     /// It has lately got more events than it can handle.
     pub overloaded: bool,
 }

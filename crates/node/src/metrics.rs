@@ -86,6 +86,11 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
         ("conflicts", "Waves that the store refused", sum(|it| it.conflicts)),
         ("turns_taken", "Times that direct writers were made to wait", sum(|it| it.turns_taken)),
         ("loads", "Documents, ranges and pages loaded", sum(|it| it.loads)),
+        (
+            "unreadable_loads",
+            "Loads of a space's own records that no copy could read",
+            sum(|it| it.unreadable_loads),
+        ),
         ("effects_delivered", "Outbox rows that their target acknowledged", sum(|it| it.effects_delivered)),
     ];
     let longest_wait = threads.iter().map(|it| it.queue_wait).max().unwrap_or(0);

@@ -51,6 +51,7 @@ struct Space {
     pending_effects: u64,
     oldest_pending_ms: u64,
     stuck: bool,
+    unreadable: Option<String>,
     overloaded: bool,
 }
 
@@ -89,7 +90,12 @@ fn print_space(space: Space) -> Result<()> {
         ("pending events", space.pending_events.to_string()),
         ("pending effects", space.pending_effects.to_string()),
         ("oldest pending", format!("{} ms", space.oldest_pending_ms)),
-        ("stuck", space.stuck.to_string()),
+        (
+            "stuck",
+            space
+                .unreadable
+                .map_or(space.stuck.to_string(), |records| format!("true: no copy can read {records}")),
+        ),
         ("overloaded", space.overloaded.to_string()),
     ];
     output::table(rows.map(|(name, value)| [name.into(), value]))

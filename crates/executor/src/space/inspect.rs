@@ -17,7 +17,18 @@ impl Space {
         let targets = self.outbox.backed_off().map(|(target, failures)| {
             (target.clone(), format!("another try, after {failures} in which it took nothing"))
         });
-        Waits { programs: programs.take(ENTRIES).collect(), targets: targets.take(ENTRIES).collect() }
+        let load = |want| format!("the load of {}", self.describe_load(want));
+        let unfetched = self.loader.failing().filter_map(|want| match want {
+            Want::Events { program, .. } => Some((program.clone(), load(want))),
+            _ => None,
+        });
+        let holds_up_all =
+            |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
+        Waits {
+            others: self.loader.failing().find(holds_up_all).map(load),
+            programs: programs.chain(unfetched).take(ENTRIES).collect(),
+            targets: targets.take(ENTRIES).collect(),
+        }
     }
 
     fn describe_wait(&self, job: &Job) -> Option<String> {
@@ -42,7 +53,13 @@ impl Space {
             Want::Doc(ix) => format!("the document {:?}", self.cache[*ix].id),
             Want::Range { range, .. } => format!("the documents under {:?}", range.prefix),
             Want::Code(_) => "the program's code".to_owned(),
-            _ => "the space's own records".to_owned(),
+            Want::Programs { .. } => "the space's programs".to_owned(),
+            Want::Graph { .. } => "the inputs of the space's derived values".to_owned(),
+            Want::Changes { .. } => "the space's latest changes".to_owned(),
+            Want::Backlog { .. } | Want::OutboxCount => "the space's queued events".to_owned(),
+            Want::Events { program, .. } => format!("the queued events of {program:?}"),
+            Want::OutboxSpans { .. } => "the space's outbox".to_owned(),
+            Want::OutboxRows { target, .. } => format!("the effects for {target:?}"),
         }
     }
 }

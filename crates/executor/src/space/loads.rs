@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Versioned};
+use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{EventError, EventErrorCode, Seq, mark};
@@ -145,6 +145,11 @@ impl Space {
         asked: Asked,
     ) {
         self.on_landed(&want, asked.seq);
+        let is_own_record = !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_));
+        let is_dispensable = matches!(want, Want::Changes { .. });
+        if loaded == Loaded::Unreadable && is_own_record && !is_dispensable {
+            self.report_unreadable(cx, &want);
+        }
         match (&want, loaded) {
             (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(ix, found),
             (&Want::Doc(ix), _) if self.cache[ix].visible().is_some() => self.settle(&want, 0),
@@ -169,6 +174,11 @@ impl Space {
             (Want::OutboxRows { target, .. }, Loaded::Unreadable | Loaded::Unavailable) => {
                 self.loader.finish(&want);
                 self.outbox.on_rows_failed(target.clone(), cx.now);
+            }
+            // The snapshot can hold no such row, so the damage is beside the point.
+            (&Want::Changes { after }, Loaded::Unreadable) if after >= snapshot.0 => {
+                self.loader.finish(&want);
+                self.take_page(cx, want, Loaded::Changes(Page { items: Vec::new(), more: false }), snapshot);
             }
             (Want::Changes { .. }, Loaded::Unreadable) if self.waves.ended_with(snapshot.1) => {
                 tracing::error!(space = %self.name, "no copy can read a change row; recomputing all derived values");

@@ -9,6 +9,7 @@
 //! - `opening` and `feed` keep the cache at one seq, and bring events in;
 //! - `schedule` picks the next step; `job`, `run` and `wait` take a run through its pauses;
 //! - `view` answers its reads, `loads` fetches what is missing, and `neighbours` what may be next;
+//! - `unreadable` reports what no copy can give;
 //! - `graph` and `deploy` keep derived values; `journal` holds finished runs until they commit;
 //! - `wave` and `ledger` commit them; `turn` keeps conflicts from starving anyone;
 //! - `drain` delivers effects, and `query` answers clients' reads of derived values.
@@ -29,6 +30,7 @@ mod query;
 mod run;
 mod schedule;
 mod turn;
+mod unreadable;
 mod view;
 mod wait;
 mod wave;
@@ -104,6 +106,7 @@ pub struct Space {
     queue: Queue,
     loader: Loader,
     no_neighbours_until: Millis,
+    has_logged_unreadable: bool,
 
     jobs: BTreeMap<JobId, Box<Job>>,
     last_job: JobId,
@@ -143,6 +146,7 @@ impl Space {
             queue: Default::default(),
             loader: Default::default(),
             no_neighbours_until: 0,
+            has_logged_unreadable: false,
             jobs: Default::default(),
             last_job: JobId(0),
             ready_writers: Default::default(),
@@ -205,6 +209,7 @@ impl Space {
             (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
             (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
             (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),
+            (Purpose::Report, _) => {}
             (Purpose::Release, _) => {
                 (self.releasing, self.last_active) = (false, cx.now);
                 // The store sees work, so the feed that told of it may have been lost.

@@ -198,6 +198,12 @@ impl Space {
         self.answer(cx, &query, Err(ApiError::new(code, error.message.clone()).into()));
     }
 
+    pub(super) fn fail_early_queries(&mut self, cx: &mut Context, error: &ApiError) {
+        for query in std::mem::take(&mut self.queries.early) {
+            self.answer(cx, &query, Err(error.clone().into()));
+        }
+    }
+
     /// Sends the askers back to the store, which knows the next holder.
     pub(super) fn refuse_queries(&self, cx: &mut Context) {
         let started = self.jobs.values().filter_map(|job| match &job.task {

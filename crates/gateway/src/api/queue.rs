@@ -21,6 +21,7 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
             None => (Waits::default(), "its executor, which does not answer"),
         },
     };
+    let otherwise = waits.others.as_deref().unwrap_or(otherwise);
     let wait_of = |waits: &[(Name, String)], name: &Name| {
         waits.iter().find(|(waiter, _)| waiter == name).map_or(otherwise, |(_, wait)| wait).to_owned()
     };

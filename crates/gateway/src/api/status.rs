@@ -30,6 +30,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "pendingEffects": status.pending_effects,
         "oldestPendingMs": status.oldest_pending_ms,
         "stuck": status.stuck,
+        "unreadable": status.unreadable,
         "overloaded": status.overloaded,
     })))
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use tidewell_executor::Config;
+use tidewell_model::event::EventId;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Loaded;
-use tidewell_model::request::{LoadFault, Request, Response};
-use tidewell_model::{EventErrorCode, Message};
+use tidewell_model::request::{LoadFault, Refusal, Request, Response, Selection};
+use tidewell_model::{ErrorCode, EventErrorCode, Message};
 
-use crate::language::{Op, get, increment, name};
+use crate::language::{Op, get, id, increment, name};
 use crate::user::SPACE;
 use crate::world::{STORE, Setup, World, loads_in};
 
@@ -229,4 +230,92 @@ fn an_unreadable_change_row_costs_a_recomputation_and_stops_nothing() {
         assert_eq!(world.run("p", vec![get("@d/copy")]), 7);
         world.finish();
     }
+}
+
+/// Makes the pages of a kind unreadable on every copy.
+fn spoil_pages(world: &mut World, is_spoiled: fn(&Loaded) -> bool) {
+    world.filter = Box::new(move |message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply
+                .loaded
+                .iter_mut()
+                .filter(|page| is_spoiled(page))
+                .for_each(|page| *page = Loaded::Unreadable);
+        }
+        Some(0)
+    });
+}
+
+fn wait_for(world: &mut World, id: EventId) -> Result<Response, Refusal> {
+    world.ask(SPACE, Request::Event { id, only_for: None, wait: 60_000 })
+}
+
+#[test]
+fn unreadable_programs_edges_or_events_show_at_once_and_lose_nothing() {
+    type Case = (fn(&Loaded) -> bool, &'static str);
+    let cases: [Case; 3] = [
+        (|page| matches!(page, Loaded::Programs(_)), "the space's programs"),
+        (|page| matches!(page, Loaded::Graph(_)), "the inputs of the space's derived values"),
+        (|page| matches!(page, Loaded::Events(_)), "the space's queued events"),
+    ];
+    for (is_spoiled, records) in cases {
+        let mut world = World::default();
+        world.deploy("p", vec![("copy", vec![get("input")])]);
+        world.settle();
+        spoil_pages(&mut world, is_spoiled);
+        world.evict();
+        world.put("input", 7);
+        world.run_for(5_000);
+        let (event, asked_at) = (world.post("p", vec![get("@p/copy")]), world.now);
+        let Err(Refusal::Error(error)) = wait_for(&mut world, event.clone()) else { panic!("{records}") };
+        assert!(error.message.starts_with(&format!("no copy can read {records}; the event {event}")));
+        match world.try_read(SPACE, Selection::Ids(vec![id("@p/copy")])) {
+            Err(Refusal::Error(error)) => assert_eq!(error.code, ErrorCode::LoadFailed),
+            read => assert!(read.is_ok() && records.ends_with("events")),
+        }
+        assert!(world.now < asked_at + 2_000);
+        let status = world.status(SPACE);
+        assert_eq!((status.stuck, status.unreadable.as_deref()), (true, Some(records)));
+        assert!(world.holder_stats().unreadable_loads > 0);
+        world.run_until("the wait is told", |world| {
+            world.waits().others == Some(format!("the load of {records}"))
+        });
+
+        spoil_pages(&mut world, |_| false);
+        assert_eq!(world.result(&event), 7);
+        world.run_until("the report lapses", |world| !world.status(SPACE).stuck);
+        world.finish();
+    }
+}
+
+#[test]
+fn unreadable_events_of_one_program_turn_away_only_its_waiters() {
+    let mut world = World::default();
+    world.deploy_plain(&["long", "other"]);
+    world.fault("slow/", LoadFault::Flaky(10_000));
+    world.post("long", vec![get("slow/doc")]);
+    let last = (0..5_000).map(|_| world.post("long", increment("count"))).last().unwrap();
+    spoil_pages(&mut world, |page| matches!(page, Loaded::Events(_)));
+    assert!(
+        matches!(wait_for(&mut world, last), Err(Refusal::Error(error)) if error.message.contains("\"long\""))
+    );
+    world.fault("late/", LoadFault::Flaky(3_000));
+    let other = world.post("other", vec![get("late/doc")]);
+    assert!(matches!(wait_for(&mut world, other), Ok(Response::Event(status)) if status.finished.is_some()));
+    spoil_pages(&mut world, |_| false);
+    world.settle();
+    assert_eq!(world.value("count"), 5_000);
+    world.finish();
+}
+
+#[test]
+fn a_space_opens_although_every_look_at_its_change_rows_fails() {
+    let mut world = World::default();
+    world.deploy("p", vec![("copy", vec![get("input")])]);
+    world.settle();
+    spoil_pages(&mut world, |page| matches!(page, Loaded::Changes(_)));
+    world.evict();
+    world.put("input", 7);
+    assert_eq!(world.run("p", vec![get("@p/copy")]), 7);
+    world.finish();
 }

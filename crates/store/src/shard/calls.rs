@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
+use tidewell_model::request::{HeldUp, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{Epoch, ErrorCode, Millis, Name, Seq, Text, mark};
 
@@ -114,6 +114,9 @@ impl Shard {
                 self.run(call, |edit| edit.deliver(&source, follows, rows).map(Response::Delivered))
             }
             Request::Trim { marks } => self.run(call, |edit| edit.trim(&marks).map(|()| Response::Done)),
+            Request::Unreadable { epoch, records, held_up } => {
+                self.on_unreadable(call, epoch, records, &held_up)
+            }
         }
     }
 
@@ -185,7 +188,11 @@ impl Shard {
     fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
         let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
         let (stuck, overloaded) = (self.leases.is_stuck(call.space), self.strain.is_strained(call.space));
+        let unreadable = self.unreadable.records_of(call.space);
         self.run(call, |edit| {
+            // The oldest event may be just what cannot be read.
+            let oldest_pending_ms =
+                edit.oldest_pending_ms().or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
             Ok(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
                 executor: edit.header.lease.map(|lessee| lessee.node),
@@ -194,11 +201,28 @@ impl Shard {
                 replicas,
                 pending_events: edit.header.pending_events,
                 pending_effects: edit.header.pending_effects(),
-                oldest_pending_ms: edit.oldest_pending_ms()?,
-                stuck,
+                oldest_pending_ms,
+                stuck: stuck || unreadable.is_some(),
+                unreadable,
                 overloaded,
             }))
         })
+    }
+
+    fn on_unreadable(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        epoch: Epoch,
+        records: Text,
+        held_up: &HeldUp,
+    ) -> Answer {
+        if !self.header(call.context, call.space)?.is_leased_at(epoch) {
+            return Ok(Some(Response::Superseded));
+        }
+        let cause = format!("no copy can read {records}");
+        self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);
+        self.unreadable.report(call.space, records, call.context.now.mono);
+        Ok(Some(Response::Done))
     }
 
     fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {

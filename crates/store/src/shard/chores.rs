@@ -24,6 +24,7 @@ impl Shard {
         let now = context.now.mono;
         self.meter.tick(now);
         self.strain.tick(now);
+        self.unreadable.tick(now);
         self.waiters.time_out(now, &mut context.out.held);
         self.channels.close_lapsed(now);
         for space in self.turns.lapse(now) {

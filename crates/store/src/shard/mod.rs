@@ -14,6 +14,7 @@ mod outbound;
 mod residents;
 mod strain;
 mod turns;
+mod unreadable;
 mod waiters;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,7 @@ use self::outbound::Outbound;
 use self::residents::Residents;
 use self::strain::Strain;
 use self::turns::Turns;
+use self::unreadable::Unreadable;
 use self::waiters::Waiters;
 use crate::context::Asker;
 use crate::format::{Header, Reader, decode, space_of_header_key};
@@ -50,6 +52,7 @@ pub struct Shard {
     leases: Leases,
     strain: Strain,
     turns: Turns,
+    unreadable: Unreadable,
     waiters: Waiters,
     channels: Channels,
     /// By the wall clock.
@@ -98,6 +101,7 @@ impl Shard {
             leases: Leases::default(),
             strain: Strain::default(),
             turns: Turns::default(),
+            unreadable: Unreadable::default(),
             waiters: Waiters::default(),
             channels: Channels::new(&(config.node, range.first, now.mono, now.wall)),
             timers: Agenda::default(),
@@ -178,8 +182,9 @@ impl Shard {
     }
 
     pub fn stats(&self) -> Stats {
+        let only_unreadable = self.unreadable.spaces().filter(|space| !self.leases.is_stuck(space));
         Stats {
-            stuck_spaces: self.leases.stuck() as u64,
+            stuck_spaces: (self.leases.stuck() + only_unreadable.count()) as u64,
             strained_spaces: self.strain.count() as u64,
             load: self.meter.rate(),
             split_at: self.meter.median_split(),

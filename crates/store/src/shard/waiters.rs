@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::request::Response;
-use tidewell_model::{HashMap, Millis, Name};
+use tidewell_model::request::{HeldUp, Response};
+use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name};
 
 use crate::Action;
 use crate::context::Asker;
@@ -54,6 +54,17 @@ impl Waiters {
         {
             let waiter = self.remove(ticket);
             out.push(waiter.asker.reply(Ok(Response::Event(waiter.pending))));
+        }
+    }
+
+    /// Tells those who wait for the events that no outcome is to be expected for now.
+    pub fn turn_away(&mut self, space: &Name, events: &HeldUp, cause: &str, out: &mut Vec<Action>) {
+        let is_held_up = |waiter: &Waiter| waiter.space == *space && events.contains(waiter.pending.seq);
+        let held_up = self.by_deadline.iter().filter(|(_, waiter)| is_held_up(waiter));
+        for ticket in held_up.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+            let Waiter { asker, pending, .. } = *self.remove(ticket);
+            let message = format!("{cause}; the event {} is accepted, and stays queued", pending.id);
+            out.push(asker.reply(Err(ApiError::new(ErrorCode::Unavailable, message).into())));
         }
     }
 

@@ -169,3 +169,16 @@ fn a_malformed_header_stops_only_its_space() {
     assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::LoadFailed);
     assert!(matches!(world.ok("b", read(&["x"])), Response::Docs(_)));
 }
+
+#[test]
+fn a_page_of_programs_is_unreadable_only_if_no_copy_can_read_it() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("fragile", code("q", &[], &["x"])));
+    world.put("a", "x", "1");
+    let healthy = world.disk.clone();
+    world.disk.unreadable = Some("fragile");
+    set_followers(world, &healthy, [Some("fragile"), None]);
+    assert_eq!(expect!(Loaded::Programs, world.load_one("a", Load::Programs { after: None })).items.len(), 1);
+    set_followers(world, &healthy, [Some("fragile"); 2]);
+    assert_eq!(world.load_one("a", Load::Programs { after: None }), Loaded::Unreadable);
+}
