@@ -32,6 +32,8 @@ pub struct Context {
     pub codes: Codes,
     pub stats: Stats,
     pub waits: WaitMeter,
+    /// The allowance for events that multiply has been used up to this time.
+    pub growth_paid_until: Millis,
 }
 
 impl Context {
@@ -42,6 +44,7 @@ impl Context {
             codes: Codes::new(config.memory_budget / 4),
             stats: Stats::default(),
             waits: WaitMeter::default(),
+            growth_paid_until: 0,
             config,
         }
     }

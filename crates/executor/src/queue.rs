@@ -87,6 +87,11 @@ impl Queue {
         self.lines.is_empty() && self.tail.is_none()
     }
 
+    /// The events that have not begun to run.
+    pub fn len(&self) -> usize {
+        self.queued
+    }
+
     pub fn has_turns(&self) -> bool {
         !self.turns.is_empty()
     }

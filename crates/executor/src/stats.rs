@@ -25,6 +25,8 @@ pub struct Stats {
     /// Waves that the store refused.
     pub conflicts: u64,
     pub turns_taken: u64,
+    /// Times that a space was made to wait because its events multiply.
+    pub growth_rests: u64,
     pub loads: u64,
     /// Tries to load a space's own records that no copy could read.
     pub unreadable_loads: u64,

@@ -85,6 +85,7 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
         ("waves_committed", "Waves committed", sum(|it| it.waves_committed)),
         ("conflicts", "Waves that the store refused", sum(|it| it.conflicts)),
         ("turns_taken", "Times that direct writers were made to wait", sum(|it| it.turns_taken)),
+        ("growth_rests", "Times that a space waited because its events multiply", sum(|it| it.growth_rests)),
         ("loads", "Documents, ranges and pages loaded", sum(|it| it.loads)),
         (
             "unreadable_loads",

@@ -97,6 +97,7 @@ impl Space {
             self.show(ix, Some(write.1.clone()), Cause::Run { hops: event.hops });
             writes.push((ix, write.1));
         }
+        self.charge_for_growth(cx, &event, &handled.effects, writes.len());
         self.queue.on_finished(&event.program, job.has_waited.then_some(cx.now));
         self.journal.open_bytes += size;
         self.journal.effects += handled.effects.len() as u64;

@@ -12,13 +12,14 @@
 //! - `unreadable` reports what no copy can give;
 //! - `graph` and `deploy` keep derived values; `journal` holds finished runs until they commit;
 //! - `wave` and `ledger` commit them; `turn` keeps conflicts from starving anyone;
-//! - `drain` delivers effects, and `query` answers clients' reads of derived values.
+//! - `drain` delivers effects, `growth` slows those that multiply, and `query` answers clients' reads of derived values.
 
 mod deploy;
 mod drain;
 mod feed;
 mod footprint;
 mod graph;
+mod growth;
 mod inspect;
 mod job;
 mod journal;
@@ -125,6 +126,7 @@ pub struct Space {
     queries: query::Queries,
     outbox: Outbox,
     quota: drain::Quota,
+    growth: growth::Growth,
 }
 
 impl Space {
@@ -161,6 +163,7 @@ impl Space {
             queries: Default::default(),
             outbox: Default::default(),
             quota: Default::default(),
+            growth: Default::default(),
         };
         space.start_opening(start);
         space
@@ -226,6 +229,7 @@ impl Space {
             self.waves.next_timer(),
             self.contention.next_timer(),
             self.graph.retry_at,
+            self.growth.rests_until,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -236,6 +240,7 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
+        self.growth.rests_until.take_if(|until| *until <= cx.now);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }

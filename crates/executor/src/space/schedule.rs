@@ -131,8 +131,8 @@ impl Space {
     }
 
     fn can_run_handler(&self, cx: &Context) -> bool {
-        let has_work =
-            !self.ready_writers.is_empty() || (self.queue.has_turns() && self.may_take_on_more(cx));
+        let may_start = self.growth.rests_until.is_none() && self.may_take_on_more(cx);
+        let has_work = !self.ready_writers.is_empty() || (self.queue.has_turns() && may_start);
         has_work && self.has_room_for_a_run()
     }
 

@@ -295,6 +295,7 @@ fn unreadable_events_of_one_program_turn_away_only_its_waiters() {
     world.fault("slow/", LoadFault::Flaky(10_000));
     world.post("long", vec![get("slow/doc")]);
     let last = (0..5_000).map(|_| world.post("long", increment("count"))).last().unwrap();
+    world.run_for(100);
     spoil_pages(&mut world, |page| matches!(page, Loaded::Events(_)));
     assert!(
         matches!(wait_for(&mut world, last), Err(Refusal::Error(error)) if error.message.contains("\"long\""))

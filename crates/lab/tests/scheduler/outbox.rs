@@ -81,3 +81,37 @@ fn a_run_that_would_overfill_the_outbox_fails_and_one_that_fits_again_does_not()
     }
     world.finish();
 }
+
+/// Steps that cause `depth` levels of events, each of which sends `width` more.
+fn tree(world: &World, space: &str, width: usize, depth: usize) -> Vec<Op> {
+    (0..depth).fold(increment("leaves"), |below, _| vec![world.send_op(&format!("{space}:p"), below); width])
+}
+
+#[test]
+fn events_that_multiply_share_an_allowance_and_all_run_in_the_end() {
+    let mut world = World::default();
+    let spaces = ["a", "b", "c", "d"];
+    for space in spaces {
+        world.deploy_plain(&[&format!("{space}:p")]);
+        world.post(&format!("{space}:p"), tree(&world, space, 2, 13));
+    }
+    world.run_for(2_000);
+    let before = world.total(|stats| stats.runs);
+    world.run_for(2_000);
+    let runs = world.total(|stats| stats.runs) - before;
+    assert!((1_900..4_200).contains(&runs), "{runs} runs in two seconds on two threads");
+    world.settle();
+    assert_eq!(spaces.map(|space| world.value(&format!("{space}:leaves"))), [1 << 13; 4]);
+    world.finish();
+}
+
+#[test]
+fn long_chains_and_wide_scatters_are_not_slowed() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.post("p", tree(&world, SPACE, 20, 3));
+    world.post("p", vec![world.send_op("p", tree(&world, SPACE, 1, 10)); 2_000]);
+    world.settle();
+    assert_eq!((world.value("leaves"), world.total(|stats| stats.growth_rests)), (10_000, 0));
+    world.finish();
+}
