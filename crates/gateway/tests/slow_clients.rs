@@ -18,6 +18,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HEALTH: &str = "GET /healthz HTTP/1.1\r\n\r\n";
+const HANDSHAKE: &str = "GET /v1/connect HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\
+    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: a2V5\r\n\r\n";
+// The first byte of a WebSocket's frame.
+const LAST: u8 = 0x80;
+const CONTINUATION: u8 = 0;
+const TEXT: u8 = 1;
+const PONG: u8 = 10;
 
 /// A cluster that never answers, and a compiler that works only when it is told to.
 #[derive(Default)]
@@ -92,6 +99,19 @@ impl Rig {
         self.open(&format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n{body}")).await
     }
 
+    /// A WebSocket whose token has been accepted.
+    async fn socket(&self) -> DuplexStream {
+        let mut client = self.open(HANDSHAKE).await;
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(client.read_u8().await.unwrap());
+        }
+        let token = format!(r#"{{"id":0,"token":"{}"}}"#, self.token);
+        send_frame(&mut client, LAST | TEXT, token.as_bytes()).await;
+        assert_eq!(short_frame(&mut client).await, br#"{"id":0,"status":200,"body":{}}"#);
+        client
+    }
+
     async fn deploy(&self, space: &str) -> DuplexStream {
         let body = r#"{"source":"1"}"#;
         let client = self.request(&format!("PUT /v1/spaces/{space}/programs/p"), body.len(), body).await;
@@ -104,6 +124,21 @@ async fn status(client: &mut (impl AsyncRead + Unpin)) -> u16 {
     let mut start = [0; 12];
     client.read_exact(&mut start).await.unwrap();
     str::from_utf8(&start[9..]).unwrap().parse().unwrap()
+}
+
+/// Masked with zeros, which change nothing. The payload is under 64 KiB.
+async fn send_frame(client: &mut DuplexStream, kind: u8, payload: &[u8]) {
+    let length = match u16::try_from(payload.len()).unwrap() {
+        short @ ..126 => vec![0x80 | short as u8],
+        long => [&[0x80 | 126][..], &long.to_be_bytes()].concat(),
+    };
+    client.write_all(&[&[kind], &length[..], &[0; 4], payload].concat()).await.unwrap();
+}
+
+async fn short_frame(client: &mut DuplexStream) -> Vec<u8> {
+    let mut payload = vec![0; usize::from(client.read_u16().await.unwrap() as u8)];
+    client.read_exact(&mut payload).await.unwrap();
+    payload
 }
 
 /// Sends a byte each second, until the gateway hangs up. Returns how many seconds that took.
@@ -169,6 +204,29 @@ async fn a_flood_of_reads_waits_in_the_gateway_and_holds_up_no_other_space() {
     assert_eq!(status(&mut clients[99]).await, 429);
     let calls = rig.node.calls.lock();
     assert_eq!((calls.len(), calls[64].as_str()), (65, "quiet"));
+}
+
+/// Browsers send large messages in pieces.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_message_whose_pieces_are_too_large_together_closes_with_1009() {
+    let mut client = Rig::new().socket().await;
+    let piece = [b' '; 60_000];
+    send_frame(&mut client, TEXT, &piece).await;
+    for _ in 0..(9 << 20) / piece.len() {
+        send_frame(&mut client, CONTINUATION, &piece).await;
+    }
+    assert_eq!(short_frame(&mut client).await[..2], 1009_u16.to_be_bytes());
+}
+
+/// A client that only watches sends no message for days, but many libraries ping.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn pings_and_pongs_do_not_use_up_the_memory_for_bodies() {
+    let mut client = Rig::new().socket().await;
+    for _ in 0..(33 << 20) / 125 {
+        send_frame(&mut client, LAST | PONG, &[0; 125]).await;
+    }
+    send_frame(&mut client, LAST | TEXT, br#"{"id":1,"method":"GET","path":"/healthz"}"#).await;
+    assert_eq!(short_frame(&mut client).await, br#"{"id":1,"status":200,"body":{"status":"ok"}}"#);
 }
 
 #[tokio::test]

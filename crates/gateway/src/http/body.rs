@@ -110,6 +110,14 @@ impl Tab {
         }
         Ok(())
     }
+
+    /// Takes off bytes that turned out to be no part of the body.
+    pub fn refund(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_sub(bytes);
+        for permits in self.charge.iter_mut().flatten() {
+            drop(permits.split(bytes.min(permits.num_permits())));
+        }
+    }
 }
 
 pub enum Source {

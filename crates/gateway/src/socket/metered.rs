@@ -9,6 +9,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::http::{BodyMemory, Tab};
 
+const CONTROL_HEADER_BYTES: usize = 6;
+
 pub struct Metered<'a, S> {
     stream: S,
     memory: &'a BodyMemory,
@@ -27,6 +29,11 @@ impl<'a, S> Metered<'a, S> {
 
     pub fn end_message(&mut self) {
         self.tab = Tab::default();
+    }
+
+    /// A ping or a pong may come amid a message's pieces, so it ends only its own charge.
+    pub fn end_control_frame(&mut self, payload_bytes: usize) {
+        self.tab.refund(CONTROL_HEADER_BYTES + payload_bytes);
     }
 }
 

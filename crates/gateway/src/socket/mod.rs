@@ -40,12 +40,32 @@ const REASON_BYTES: usize = 123;
 
 enum End {
     Gone,
+    TooLarge,
     Refused(ApiError),
 }
 
+impl End {
+    fn farewell(self) -> Option<Message> {
+        match self {
+            Self::Gone => None,
+            Self::TooLarge => {
+                Some(Message::close(Some(CloseCode::MESSAGE_TOO_BIG), "the message is too large"))
+            }
+            Self::Refused(error) => {
+                let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
+                let reason = &error.message[..error.message.floor_char_boundary(REASON_BYTES)];
+                Some(Message::close(CloseCode::try_from(code).ok(), reason))
+            }
+        }
+    }
+}
+
 impl From<tokio_websockets::Error> for End {
-    fn from(_: tokio_websockets::Error) -> Self {
-        Self::Gone
+    fn from(error: tokio_websockets::Error) -> Self {
+        match error {
+            tokio_websockets::Error::PayloadTooLong { .. } => Self::TooLarge,
+            _ => Self::Gone,
+        }
     }
 }
 
@@ -58,6 +78,8 @@ impl From<ApiError> for End {
 struct Connection<'a, S> {
     socket: WebSocketStream<Metered<'a, S>>,
     session: Session<'a>,
+    /// Kept until the next read, which would else take its memory, however large, as its buffer for good.
+    last_read: Option<Bytes>,
     opened_at: Instant,
     sent_at: Instant,
 }
@@ -68,7 +90,8 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
         .limits(Limits::default().max_payload_len(Some(TOKEN_MESSAGE_BYTES)))
         .serve(Metered::new(stream, &gateway.memory));
     let now = Instant::now();
-    let mut connection = Connection { socket, session: Session::new(gateway), opened_at: now, sent_at: now };
+    let session = Session::new(gateway);
+    let mut connection = Connection { socket, session, last_read: None, opened_at: now, sent_at: now };
     let mut alarm = pin!(sleep(TOKEN_TIMEOUT));
     let end = poll_fn(|context| match connection.advance(context, alarm.as_mut()) {
         Ok(()) => Poll::Pending,
@@ -78,18 +101,13 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
     let Connection { mut socket, session, .. } = connection;
     drop(session);
     let close = async {
-        if let End::Refused(error) = end {
-            socket.feed(farewell(&error)).await?;
+        if let Some(farewell) = end.farewell() {
+            // It fails if the library has said why itself, as it does for a single frame that is too large.
+            let _ = socket.feed(farewell).await;
         }
         socket.close().await
     };
     let _ = timeout(CLOSE_TIMEOUT, close).await;
-}
-
-fn farewell(error: &ApiError) -> Message {
-    let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
-    let reason = &error.message[..error.message.floor_char_boundary(REASON_BYTES)];
-    Message::close(CloseCode::try_from(code).ok(), reason)
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
@@ -116,13 +134,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             if self.session.is_backed_up() || self.socket.poll_ready_unpin(context)?.is_pending() {
                 return Ok(has_new_token);
             }
-            let Poll::Ready(message) = self.socket.poll_next_unpin(context) else { return Ok(has_new_token) };
+            let next = self.socket.poll_next_unpin(context);
+            self.last_read.take();
+            let Poll::Ready(message) = next else { return Ok(has_new_token) };
             let message = message.ok_or(End::Gone)??;
             if !message.is_text() && !message.is_binary() {
+                self.socket.get_mut().end_control_frame(message.as_payload().len());
                 continue;
             }
             self.socket.get_mut().end_message();
-            if let Some(claims) = self.session.on_message(message.into_payload().into())? {
+            let text = self.last_read.insert(message.into_payload().into());
+            if let Some(claims) = self.session.on_message(text)? {
                 self.socket.get_mut().charge_to(claims.space());
                 self.socket.limits_mut().set_max_payload_len(Some(MESSAGE_BYTES));
                 has_new_token = true;

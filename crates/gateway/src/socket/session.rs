@@ -98,8 +98,8 @@ impl<'a> Session<'a> {
     }
 
     /// Gives the claims if the message was a token. An error ends the connection.
-    pub fn on_message(&mut self, text: Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
-        let (id, wish) = wire::parse(&text, self.token.as_ref().map(|(header, _)| header))?;
+    pub fn on_message(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
+        let (id, wish) = wire::parse(text, self.token.as_ref().map(|(header, _)| header))?;
         let is_running = self.requests.by_id.contains_key(&id) || self.watches.by_id.contains_key(&id);
         let started = match (wish, &self.token) {
             (Ok(Wish::Cancel), Some(_)) => {
