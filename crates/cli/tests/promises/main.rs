@@ -14,7 +14,7 @@ use tidewell_lab::local::{LocalCluster, Options};
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
 fn start_cluster() -> Result<LocalCluster> {
-    let flags = vec!["--allow-faults".into()];
+    let flags = ["--allow-faults", "--allow-host", "127.0.0.1"].map(String::from).into();
     LocalCluster::start(Options { binary: Some(BINARY.into()), flags, ..Options::default() })
 }
 

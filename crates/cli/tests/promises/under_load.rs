@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Recorder, Round, Trial, until};
+use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Mock, Recorder, Round, until};
 use tidewell_lab::check::check;
 use tidewell_lab::client::{Client, SpaceStatus};
 
@@ -46,13 +46,15 @@ impl Scene<'_> {
 pub fn keeps_every_promise(faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
     crate::with_cluster(async |cluster| {
         let client = Client::new(&cluster.urls(), &cluster.token)?;
-        let trial = Trial::start(client, LOAD, Recorder::in_memory()).await?;
+        let mut mock = Mock::bind().await?;
+        let trial = mock.start_trial(client, LOAD, Recorder::in_memory()).await?;
         let clients = trial.clients.clone();
         let mut scene = Scene { injector: Injector::new(cluster, &clients), clients: &clients };
         scene.make_headway().await?;
         faults(&mut scene).await?;
         let verdict = check(&trial.finish().await?).into_result()?;
-        for what in ["runs", "reads by runs", "effects", "replies", "commits", "reads by clients"] {
+        for what in ["runs", "reads by runs", "effects", "replies", "requests", "commits", "reads by clients"]
+        {
             ensure!(verdict.checked.contains_key(what), "the run had no {what}: {verdict}");
         }
         scene.injector.check_health()

@@ -13,7 +13,7 @@ use super::recorder::Recorder;
 use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
 };
-use crate::check::script::{self, COMMIT_RECEIPTS, Script, Tag};
+use crate::check::script::{self, COMMIT_RECEIPTS, Script, Tag, Upgrade};
 use crate::client::{Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
@@ -35,13 +35,15 @@ pub struct Clients {
     pub client: Client,
     pub recorder: Recorder,
     pub spaces: Vec<Text>,
+    /// Where programs may send HTTP requests.
+    pub outside: Option<Text>,
     last_tag: AtomicU32,
     answers: AtomicU64,
 }
 
 impl Clients {
-    pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder) -> Self {
-        Self { client, recorder, spaces, last_tag: 0.into(), answers: 0.into() }
+    pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder, outside: Option<Text>) -> Self {
+        Self { client, recorder, spaces, outside, last_tag: 0.into(), answers: 0.into() }
     }
 
     pub fn new_tag(&self) -> Tag {
@@ -117,10 +119,7 @@ impl Clients {
             .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
         let sent = self.recorder.now();
         let response = self.exchange(&request, effort).await;
-        let answer = self.understand((space, sent, &request), response, |response| match response.status {
-            412 => Some(CommitAnswer::Mismatch),
-            _ => seq_in(response).map(CommitAnswer::Committed),
-        });
+        let answer = self.understand((space, sent, &request), response, |it| commit_answer(it, 412));
         let answer = answer.unwrap_or(CommitAnswer::Unknown);
         self.recorder.record(space, sent, Entry::Commit { commit, answer });
         answer
@@ -151,11 +150,25 @@ impl Clients {
         let request = Request::in_space(Method::PUT, space, format_args!("programs/{program}"))
             .json(&script::deployment(program, release));
         let sent = self.recorder.now();
-        let response = self.client.send(self.client.next_node(), &request).await.ok();
-        let response = response.filter(|response| !response.is_retryable());
+        let response = self.send_once(&request).await;
         let seq = self.understand((space, sent, &request), response, seq_in);
         self.recorder.record(space, sent, Entry::Deploy { program: program.into(), release, seq });
         seq.is_some()
+    }
+
+    pub async fn upgrade(&self, space: &str, upgrade: Upgrade) {
+        let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body());
+        let sent = self.recorder.now();
+        let response = self.send_once(&request).await;
+        let answer = self.understand((space, sent, &request), response, |it| commit_answer(it, 404));
+        let answer = answer.unwrap_or(CommitAnswer::Unknown);
+        self.recorder.record(space, sent, Entry::Upgrade { upgrade, answer });
+    }
+
+    /// With all of the client's patience, since what has no answer is hard to check.
+    async fn send_once(&self, request: &Request) -> Option<Response> {
+        let response = self.client.send(self.client.next_node(), request).await.ok();
+        response.filter(|response| !response.is_retryable())
     }
 
     /// Records the space's failures, then dismisses the undeliverable ones and retries the rest.
@@ -206,6 +219,14 @@ fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {
 
 fn seq_in(response: &Response) -> Option<Seq> {
     response.json::<Value>().ok().filter(|_| response.status == 200)?["seq"].as_u64()
+}
+
+fn commit_answer(response: &Response, mismatch: u16) -> Option<CommitAnswer> {
+    if response.status == mismatch {
+        Some(CommitAnswer::Mismatch)
+    } else {
+        seq_in(response).map(CommitAnswer::Committed)
+    }
 }
 
 fn accepted(response: &Response) -> Option<Accepted> {

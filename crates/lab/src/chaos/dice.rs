@@ -8,7 +8,8 @@ use tidewell_model::Text;
 use super::clients::Clients;
 use crate::check::history::{Selection, Watched};
 use crate::check::script::{
-    End, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, cold_cell, program_name,
+    Call, EDITIONS, End, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, Upgrade, cold_cell,
+    program_name,
 };
 
 pub const ROOMS: [&str; 3] = ["a", "b", "c"];
@@ -18,6 +19,8 @@ const WATCHED_CELLS: u32 = 2;
 const DERIVED: [&str; 4] = ["all", "parity", "chase", "either"];
 /// How many events a post can lead to, one after another.
 const HOPS: u32 = 2;
+/// Each doubles the wait before the next attempt.
+const MOST_MISHAPS: u32 = 2;
 
 pub struct Dice<'a> {
     pub rng: ChaCha8Rng,
@@ -103,7 +106,11 @@ impl<'a> Dice<'a> {
     }
 
     pub fn script(&mut self, space: &str, room: &str, hop: u32) -> Script {
-        let steps = (0..self.rng.random_range(1..7)).map(|_| self.step(space, room, hop)).collect();
+        let mut steps: Vec<_> =
+            (0..self.rng.random_range(1..7)).map(|_| self.step(space, room, hop)).collect();
+        while let Some(url) = self.clients.outside.clone().filter(|_| self.percent(8)) {
+            steps.insert(self.rng.random_range(0..=steps.len()), Step::Request(self.call(url)));
+        }
         let end = match self.rng.random_range(0..100) {
             0..3 => End::Reject,
             3..6 => End::ThrowOnce,
@@ -121,6 +128,16 @@ impl<'a> Dice<'a> {
             77..82 => Step::Delete(self.cell(room)),
             _ => Step::Send(Box::new(self.send(space, hop))),
         }
+    }
+
+    fn call(&mut self, url: Text) -> Call {
+        let mishaps = if self.percent(30) { self.rng.random_range(1..=MOST_MISHAPS) } else { 0 };
+        Call { tag: self.clients.new_tag(), url, mishaps, wants_reply: self.percent(70) }
+    }
+
+    pub fn upgrade(&mut self, room: &str) -> Upgrade {
+        let from = self.rng.random_range(0..EDITIONS);
+        Upgrade { room: room.into(), from, to: (from + self.rng.random_range(1..EDITIONS)) % EDITIONS }
     }
 
     /// Only a posted script delays, so that one more delay at the end outlasts all others.

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use super::{Injector, Kind, Load, Recorder, Round, Trial, end_load_faults};
+use super::{Injector, Kind, Load, Mock, Recorder, Round, Trial, end_load_faults};
 use crate::check::check;
 use crate::check::history::{Entry, Record};
 use crate::client::Client;
@@ -90,16 +90,19 @@ async fn judge(args: &Args) -> Result<()> {
 }
 
 async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Vec<Record>> {
+    let mut mock = Mock::bind().await?;
+    let flags = ["--allow-faults", "--memory", &args.memory, "--allow-host", &mock.address.to_string()]
+        .map(String::from);
     let mut cluster = LocalCluster::start(local::Options {
         binary: args.binary.clone(),
         dir: Some(dir),
         stores: args.stores.into(),
         executors: args.executors.into(),
-        flags: vec!["--allow-faults".into(), "--memory".into(), args.memory.clone()],
+        flags: flags.into(),
         cores: None,
     })?;
     let kinds = if args.faults.is_empty() { Kind::value_variants() } else { &args.faults };
-    let trial = Trial::start(Client::new(&cluster.urls(), &cluster.token)?, args.load, recorder).await?;
+    let trial = mock.start_trial(Client::new(&cluster.urls(), &cluster.token)?, args.load, recorder).await?;
     let clients = trial.clients.clone();
     let mut injector = Injector::new(&mut cluster, &clients);
     if kinds.contains(&Kind::Partition) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use tidewell_model::Text;
 
 use super::clients::Clients;
 use super::readout::read_out;
@@ -32,9 +33,20 @@ pub struct Trial {
 }
 
 impl Trial {
+    /// Its programs make no HTTP requests.
     pub async fn start(client: Client, load: Load, recorder: Recorder) -> Result<Self> {
+        Self::start_with_outside(client, load, recorder, None).await
+    }
+
+    /// `outside` is the URL at which the caller serves an [`Outside`](super::Outside).
+    pub async fn start_with_outside(
+        client: Client,
+        load: Load,
+        recorder: Recorder,
+        outside: Option<Text>,
+    ) -> Result<Self> {
         let spaces = (0..load.spaces).map(|index| format!("chaos-{}-{index}", load.seed).into()).collect();
-        let clients = Arc::new(Clients::new(client, spaces, recorder));
+        let clients = Arc::new(Clients::new(client, spaces, recorder, outside));
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
         Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })
     }

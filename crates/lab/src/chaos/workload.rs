@@ -1,4 +1,4 @@
-//! Clients that post, commit, read and deploy in the same few cells.
+//! Clients that post, commit, read, deploy and upgrade in the same few cells.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -114,7 +114,8 @@ async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {
     match dice.rng.random_range(0..1_000) {
         0..500 => post(clients, &mut dice, space, room, effort).await,
         500..700 => commit(clients, &mut dice, space, room, effort).await,
-        700..995 => drop(clients.read(space, dice.selection(room), effort).await),
+        700..985 => drop(clients.read(space, dice.selection(room), effort).await),
+        985..995 => clients.upgrade(space, dice.upgrade(room)).await,
         _ => drop(clients.deploy(space, &dice.program(room)).await),
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewell_model::{Seq, Text};
 
-use super::script::{Cell, Range, Receipt, Script, Tag};
+use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 
 /// On the recorder's own monotonic clock. No node's clock orders anything.
 pub type Micros = u64;
@@ -55,6 +55,13 @@ pub enum Entry {
         release: u32,
         seq: Option<Seq>,
     },
+    /// `Mismatch` says that no program had the old code.
+    Upgrade {
+        upgrade: Upgrade,
+        answer: CommitAnswer,
+    },
+    /// An attempt at a call has reached the outside server.
+    Attempt(Attempt),
     /// An entry in the list of failures.
     Failure(Failure),
     /// An answer that none of the above can hold.
@@ -137,6 +144,15 @@ pub struct Watched {
 /// A document's id, version and value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeenDoc(pub Text, pub Seq, pub Cell);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub tag: Tag,
+    pub stamp: u32,
+    pub key: Text,
+    /// The digest of its status and body, unless it was made to fail. No two answers are alike.
+    pub answer: Option<u32>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failure {

@@ -10,6 +10,7 @@ pub mod history;
 mod index;
 mod releases;
 mod replay;
+mod requests;
 pub mod script;
 mod state;
 #[cfg(test)]
@@ -55,8 +56,9 @@ pub fn check(history: &[Record]) -> Verdict {
         return verdict;
     }
     let failures = events::check(history, &index, &mut verdict);
-    let spaces = index.spaces.keys();
-    let sent: Vec<_> = spaces.flat_map(|space| replay::replay(&index, space, &mut verdict)).collect();
-    effects::check(&index, &sent, &failures, &mut verdict);
+    let mut output = replay::Output::default();
+    index.spaces.keys().for_each(|space| replay::replay(&index, space, &mut output, &mut verdict));
+    effects::check(&index, &output.sent, &failures, &mut verdict);
+    requests::check(history, &index, &output.made, &mut verdict);
     verdict
 }

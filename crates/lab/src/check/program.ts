@@ -18,13 +18,15 @@ type Send = {
   wantsReply: boolean;
   script: Script;
 };
+type Call = { tag: number; url: string; mishaps: number; wantsReply: boolean };
 type Step =
   | { get: string }
   | { getMany: string[] }
   | { list: Range }
   | { set: string }
   | { delete: string }
-  | { send: Send };
+  | { send: Send }
+  | { request: Call };
 type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
 
 function mix(digest: number, cell: Cell): number {
@@ -38,9 +40,8 @@ const cold = (pointer: Cell): string =>
   `${ROOM}/cell/cold/${String((pointer ?? 0) % COLD_CELLS).padStart(3, "0")}`;
 const nextNumber = (ctx: Context): number => (ctx.get(`${ROOM}/count`) ?? 0) + 1;
 
-/** 0 if the code and the config are not from the same deploy. */
-const release = (ctx: Context): number =>
-  ctx.config.release % EDITIONS === EDITION ? ctx.config.release : 0;
+/** Names the config and the code together. */
+const release = (ctx: Context): number => ctx.config.release * EDITIONS + EDITION;
 
 function sign(
   ctx: HandlerContext,
@@ -81,6 +82,11 @@ function send(
   if (cancelled) ctx.cancel(key);
 }
 
+function request(ctx: HandlerContext, { tag, url, mishaps, wantsReply }: Call, stamp: number): void {
+  const body = { space: ctx.space, tag, stamp, mishaps };
+  ctx.request(url, { body, ...(wantsReply && { replyTo: "_answer", context: tag }) });
+}
+
 function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
   // Half of the runs have read the count by the time they wait for a load, so that it can go stale.
   const number = tag % 2 === 0 ? nextNumber(ctx) : undefined;
@@ -98,6 +104,7 @@ function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
       see(digestOf(values(ctx.list(prefix, { after: after ?? undefined, limit, reverse }))));
     } else if ("set" in step) ctx.set(step.set, digest);
     else if ("delete" in step) ctx.delete(step.delete);
+    else if ("request" in step) request(ctx, step.request, digest);
     else send(ctx, step.send, digest);
   }
   sign(ctx, String(tag), { script: { tag, stamp } }, saw, number);
@@ -111,6 +118,10 @@ export default program({
     run,
     _run: run,
     _reply(ctx, { context, result }: { context: number; result?: number }) {
+      sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
+    },
+    _answer(ctx, { context, status, body }: { context: number; status?: number; body?: string }) {
+      const result = status && mix(status, Number(body));
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },

@@ -10,6 +10,7 @@ use super::effects::Sent;
 use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Watched};
 use super::index::{Index, Run};
 use super::releases::Releases;
+use super::requests::Made;
 use super::script::{Cause, Cell, Range, Script, Step, Tag, room_of, run_digest};
 use super::state::State;
 use super::timeline::Timeline;
@@ -36,11 +37,17 @@ struct Replay<'a, 'b> {
     versions: BTreeMap<Text, Vec<(Seq, Seq)>>,
     /// For each program, the seq of the last event that it handled.
     handled: BTreeMap<&'a str, Seq>,
-    sent: Vec<Sent<'a>>,
+    output: &'b mut Output<'a>,
 }
 
-/// Returns the effects of the space's committed runs, in the order in which they were sent.
-pub fn replay<'a>(index: &Index<'a>, space: &'a str, verdict: &mut Verdict) -> Vec<Sent<'a>> {
+/// What committed runs sent and requested, each space's in the order of its runs.
+#[derive(Default)]
+pub struct Output<'a> {
+    pub sent: Vec<Sent<'a>>,
+    pub made: Vec<Made<'a>>,
+}
+
+pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, verdict: &mut Verdict) {
     let records = &index.spaces[space];
     let timeline = Timeline::new(index, records);
     timeline.check(index, records, verdict);
@@ -55,12 +62,12 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, verdict: &mut Verdict) -> V
         seq: 0,
         versions: BTreeMap::new(),
         handled: BTreeMap::new(),
-        sent: Vec::new(),
+        output,
     };
     actions.into_iter().for_each(|(seq, action)| replay.apply(seq, action));
     records.iter().for_each(|record| replay.check_mismatch(record, &timeline));
+    records.iter().for_each(|record| replay.releases.check_upgrade(record, &timeline, replay.verdict));
     replay.triggers.finish(space, &replay.state, replay.verdict);
-    replay.sent
 }
 
 fn actions<'a>(records: &[&'a Record], verdict: &mut Verdict) -> Vec<(Seq, Action<'a>)> {
@@ -205,7 +212,8 @@ impl<'a> Replay<'a, '_> {
                 Step::Set(id) => self.write(id, Some(digest)),
                 Step::Delete(id) => self.write(id, None),
                 Step::Send(send) if send.cancelled => {}
-                Step::Send(send) => self.sent.push(Sent { by: run, send, stamp: digest }),
+                Step::Send(send) => self.output.sent.push(Sent { by: run, send, stamp: digest }),
+                Step::Request(call) => self.output.made.push(Made { by: run, call, stamp: digest }),
                 Step::Get(_) | Step::GetMany(_) | Step::List(_) => {
                     self.verdict.count("reads by runs");
                     let (seen, expected) = (saw.get(reads).copied(), self.state.answer(step));

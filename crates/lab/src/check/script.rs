@@ -6,18 +6,18 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tidewell_model::{Seq, Text, UnixMs};
+use tidewell_model::{CodeHash, Seq, Text, UnixMs};
 
 pub const PROGRAMS_PER_ROOM: usize = 2;
 pub const COLD_CELLS: u32 = 200;
 /// Successive releases differ in their source as well as their config.
-const EDITIONS: u32 = 3;
+pub const EDITIONS: u32 = 3;
 /// A program that is never installed.
 pub const NOBODY: &str = "nobody";
 pub const RUN_RECEIPTS: &str = "receipt/run/";
 pub const COMMIT_RECEIPTS: &str = "receipt/commit/";
 
-/// Names a script or a commit. No two in a history share one.
+/// Names a script, a call or a commit. No two in a history share one.
 pub type Tag = u32;
 /// `None` is absence.
 pub type Cell = Option<u32>;
@@ -39,6 +39,7 @@ pub enum Step {
     Set(Text),
     Delete(Text),
     Send(Box<Send>),
+    Request(Call),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +75,26 @@ impl Send {
     }
 }
 
+/// An HTTP request to the outside server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Call {
+    pub tag: Tag,
+    pub url: Text,
+    /// How many attempts the server is to fail.
+    pub mishaps: u32,
+    pub wants_reply: bool,
+}
+
+/// The body of such a request.
+#[derive(Debug, Deserialize)]
+pub struct CallBody {
+    pub space: Text,
+    pub tag: Tag,
+    pub stamp: u32,
+    pub mishaps: u32,
+}
+
 /// How a run ends, after all its writes and sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -89,6 +110,7 @@ pub enum End {
 #[serde(rename_all = "camelCase")]
 pub struct Receipt {
     pub program: Text,
+    /// See [`installation`].
     pub release: u32,
     /// Its place among the runs of its room, from 1.
     pub number: u32,
@@ -145,10 +167,44 @@ pub fn cold_cell(room: &str, pointer: Cell) -> Text {
     format!("{room}/cell/cold/{:03}", pointer.unwrap_or(0) % COLD_CELLS).into()
 }
 
+/// One number for a program's config and the edition of its code. An upgrade changes only the latter.
+pub fn installation(release: u32, edition: u32) -> u32 {
+    release * EDITIONS + edition % EDITIONS
+}
+
+fn source(room: &str, edition: u32) -> String {
+    include_str!("program.ts").replace("$ROOM", room).replace("$EDITION", &(edition % EDITIONS).to_string())
+}
+
 /// The body of the request that installs a release of a program.
 pub fn deployment(program: &str, release: u32) -> Value {
-    let source = include_str!("program.ts")
-        .replace("$ROOM", room_of(program))
-        .replace("$EDITION", &(release % EDITIONS).to_string());
-    json!({ "source": source, "config": { "release": release }, "acceptFrom": ["*"] })
+    json!({ "source": source(room_of(program), release), "config": { "release": release }, "acceptFrom": ["*"] })
+}
+
+/// Moves those of a room's programs that have one edition to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub room: Text,
+    pub from: u32,
+    pub to: u32,
+}
+
+impl Upgrade {
+    pub fn body(&self) -> Value {
+        let from = CodeHash::of(&source(&self.room, self.from));
+        json!({ "from": from.to_string(), "source": source(&self.room, self.to) })
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = Text> {
+        (0..PROGRAMS_PER_ROOM).map(|index| program_name(&self.room, index))
+    }
+
+    /// What it makes of an [`installation`].
+    pub fn apply(&self, installed: u32) -> u32 {
+        if installed % EDITIONS == self.from {
+            installation(installed / EDITIONS, self.to)
+        } else {
+            installed
+        }
+    }
 }

@@ -44,6 +44,14 @@ fn failure(id: &str, tag: Tag, code: &str) -> Failure {
     Failure { id: id.into(), tag: Some(tag), code: code.into(), message: String::new() }
 }
 
+fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
+    Entry::Attempt(Attempt { tag, stamp: run_digest(40, &[]), key: key.into(), answer })
+}
+
+fn upgrade(from: u32, to: u32, answer: CommitAnswer) -> Entry {
+    Entry::Upgrade { upgrade: Upgrade { room: "a".into(), from, to }, answer }
+}
+
 impl Story {
     fn sound() -> Self {
         let mut story = Self(Vec::new());
@@ -91,6 +99,17 @@ impl Story {
         let change = Cause::Change { id: WATCHED.into(), before: None, after: Some(7) };
         story.run("", "one", 13, 4, change.clone());
         story.run("trigger", "one", 15, 5, change).program = "a.1".into();
+
+        let call = Call { tag: 41, url: "".into(), mishaps: 1, wants_reply: true };
+        story.add("", "one", post(script(40, vec![Step::Request(call)], End::Return), 17, Outcome::Pending));
+        story.run("caller", "one", 17, 6, Cause::Script { tag: 40, stamp: None });
+        story.add("", "one", attempt(41, "key", None));
+        story.add("attempt", "one", attempt(41, "key", Some(5)));
+        story.add("late attempt", "one", attempt(41, "key", Some(6)));
+        story.add("upgrade", "one", upgrade(1, 2, CommitAnswer::Committed(19)));
+        story.add("refused upgrade", "one", upgrade(1, 0, CommitAnswer::Mismatch));
+        story.run("answer", "one", 20, 7, Cause::Reply { tag: 41, result: Some(5) }).release =
+            installation(1, 2);
         story.add("complete", "", Entry::Complete);
         story
     }
@@ -105,7 +124,7 @@ impl Story {
         let (program, id, sender) = ("a.0".into(), format!("{space}-{seq}").into(), "user".into());
         let receipt = Receipt {
             program,
-            release: 1,
+            release: installation(1, 1),
             number,
             cause,
             saw: vec![],
@@ -296,4 +315,44 @@ fn wrong_incomplete_and_stale_updates_are_found() {
     finds(Violation::WrongUpdate, |story| story.set("read", update(3, &[all])));
     finds(Violation::WrongUpdate, |story| story.set("read", update(3, &[("@a.1/all", 2, 1), hot])));
     finds(Violation::RealTimeOrder, |story| story.set("derived read", update(3, &[all, hot])));
+}
+
+#[test]
+fn lost_phantom_and_wrongly_answered_requests_are_found() {
+    finds(Violation::RequestLost, |story| {
+        ["attempt", "late attempt"].into_iter().for_each(|it| story.remove(it))
+    });
+    finds(Violation::PhantomRequest, |story| story.remove("caller"));
+    finds(Violation::PhantomRequest, |story| {
+        story.set(
+            "late attempt",
+            Entry::Attempt(Attempt { tag: 41, stamp: 0, key: "key".into(), answer: None }),
+        );
+    });
+    finds(Violation::UnstableId, |story| story.set("late attempt", attempt(41, "other", None)));
+    finds(Violation::UnstableId, |story| story.set("late attempt", attempt(42, "key", None)));
+    finds(Violation::WrongReply, |story| story.remove("answer"));
+    finds(Violation::WrongReply, |story| story.remove("attempt"));
+    finds(Violation::WrongReply, |story| story.remove("caller"));
+    finds(Violation::WrongReply, |story| story.run_again("answer", 8));
+}
+
+#[test]
+fn an_upgrade_that_is_missed_or_wrongly_judged_is_found() {
+    finds(Violation::WrongRelease, |story| story.receipt("answer").release = installation(1, 1));
+    finds(Violation::WrongRelease, |story| story.receipt("caller").release = installation(1, 2));
+    finds(Violation::WrongUpgrade, |story| {
+        story.set("refused upgrade", upgrade(2, 0, CommitAnswer::Mismatch))
+    });
+    finds(Violation::WrongUpgrade, |story| story.add("", "one", upgrade(0, 1, CommitAnswer::Committed(30))));
+}
+
+#[test]
+fn an_unanswered_upgrade_may_take_effect_or_not() {
+    for edition in [1, 2] {
+        let mut story = Story::sound();
+        story.set("upgrade", upgrade(1, 2, CommitAnswer::Unknown));
+        story.receipt("answer").release = installation(1, edition);
+        assert_eq!(story.violations(), []);
+    }
 }

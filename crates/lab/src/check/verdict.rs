@@ -17,6 +17,8 @@ pub enum Violation {
     WrongRunRead,
     /// A run used code or a config that was not installed when it committed.
     WrongRelease,
+    /// An upgrade was taken or refused wrongly.
+    WrongUpgrade,
     /// A client was told an outcome that is not the event's.
     WrongOutcome,
     /// A program's events were not handled in acceptance order.
@@ -29,7 +31,11 @@ pub enum Violation {
     PhantomEffect,
     EffectOrder,
     EffectEarly,
-    /// An event had two ids, or two events had one.
+    /// A committed run's HTTP request never reached the server, or was given up before it had an answer.
+    RequestLost,
+    /// The server got a request that no committed run made.
+    PhantomRequest,
+    /// An event had two ids, or two events had one. Likewise for requests and their keys.
     UnstableId,
     /// A reply was missing, doubled or wrong.
     WrongReply,

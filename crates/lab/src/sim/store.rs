@@ -1,4 +1,4 @@
-//! A simulated store's disk, and the threads that wait for it.
+//! A simulated store's disk, and the threads that wait for it or for the outside server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
 use tidewell_replica::WriteError;
 use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
+use tidewell_store::{HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
 use super::process::{Duty, Port};
@@ -56,7 +57,7 @@ impl Disk {
     }
 }
 
-enum DiskWork {
+enum Operation {
     SyncLog(u64),
     /// Makes durable what was written meanwhile too, unless the engine did its work at the start.
     FlushEngine {
@@ -64,6 +65,7 @@ enum DiskWork {
     },
     Read(Arc<MemorySnapshot>, Box<ReadJob>),
     Send(NodeId, Box<Message>),
+    Request(HttpTicket, HttpResult),
 }
 
 pub struct SimStore {
@@ -71,7 +73,7 @@ pub struct SimStore {
     disk: Disk,
     host: StoreHost<MemoryEngine>,
     /// By the time at which it is done, then in the order begun.
-    under_way: BTreeMap<(Millis, u64), DiskWork>,
+    under_way: BTreeMap<(Millis, u64), Operation>,
     begun: u64,
     last_sync_at: Millis,
     /// `None` until there is a map.
@@ -106,7 +108,7 @@ impl SimStore {
         Self { port, disk, host, under_way: BTreeMap::new(), begun: 0, last_sync_at: 0, readings_at: None }
     }
 
-    fn begin(&mut self, done_at: Millis, work: DiskWork) {
+    fn begin(&mut self, done_at: Millis, work: Operation) {
         self.begun += 1;
         self.under_way.insert((done_at, self.begun), work);
     }
@@ -116,22 +118,22 @@ impl SimStore {
         self.port.world.within(most) + self.port.conditions().disk_delay
     }
 
-    fn finish(&mut self, work: DiskWork) -> Result<(), WriteError> {
+    fn finish(&mut self, work: Operation) -> Result<(), WriteError> {
         match work {
-            DiskWork::SyncLog(_) if self.port.conditions().log_is_full => {
+            Operation::SyncLog(_) if self.port.conditions().log_is_full => {
                 return Err(WriteError("injected".into()));
             }
-            DiskWork::SyncLog(token) => {
+            Operation::SyncLog(token) => {
                 self.disk.log.sync(token);
                 self.host.replicas().log_synced(token);
             }
-            DiskWork::FlushEngine { is_done } => {
+            Operation::FlushEngine { is_done } => {
                 if !is_done {
                     self.disk.engine.flush();
                 }
                 self.host.replicas().engine_flushed();
             }
-            DiskWork::Read(snapshot, job) => {
+            Operation::Read(snapshot, job) => {
                 let hash = job.space.space_hash();
                 let mut served = tidewell_store::serve(*job, &*snapshot, self.port.now());
                 if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = &mut served.message
@@ -141,9 +143,10 @@ impl SimStore {
                 }
                 served.read_error.into_iter().for_each(|error| self.host.on_read_error(hash, &error));
                 let send_at = self.port.world.elapsed() + served.delay;
-                self.begin(send_at, DiskWork::Send(served.to, served.message.into()));
+                self.begin(send_at, Operation::Send(served.to, served.message.into()));
             }
-            DiskWork::Send(to, message) => self.port.send(to, *message),
+            Operation::Send(to, message) => self.port.send(to, *message),
+            Operation::Request(ticket, result) => self.host.on_http(ticket, result),
         }
         Ok(())
     }
@@ -153,7 +156,7 @@ impl SimStore {
         work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
         for batch in work.log {
             self.last_sync_at = self.last_sync_at.max(1 + self.disk_time(world.knobs.max_sync_delay));
-            self.begin(self.last_sync_at, DiskWork::SyncLog(batch.token));
+            self.begin(self.last_sync_at, Operation::SyncLog(batch.token));
             self.disk.log.write(batch);
         }
         // A real engine also flushes when nobody asks.
@@ -163,17 +166,31 @@ impl SimStore {
         }
         if work.flush_engine {
             let done_at = 1 + self.disk_time(10 * world.knobs.max_sync_delay);
-            self.begin(done_at, DiskWork::FlushEngine { is_done: flushes_now });
+            self.begin(done_at, Operation::FlushEngine { is_done: flushes_now });
         }
+        work.requests.into_iter().for_each(|job| self.request(job));
         for (snapshot, jobs) in work.reads {
             let snapshot = Arc::new(snapshot);
             for job in jobs {
                 self.begin(
                     self.disk_time(world.knobs.max_read_delay),
-                    DiskWork::Read(snapshot.clone(), job.into()),
+                    Operation::Read(snapshot.clone(), job.into()),
                 );
             }
         }
+    }
+
+    /// Cuts between nodes do not hide the server, so a leader that has been replaced still reaches it.
+    fn request(&mut self, job: HttpJob) {
+        let key = job.headers.iter().find(|(name, _)| name == "idempotency-key").map(|(_, key)| &*key.0);
+        let outside = self.port.world.outside.get().expect("programs know of no other server");
+        let treatment = outside.treat(key, job.body.unwrap_or_default().as_bytes());
+        let result = match treatment.status {
+            Some(status) => HttpResult::Response { status, headers: Vec::new(), body: treatment.body },
+            None => HttpResult::Failed("the server hung up".into()),
+        };
+        let done_at = self.port.world.elapsed() + treatment.delay.as_millis() as Millis;
+        self.begin(done_at, Operation::Request(job.ticket, result));
     }
 
     fn publish_readings(&mut self) {

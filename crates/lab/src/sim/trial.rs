@@ -18,12 +18,14 @@ use super::faults::{Injector, Kind};
 use super::machine::Machine;
 use super::process::{EPOCH_MS, token_key};
 use super::world::World;
-use crate::chaos::{Load, Recorder, Trial};
+use crate::chaos::{Load, Outside, Recorder, Trial};
 use crate::check::{Violation, check};
 use crate::client::Client;
 
 /// Longer than any clock is wrong by.
 const TOKEN_LIFE_S: u64 = 30 * 86_400;
+/// Nothing connects to it: simulated stores call the server directly.
+const OUTSIDE: &str = "http://outside.invalid/";
 
 thread_local! {
     /// While this thread runs a seed: the panics in any of its tasks.
@@ -106,7 +108,8 @@ async fn simulate(seed: u64) -> Result<Passed> {
     let mut injector = Injector::new(&world, machines);
     injector.play(world.knobs.faults_at_founding).await?;
     let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
-    let trial = Trial::start(client, load, Recorder::in_memory()).await?;
+    let trial = Trial::start_with_outside(client, load, Recorder::in_memory(), Some(OUTSIDE.into())).await?;
+    world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
     injector.clients = Some(trial.clients.clone());
     injector.play(world.knobs.length).await?;
     if world.knobs.has(Kind::ClockJump) {

@@ -1,7 +1,7 @@
 //! What all simulated processes share: the seed's randomness, the time and the network.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::audit::Audit;
 use super::knobs::Knobs;
 use super::trap::Trap;
+use crate::chaos::Outside;
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
@@ -68,6 +69,8 @@ pub struct World {
     state: Mutex<(ChaCha8Rng, Network)>,
     packet_sent: Notify,
     pub trap_sprung: Notify,
+    /// Set when the clients start.
+    pub outside: OnceLock<Outside>,
 }
 
 impl World {
@@ -84,6 +87,7 @@ impl World {
             state: Mutex::new((rng, Network::default())),
             trap_sprung: Notify::new(),
             packet_sent: Notify::new(),
+            outside: OnceLock::new(),
         })
     }
 

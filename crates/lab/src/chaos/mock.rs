@@ -1,0 +1,63 @@
+//! The outside server on a loopback port, for a cluster of real processes.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use super::outside::Outside;
+use super::{Load, Recorder, Trial};
+use crate::client::Client;
+
+/// It serves until it is dropped.
+pub struct Mock {
+    /// The nodes must allow it.
+    pub address: SocketAddr,
+    listener: Arc<TcpListener>,
+    serving: JoinSet<()>,
+}
+
+impl Mock {
+    pub async fn bind() -> Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        Ok(Self { address: listener.local_addr()?, listener: listener.into(), serving: JoinSet::new() })
+    }
+
+    /// Starts a trial whose programs make requests to this server.
+    pub async fn start_trial(&mut self, client: Client, load: Load, recorder: Recorder) -> Result<Trial> {
+        let url = format!("http://{}/", self.address).into();
+        let trial = Trial::start_with_outside(client, load, recorder, Some(url)).await?;
+        self.serving.spawn(serve(self.listener.clone(), Outside::new(trial.clients.clone()).into()));
+        Ok(trial)
+    }
+}
+
+async fn serve(listener: Arc<TcpListener>, outside: Arc<Outside>) {
+    let mut connections = JoinSet::new();
+    loop {
+        // A node may die while it connects.
+        let Ok((stream, _)) = listener.accept().await else { continue };
+        let outside = outside.clone();
+        let service = service_fn(move |request| answer(outside.clone(), request));
+        connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+/// An error ends the connection.
+async fn answer(outside: Arc<Outside>, request: Request<Incoming>) -> Result<Response<Full<Bytes>>> {
+    let (head, body) = request.into_parts();
+    let key = head.headers.get("idempotency-key").and_then(|key| key.to_str().ok());
+    let treatment = outside.treat(key, &body.collect().await?.to_bytes());
+    tokio::time::sleep(treatment.delay).await;
+    Ok(Response::builder().status(treatment.status.context("it hangs up")?).body(treatment.body.into())?)
+}

@@ -1,0 +1,70 @@
+//! The HTTP requests that committed runs made, against what the outside server got and what came back.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::Text;
+
+use super::history::{Attempt, Entry, Record};
+use super::index::{Index, Run};
+use super::script::{Call, Cause, Step, Tag};
+use super::verdict::{Verdict, Violation};
+
+/// A request of a committed run.
+#[derive(Clone, Copy, Debug)]
+pub struct Made<'a> {
+    pub by: Run<'a>,
+    pub call: &'a Call,
+    /// The run's digest when it made it.
+    pub stamp: u32,
+}
+
+pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Verdict) {
+    let made: BTreeMap<Tag, &Made> = made.iter().map(|made| (made.call.tag, made)).collect();
+    let mut attempts: BTreeMap<Tag, Vec<&Attempt>> = BTreeMap::new();
+    let mut owners: BTreeMap<&Text, Tag> = BTreeMap::new();
+    for Record { space, entry, .. } in history {
+        let Entry::Attempt(attempt) = entry else { continue };
+        verdict.count("attempts at requests");
+        if made.get(&attempt.tag).is_none_or(|made| made.stamp != attempt.stamp) {
+            verdict.flag(Violation::PhantomRequest, space, format_args!("no committed run made {attempt:?}"));
+        }
+        let earlier = attempts.entry(attempt.tag).or_default();
+        let owner = *owners.entry(&attempt.key).or_insert(attempt.tag);
+        if owner != attempt.tag || earlier.first().is_some_and(|first| first.key != attempt.key) {
+            let detail = format_args!("{attempt:?} has the key of call {owner}, after {earlier:?}");
+            verdict.flag(Violation::UnstableId, space, detail);
+        }
+        earlier.push(attempt);
+    }
+    for plan in index.plans.values() {
+        for step in &plan.script.steps {
+            let Step::Request(Call { tag, .. }) = step else { continue };
+            if let Some(made) = made.get(tag) {
+                check_answer(index, made, attempts.get(tag).map_or(&[], Vec::as_slice), verdict);
+            } else if let Some(reply) = index.replies(*tag).first() {
+                let detail = format_args!("no committed run asked for {reply:?}");
+                verdict.flag(Violation::WrongReply, plan.space, detail);
+            }
+        }
+    }
+}
+
+/// The server may have answered several attempts. The program hears of exactly one, if it asked to.
+fn check_answer(index: &Index, made: &Made, attempts: &[&Attempt], verdict: &mut Verdict) {
+    verdict.count("requests");
+    let Made { by, call: &Call { tag, wants_reply, .. }, .. } = *made;
+    let answers = || attempts.iter().filter(|attempt| attempt.answer.is_some());
+    if answers().next().is_none() {
+        verdict.flag(Violation::RequestLost, by.space, format_args!("{made:?} came as {attempts:?}"));
+    }
+    let fits = |reply: &Run| {
+        (reply.space, &reply.receipt.program) == (by.space, &by.receipt.program)
+            && answers().any(|attempt| reply.receipt.cause == Cause::Reply { tag, result: attempt.answer })
+    };
+    let replies = index.replies(tag);
+    replies.iter().for_each(|_| verdict.count("replies to requests"));
+    if replies.len() != usize::from(wants_reply) || !replies.iter().all(fits) {
+        let detail = format_args!("{:?} came as {attempts:?}, and got {replies:?}", made.call);
+        verdict.flag(Violation::WrongReply, by.space, detail);
+    }
+}
