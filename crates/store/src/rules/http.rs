@@ -10,7 +10,7 @@ use serde::Serialize;
 use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, UnixMs, limits};
+use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, limits};
 
 use super::Edit;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey, SECRETS};
@@ -20,14 +20,15 @@ use crate::{HttpJob, HttpResult, HttpTicket};
 
 const FIRST_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 8;
+const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
-/// The attempts to start now, and when to look for more.
+/// The attempts to start now, and how soon to look for more.
 #[derive(Default)]
 pub struct Attempts {
     pub jobs: Vec<HttpJob>,
-    pub next_due: Option<UnixMs>,
+    pub next_in: Option<Millis>,
 }
 
 fn secrets_of(request: &HttpRequest) -> impl Iterator<Item = &Name> {
@@ -89,9 +90,13 @@ impl Edit<'_> {
             if in_flight.contains(&key) {
                 return Ok(true);
             }
-            attempts.next_due = Some(key.0).filter(|&at| at > self.setting.now.wall || due.len() == room);
-            due.extend(attempts.next_due.is_none().then(|| (key, REQUESTS.decode(row))));
-            Ok(attempts.next_due.is_none())
+            // No backoff is that long, so the time came from a clock that was ahead of this one.
+            let wait = Some(key.0.saturating_sub(self.setting.now.wall))
+                .filter(|&wait| wait <= LONGEST_BACKOFF)
+                .unwrap_or(0);
+            attempts.next_in = Some(wait).filter(|&wait| wait > 0 || due.len() == room);
+            due.extend(attempts.next_in.is_none().then(|| (key, REQUESTS.decode(row))));
+            Ok(attempts.next_in.is_none())
         })?;
         self.header.request_floor = floor.unwrap_or(self.header.request_floor);
         for (key, pending) in due {

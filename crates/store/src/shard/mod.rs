@@ -157,6 +157,9 @@ impl Shard {
         }
         let departs = |space: &Name| departing.contains(space.space_hash());
         self.residents.remove_where(departs);
+        self.timers.remove_where(departs);
+        self.sweeps.remove_where(departs);
+        self.outbound.remove_where(departs);
         self.channels.close_all();
         self.sweeping.take_if(|(space, _)| departs(space));
         self.meter = Meter::new(context.now.mono);

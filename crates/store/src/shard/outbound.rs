@@ -16,15 +16,24 @@ const SPACES_PER_TICK: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Outbound {
-    /// By the wall clock: the spaces that may have a request to start.
+    /// By the monotonic clock: the spaces that may have a request to start.
     pub agenda: Agenda,
     in_flight: BTreeMap<Name, BTreeSet<RequestKey>>,
     count: usize,
 }
 
+impl Outbound {
+    /// The ends of those spaces' attempts will be told to their new shard.
+    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
+        self.agenda.remove_where(&departs);
+        self.in_flight.retain(|space, _| !departs(space));
+        self.count = self.in_flight.values().map(BTreeSet::len).sum();
+    }
+}
+
 impl Shard {
     pub(super) fn start_http(&mut self, context: &mut Context<'_>) {
-        let now = context.now.wall;
+        let now = context.now.mono;
         for _ in 0..SPACES_PER_TICK {
             let has_room = self.outbound.count < IN_FLIGHT_FOR_A_SHARD;
             let Some(space) = self.outbound.agenda.first_due(now).filter(|_| has_room) else { return };
@@ -37,9 +46,12 @@ impl Shard {
                 in_flight.extend(attempts.jobs.iter().map(|job| job.ticket.key));
                 context.out.held.extend(attempts.jobs.into_iter().map(|job| Action::Http(Box::new(job))));
                 // A space at its bound is looked at again when an attempt ends.
-                next_due = attempts.next_due.filter(|_| in_flight.len() < IN_FLIGHT_FOR_A_SPACE);
+                next_due = attempts
+                    .next_in
+                    .filter(|_| in_flight.len() < IN_FLIGHT_FOR_A_SPACE)
+                    .map(|wait| now + wait);
             }
-            self.outbound.agenda.set(&space, next_due.map(|due| due.max(now)));
+            self.outbound.agenda.set(&space, next_due);
             if !in_flight.is_empty() {
                 self.outbound.in_flight.insert(space, in_flight);
             }
@@ -57,7 +69,7 @@ impl Shard {
         }
         if self.range.contains(space.space_hash()) {
             self.chore(context, &space, |edit| edit.finish_request(key, result));
-            self.outbound.agenda.set(&space, Some(context.now.wall));
+            self.outbound.agenda.set(&space, Some(context.now.mono));
         }
     }
 }
