@@ -7,26 +7,20 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::clients::Clients;
 use super::faults::{Damage, Fault, LoadMode, Round};
 use super::injected::{disturb_loads, end_load_faults, evict};
 use super::links::Links;
-use super::until;
+use super::whole::wait_until_whole;
 use crate::check::history::Entry;
-use crate::client::Request;
 use crate::local::{LocalCluster, folder};
-
-/// The cluster's status is made of reports, which may be this old.
-const REPORT_AGE: Duration = Duration::from_secs(3);
 
 pub struct Injector<'a> {
     pub cluster: &'a mut LocalCluster,
@@ -45,7 +39,7 @@ impl<'a> Injector<'a> {
     /// Restarts the cluster so that its links can be cut.
     pub async fn interpose_links(&mut self) -> Result<()> {
         self.links = Some(Links::interpose(self.cluster).await?);
-        self.wait_until_whole().await
+        Ok(())
     }
 
     /// Begins the round's faults, holds them and ends them.
@@ -142,26 +136,7 @@ impl<'a> Injector<'a> {
 
     /// Waits until every node is ready and every shard has three caught-up copies.
     pub async fn wait_until_whole(&mut self) -> Result<()> {
-        let (mut last_doubt, mut doubted_at) = (String::new(), Instant::now());
-        let whole = until("three caught-up copies of every shard", async || {
-            self.check_health()?;
-            if let Err(doubt) = self.ask_if_whole().await {
-                (last_doubt, doubted_at) = (format!("{doubt:#}"), Instant::now());
-            }
-            Ok(doubted_at.elapsed() > REPORT_AGE)
-        });
-        whole.await.with_context(|| format!("last seen: {last_doubt}"))
-    }
-
-    async fn ask_if_whole(&self) -> Result<()> {
-        let client = &self.clients.client;
-        for (index, node) in self.cluster.nodes.iter().enumerate() {
-            let ready = async { client.send(index, &Request::get("/readyz")).await?.success() };
-            ready.await.with_context(|| format!("{} is not ready", node.name))?;
-        }
-        let status: Value = client.send(client.next_node(), &Request::get("/v1/cluster")).await?.json()?;
-        anyhow::ensure!(status["underReplicated"] == 0, "{status}");
-        Ok(())
+        wait_until_whole(&self.clients.client, || self.check_health()).await
     }
 
     /// Records each node's memory and the sizes of its folders.

@@ -14,6 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::whole::wait_until_whole;
+use crate::client::Client;
 use crate::local::LocalCluster;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
@@ -29,7 +31,7 @@ pub struct Links {
 }
 
 impl Links {
-    /// Restarts the cluster behind proxies.
+    /// Restarts the cluster behind proxies, and waits until it can lose a store again.
     pub async fn interpose(cluster: &mut LocalCluster) -> Result<Self> {
         cluster.kill_all()?;
         let addresses = (FIRST_ADDRESS.to_bits()..).map(|bits| IpAddr::from(Ipv4Addr::from_bits(bits)));
@@ -45,6 +47,7 @@ impl Links {
             proxies.spawn(serve(TcpListener::bind(public).await?, private, names.clone(), cut.subscribe()));
         }
         cluster.restart_killed()?;
+        wait_until_whole(&Client::new(&cluster.urls(), &cluster.token)?, || cluster.check_health()).await?;
         Ok(Self { cut, _proxies: proxies })
     }
 

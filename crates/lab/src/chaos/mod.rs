@@ -13,6 +13,7 @@ mod recorder;
 mod run;
 mod trial;
 mod watchers;
+mod whole;
 mod workload;
 
 use std::time::Duration;
