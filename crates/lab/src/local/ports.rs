@@ -4,10 +4,12 @@
 //! So ports come from below the range that the kernel hands out, in blocks, and a block belongs to
 //! whoever holds the UDP port of its first number. That claim ends with its process.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 const PORTS: Range<u16> = 10_000..32_000;
 const BLOCK: u16 = 100;
@@ -38,11 +40,15 @@ impl Ports {
         let claims: Option<_> =
             firsts.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect();
         let claimed = Self { first: ports.start, _claims: claims? };
-        ports
-            .into_iter()
-            .all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-            .then_some(claimed)
+        ports.into_iter().all(|port| try_to_bind(port).is_ok()).then_some(claimed)
     }
+}
+
+/// It does not listen: a child that another thread is starting holds every socket for a moment longer.
+fn try_to_bind(port: u16) -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
 
 #[cfg(test)]
@@ -54,5 +60,11 @@ mod tests {
         let ports = Ports::reserve(150).unwrap();
         let second_block = ports.first + BLOCK;
         assert!(Ports::claim(second_block..second_block + BLOCK).is_none());
+    }
+
+    #[test]
+    fn a_port_with_a_listener_is_not_free() {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        assert!(try_to_bind(listener.local_addr().unwrap().port()).is_err());
     }
 }
