@@ -143,12 +143,15 @@ impl Planner {
         for subject in &subjects {
             orders.extend(subject.repair(&mut fleet, sits_out).map(|order| (subject.id(), order)));
         }
+        // A store whose groups have not reported yet looks idle.
+        let is_tally_whole =
+            roll.is_complete(now) || atlas.routes().all(|it| self.groups.contains_key(&it.shard));
         for subject in subjects.iter().filter(|_| !sits_out) {
             if orders.contains_key(&subject.id()) {
                 continue;
             }
             match subject.improvement(&fleet, &self.policy) {
-                Some(order) if subject.may_start(now, &fleet) => {
+                Some(order) if is_tally_whole && subject.may_start(now, &fleet) => {
                     subject.book(&mut fleet, &order);
                     orders.insert(subject.id(), order);
                 }

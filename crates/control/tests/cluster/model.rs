@@ -47,6 +47,8 @@ pub struct Cluster {
     pub groups: BTreeMap<ShardId, Group>,
     pub spaces: BTreeMap<SpaceHash, Space>,
     pub stopped: Vec<String>,
+    /// A store that has not won its elections yet, and so reports no group.
+    pub still_campaigning: Option<NodeId>,
     /// How many copies were added, and how many leaderships passed on.
     pub copies_added: u64,
     pub transfers: u64,
@@ -118,7 +120,8 @@ impl Cluster {
                 .values()
                 .for_each(|it| led.entry(it.route.leader).or_default().push(self.describe(it)));
             for node in self.members.keys().copied().collect::<Vec<_>>() {
-                self.run_node(node, led.remove(&Some(node)).unwrap_or_default());
+                let led = led.remove(&Some(node)).filter(|_| self.still_campaigning != Some(node));
+                self.run_node(node, led.unwrap_or_default());
             }
         }
     }

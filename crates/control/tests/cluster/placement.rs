@@ -46,6 +46,16 @@ fn assert_whole(cluster: &mut Cluster) {
 }
 
 #[test]
+fn a_store_that_wins_its_first_elections_a_moment_late_is_not_taken_for_idle() {
+    let mut cluster = Cluster::with_seeds(&["machine-0", "machine-1", "machine-2"]);
+    cluster.still_campaigning = Some(store(2).id());
+    cluster.found(1_500);
+    cluster.still_campaigning = None;
+    cluster.settle();
+    assert_eq!((cluster.transfers, leaders(&cluster)), (0, (2, 2)));
+}
+
+#[test]
 fn hundreds_of_nodes_that_start_at_once_get_even_shares_in_a_few_rounds() {
     let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
     for number in 3..200 {
