@@ -193,6 +193,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
         oldest_pending_ms: 0,
         stuck: false,
         overloaded: false,
+        unreadable: None,
     };
     let rig = Rig::new(false, [Ok(Response::Status(status))]).await;
     let names = [r#""executor":"executor-1""#, r#""leader":"store-1""#, r#""replicas":["store-1"]"#];
