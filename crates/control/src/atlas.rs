@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{MapChange, NodeInfo};
+use tidewell_model::cluster::{CONTROL_GROUP, MapChange, NodeInfo};
 use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +19,7 @@ pub(crate) enum Key {
     Node(NodeId),
     Shard(ShardId),
     Control,
+    ControlGeneration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub(crate) enum Entry {
     Control(Vec<NodeId>),
     /// Stays for good, so that the node cannot come back with copies that the cluster has forgotten.
     Retired(NodeId),
+    /// Always stored together with `Control`.
+    ControlGeneration(u64),
 }
 
 impl Entry {
@@ -40,6 +43,7 @@ impl Entry {
             Self::Retired(node) => Key::Node(*node),
             Self::Shard(route) => Key::Shard(route.shard),
             Self::Control(_) => Key::Control,
+            Self::ControlGeneration(_) => Key::ControlGeneration,
         }
     }
 
@@ -139,6 +143,21 @@ impl Atlas {
         }
     }
 
+    pub(crate) fn control_generation(&self) -> u64 {
+        match self.get(Key::ControlGeneration) {
+            Some(Entry::ControlGeneration(generation)) => *generation,
+            _ => 0,
+        }
+    }
+
+    /// The members of any group, the control group included.
+    pub(crate) fn members(&self, group: ShardId) -> &[NodeId] {
+        match group {
+            CONTROL_GROUP => self.control(),
+            _ => self.route(group).map_or(&[], |route| &route.replicas),
+        }
+    }
+
     /// The places where the routes do not meet: a split has been heard of from one side only.
     pub(crate) fn seams(&self) -> usize {
         let mut ranges: Vec<_> = self.routes().map(|route| (route.range.first, route.range.last)).collect();
@@ -172,6 +191,7 @@ impl Atlas {
                 Entry::Retired(node) => change.retired.push(node),
                 Entry::Shard(route) => change.routes.push(route),
                 Entry::Control(members) => change.control = Some(members),
+                Entry::ControlGeneration(generation) => change.control_generation = generation,
             }
         }
         change

@@ -4,6 +4,9 @@
 //! seed has said that it knows of none. So a founder whose disk was lost joins the cluster that the
 //! others still know, and never starts a second one.
 //!
+//! A store may have come back with an old map or none, and any node may hand it an old one. So it takes its
+//! map for current only once that has reached the version which the controller named in answer to this start.
+//!
 //! In a large cluster no node sends the map to many others. A seed refers each newcomer to a random
 //! node, and the controller gives each node a relay to fetch changes from.
 
@@ -12,7 +15,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
-use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, ShardId};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, ShardId};
 
 use crate::atlas::{Atlas, Delta};
 use crate::genesis;
@@ -80,6 +83,12 @@ pub struct Member {
     relay: Option<NodeId>,
     unanswered_fetches: u32,
     fetch_at: Millis,
+    /// Tells the answers to this start's reports from late ones.
+    boot: BootId,
+    /// The controller's version at some moment after this start.
+    current_version: Option<u64>,
+    /// The last version that was announced as current and saved, or 0.
+    vouched_version: u64,
     saved_version: u64,
     save_at: Millis,
     salvage: Option<Salvage>,
@@ -87,12 +96,15 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(info: NodeInfo, seed_addresses: usize, saved: Atlas, random_seed: u64) -> Self {
+    pub fn new(info: NodeInfo, seed_addresses: usize, saved: Atlas, boot: BootId) -> Self {
         let mut member = Self {
             info,
+            boot,
+            current_version: None,
+            vouched_version: 0,
             saved_version: saved.version(),
             atlas: saved,
-            rng: ChaCha8Rng::seed_from_u64(random_seed),
+            rng: ChaCha8Rng::seed_from_u64(boot),
             seed_addresses,
             seeds: BTreeMap::new(),
             seeds_without_map: BTreeMap::new(),
@@ -178,6 +190,7 @@ impl Member {
 
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {
         self.save_if_due(now);
+        self.vouch_for_map();
         self.conclude_salvage(now);
         if let Some(relay) = self.relay.filter(|_| now >= self.fetch_at) {
             self.fetch(now, relay);
@@ -192,7 +205,7 @@ impl Member {
         } else if now >= self.early_at && self.unanswered == 0 {
             self.early_at = now + self.patience();
             let activity = activity();
-            if activity.led.iter().any(|led| !led.has_order && !self.reported.contains(&gist(led))) {
+            if activity.led.iter().any(|led| self.is_urgent(led) && !self.reported.contains(&gist(led))) {
                 self.report(now, activity);
             }
         }
@@ -219,7 +232,9 @@ impl Member {
                 self.unanswered_fetches = 0;
                 self.learn(news);
             }
-            ToMember::Heard { news, relay, report_after } => {
+            ToMember::Heard { boot, .. } if boot != self.boot => {}
+            ToMember::Heard { map_version, news, relay, report_after, .. } => {
+                self.current_version.get_or_insert(map_version);
                 (self.controller, self.tries, self.unanswered) = (Some(from), 0, 0);
                 self.send_at = now + self.rng.random_range(report_after * 3 / 4..=report_after);
                 self.learn(news);
@@ -244,6 +259,11 @@ impl Member {
 
     fn is_small(&self) -> bool {
         self.atlas.node_count() <= SMALL_CLUSTER
+    }
+
+    /// The steps of an order are not, but a new member waits for the map to name it.
+    fn is_urgent(&self, led: &ShardReport) -> bool {
+        !led.has_order || led.learners.iter().any(|node| !self.atlas.members(led.route.shard).contains(node))
     }
 
     /// How long a first answer may take.
@@ -297,11 +317,11 @@ impl Member {
         }
         self.await_answer(now);
         self.early_at = now + self.patience();
-        self.reported = activity.led.iter().filter(|led| !led.has_order).map(gist).collect();
+        self.reported = activity.led.iter().filter(|led| self.is_urgent(led)).map(gist).collect();
         let Some(controller) = self.controller else { return };
-        let (info, map_version) = (self.info.clone(), self.atlas.version());
+        let (info, boot, map_version) = (self.info.clone(), self.boot, self.atlas.version());
         let relay_is_silent = self.unanswered_fetches >= SILENT_FETCHES;
-        self.send(controller, ToController::Report { info, map_version, relay_is_silent, activity });
+        self.send(controller, ToController::Report { info, boot, map_version, relay_is_silent, activity });
     }
 
     fn next_controller(&self) -> Option<NodeId> {
@@ -356,6 +376,23 @@ impl Member {
         if self.saved_version < self.atlas.version() && now >= self.save_at {
             self.save_at = now + SAVE_INTERVAL;
             self.save();
+        }
+    }
+
+    /// The first current map is saved at once, because the store's readiness waits for it.
+    fn vouch_for_map(&mut self) {
+        let version = self.atlas.version();
+        let is_current = self.current_version.is_some_and(|current| version >= current);
+        if self.info.role != Role::Store || !is_current || self.vouched_version == version {
+            return;
+        }
+        if self.vouched_version == 0 && self.saved_version < version {
+            self.save();
+        }
+        if self.saved_version == version {
+            self.vouched_version = version;
+            self.actions
+                .push(MemberAction::Map(MapChange { is_current_and_saved: true, ..MapChange::default() }));
         }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, ClusterMessage, NodeInfo, Question};
 use tidewell_model::routing::Route;
-use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{ApiError, BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
 use crate::salvage::Holding;
@@ -22,6 +22,9 @@ pub(crate) enum ToMember {
     News(Option<Delta>),
     /// The controller's answer to a report.
     Heard {
+        /// The report's. With it, `map_version` is known to date from after the node's start.
+        boot: BootId,
+        map_version: u64,
         news: Option<Delta>,
         /// The node to fetch the map's changes from, if not the controller.
         relay: Option<NodeInfo>,
@@ -40,7 +43,7 @@ pub(crate) enum ToMember {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToController {
-    Report { info: NodeInfo, map_version: u64, relay_is_silent: bool, activity: Activity },
+    Report { info: NodeInfo, boot: BootId, map_version: u64, relay_is_silent: bool, activity: Activity },
     Ask { number: u64, question: Question },
 }
 

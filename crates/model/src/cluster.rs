@@ -43,6 +43,11 @@ pub struct MapChange {
     pub routes: Vec<Route>,
     /// The control group's members.
     pub control: Option<Vec<NodeId>>,
+    /// That of the members in `control`, or 0 if it has yet to be reported.
+    pub control_generation: u64,
+    /// With this change, the map is on this store's disk and holds all that was committed before the
+    /// process started.
+    pub is_current_and_saved: bool,
     /// This is a new cluster's first map, so its founders create their copies of the first groups.
     pub is_genesis: bool,
 }

@@ -34,7 +34,7 @@ impl Position {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Standing {
     Voter,
-    /// Becomes a voter when it has caught up.
+    /// Becomes a voter when it has caught up, and the map names it.
     Learner,
     /// Was a voter, and is a learner next.
     Demoted,

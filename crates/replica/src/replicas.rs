@@ -26,6 +26,8 @@ pub struct Replicas<E: Engine, T> {
     groups: BTreeMap<ShardId, Box<Group<T>>>,
     /// The shards that claim a range here. No two overlap.
     by_first_hash: BTreeMap<SpaceHash, ShardId>,
+    /// The groups in this node's own map, and whether it names this node as a member.
+    mapped: BTreeMap<ShardId, bool>,
     sources: Sources<E::Snapshot>,
     last_tick: Millis,
     next_beat: Millis,
@@ -49,9 +51,18 @@ impl<E: Engine, T> Replicas<E, T> {
         for child in Vec::from_iter(groups.values().flat_map(|group| group.known_children())) {
             groups.entry(child).and_modify(|child| child.note_known_birth(&mut context));
         }
-        let (by_first_hash, sources) = (BTreeMap::new(), Sources::new());
-        let mut replicas =
-            Self { context, engine, disk: log, groups, by_first_hash, sources, last_tick: now, next_beat: 0 };
+        let (by_first_hash, mapped, sources) = (BTreeMap::new(), BTreeMap::new(), Sources::new());
+        let mut replicas = Self {
+            context,
+            engine,
+            disk: log,
+            groups,
+            by_first_hash,
+            mapped,
+            sources,
+            last_tick: now,
+            next_beat: 0,
+        };
         replicas.reindex();
         Ok(replicas)
     }
@@ -328,14 +339,26 @@ impl<E: Engine, T> Replicas<E, T> {
             .collect()
     }
 
-    /// To be given every route of the cluster's map: the saved one before the first message, and each
-    /// later one. It keeps old disks from reviving a group's former members. Nothing is deleted on its word.
-    pub fn note_route(&mut self, route: &Route) {
-        if self.context.note_rumour(route.shard, route.generation, &route.replicas)
-            && let Some(group) = self.groups.get_mut(&route.shard)
+    /// To be given every group in the cluster's map, the control group too: the saved map before the first
+    /// message, and each later change. See `group/witness.rs`. Nothing is deleted on its word.
+    pub fn note_mapped(&mut self, id: ShardId, generation: u64, members: &[NodeId]) {
+        // The first map is laid out before the groups are founded, with their first members.
+        let generation = generation.max(1);
+        self.mapped.insert(id, members.contains(&self.context.me()));
+        if self.context.note_rumour(id, generation, members)
+            && let Some(group) = self.groups.get_mut(&id)
         {
-            group.on_rumour(&mut self.context, route.generation);
+            group.on_rumour(&mut self.context, generation);
         }
+    }
+
+    /// Whether this node has recovered every copy that its map gives it, and the map knows all their splits.
+    /// If that map is current and saved, whatever the disk had forgotten at the start can do no more harm.
+    pub fn agrees_with_map(&self) -> bool {
+        let is_mapped = |id| self.mapped.contains_key(&id);
+        let mut own = self.mapped.iter().filter(|(_, is_member)| **is_member);
+        self.groups.values().all(|group| group.is_dormant() || group.is_settled(is_mapped))
+            && own.all(|(id, _)| self.groups.get(id).is_some_and(|group| group.is_active()))
     }
 
     fn led(&mut self, group: ShardId) -> Result<(&mut Group<T>, &mut Context<T>), Refused> {

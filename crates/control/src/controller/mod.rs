@@ -11,7 +11,7 @@ use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
 };
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
-use tidewell_model::{Message, Millis, NodeId};
+use tidewell_model::{BootId, Message, Millis, NodeId};
 
 pub(crate) use self::roll::Roll;
 use crate::COPIES;
@@ -92,13 +92,13 @@ impl Controller {
                 };
                 ToMember::Answer { number, answer }
             }
-            ToController::Report { info, map_version, relay_is_silent, activity } => {
+            ToController::Report { info, boot, map_version, relay_is_silent, activity } => {
                 self.next_version = self.next_version.max(map_version.saturating_add(1));
                 match self.objection_to(&info) {
                     Some(reason) => ToMember::Denied(reason),
                     None => {
                         self.hear(now, txn, info, activity);
-                        self.acknowledge(now, from, map_version, relay_is_silent)
+                        self.acknowledge(now, from, boot, map_version, relay_is_silent)
                     }
                 }
             }
@@ -160,15 +160,24 @@ impl Controller {
         }
         if route.shard != CONTROL_GROUP && is_news {
             self.store(txn, Entry::Shard(route));
-        } else if route.shard == CONTROL_GROUP && self.atlas.control() != route.replicas {
+        } else if route.shard == CONTROL_GROUP && self.atlas.control_generation() < route.generation {
             self.store(txn, Entry::Control(route.replicas));
+            self.store(txn, Entry::ControlGeneration(route.generation));
         }
     }
 
-    fn acknowledge(&self, now: Millis, node: NodeId, map_version: u64, relay_is_silent: bool) -> ToMember {
+    fn acknowledge(
+        &self,
+        now: Millis,
+        node: NodeId,
+        boot: BootId,
+        map_version: u64,
+        relay_is_silent: bool,
+    ) -> ToMember {
         let relay = self.roll.relay_for(now, node).and_then(|relay| self.atlas.node(relay)).cloned();
         let news = (relay.is_none() || relay_is_silent).then(|| self.atlas.news_for(map_version)).flatten();
-        ToMember::Heard { news, relay, report_after: self.roll.report_after(node) }
+        let (map_version, report_after) = (self.atlas.version(), self.roll.report_after(node));
+        ToMember::Heard { boot, map_version, news, relay, report_after }
     }
 
     fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {

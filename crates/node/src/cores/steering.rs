@@ -19,13 +19,27 @@ pub(super) struct Steering {
     /// `None` until this process has a map. Empty unless that was a new cluster's first.
     genesis: Option<MapChange>,
     router: Router,
+    map_is_current_and_saved: bool,
+    /// Whatever disk this process started with, the store has since made up for it.
+    pub has_rejoined: bool,
     pub outgoing: Vec<(NodeId, Message)>,
 }
 
 impl Steering {
     pub fn new(me: NodeId, policy: Policy) -> Self {
         let (controller, foreman, genesis, router, outgoing) = Default::default();
-        Self { me, policy, controller, foreman, genesis, router, outgoing }
+        let (map_is_current_and_saved, has_rejoined) = (false, false);
+        Self {
+            me,
+            policy,
+            controller,
+            foreman,
+            genesis,
+            router,
+            map_is_current_and_saved,
+            has_rejoined,
+            outgoing,
+        }
     }
 
     pub fn has_map(&self) -> bool {
@@ -42,9 +56,18 @@ impl Steering {
             }
         }
         for route in &change.routes {
-            groups.note_route(route);
+            groups.note_mapped(route.shard, route.generation, &route.replicas);
             self.router.learn(route);
         }
+        if let Some(members) = &change.control {
+            groups.note_mapped(CONTROL_GROUP, change.control_generation, members);
+        }
+        self.map_is_current_and_saved = change.is_current_and_saved;
+        self.check_rejoined(groups);
+    }
+
+    fn check_rejoined<E: Engine>(&mut self, groups: &Groups<E>) {
+        self.has_rejoined = self.has_rejoined || self.map_is_current_and_saved && groups.agrees_with_map();
     }
 
     /// Where the map puts a hash.
@@ -93,6 +116,7 @@ impl Steering {
     }
 
     pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
+        self.check_rejoined(groups);
         if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
             self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
         }

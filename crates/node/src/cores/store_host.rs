@@ -175,6 +175,7 @@ impl<E: Engine> StoreHost<E> {
             },
             counters: shards.iter().fold(self.past_counters, |sum, stats| sum + stats.counters),
             shards,
+            has_rejoined: self.steering.has_rejoined,
             recovering: count(|group| group.role == Role::Recovering),
             leaderless: count(|group| {
                 group.group != CONTROL_GROUP

@@ -41,6 +41,8 @@ pub struct StoreReadings {
     pub shards: Vec<Stats>,
     /// Of all that it has led since it started.
     pub counters: Counters,
+    /// Since its start, it has saved a current map and recovered every copy which that gives it.
+    pub has_rejoined: bool,
     pub recovering: u64,
     pub leaderless: u64,
     pub damaged: u64,
@@ -56,7 +58,8 @@ impl StoreReadings {
         ];
         match troubles.into_iter().find(|(count, _)| *count > 0) {
             Some((count, trouble)) => Err(format!("{count} of this node's copies {trouble}")),
-            None => Ok(()),
+            None if self.has_rejoined => Ok(()),
+            None => Err("this store has yet to check its copies against the cluster's current map".into()),
         }
     }
 }

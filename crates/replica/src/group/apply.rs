@@ -13,7 +13,7 @@ use crate::layout::{Layout, Position, Split};
 
 /// What one group applies in one flush, so that a backlog does not hold up the others.
 const APPLY_BYTES: usize = 4 << 20;
-const SPLITS_KEPT: usize = 16;
+pub(super) const SPLITS_KEPT: usize = 16;
 
 impl<T> Group<T> {
     /// Applies what is committed and synced, so the engine is never ahead of the log. True if more is left.

@@ -30,6 +30,8 @@ pub(super) struct Follower {
     pub draining: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
+    /// A map of this generation or a later one is sure to name it.
+    pub mapped_from: u64,
 }
 
 pub(super) struct Handover {
@@ -77,6 +79,7 @@ impl<T> Leadership<T> {
                     damaged: false,
                     draining: false,
                     keeps_up: false,
+                    mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
             }
         }
@@ -305,13 +308,16 @@ impl<T> Group<T> {
         }
     }
 
-    /// A silent learner does not keep a group awake. A silent voter does, until it is demoted.
+    /// A silent learner does not keep a group awake. A silent voter does, until it is demoted, and so does
+    /// a learner that waits for the map.
     fn is_idle(&self, context: &Context<T>) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let last = self.log().last().index;
         let is_done = |follower: &Follower| match context.peers.is_silent(follower.node) {
             true => !self.record.layout.is_voter(follower.node),
-            false => follower.keeps_up && self.matched(follower.node) == last,
+            false => {
+                follower.keeps_up && self.matched(follower.node) == last && self.is_in_map(context, follower)
+            }
         };
         leadership.serving.is_some()
             && leadership.holds.len() == 0

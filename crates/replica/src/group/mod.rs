@@ -12,6 +12,7 @@ mod persist;
 mod recover;
 mod reshape;
 mod respond;
+mod witness;
 
 use std::collections::VecDeque;
 
@@ -187,12 +188,6 @@ impl<T> Group<T> {
             if is_leader && change == PeerChange::Restarted {
                 self.election.lose_leader(context);
             }
-        }
-    }
-
-    pub fn on_rumour(&mut self, context: &mut Context<T>, generation: u64) {
-        if generation > self.record.layout.generation {
-            self.wake(context);
         }
     }
 

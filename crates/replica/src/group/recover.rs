@@ -6,7 +6,7 @@
 //! 1. It asks every other contender of the newest committed layout that anyone shows it, and of every
 //!    later layout in anyone's log. A forgotten layout was committed by a quorum of the one before, so
 //!    the answers lead to it. Former members may since have lost all trace of the group, so it also
-//!    waits to be shown the generation that any of their cached maps names.
+//!    waits to be shown the generation that any of their maps names (`witness.rs`).
 //! 2. It takes the highest term, and counts its vote in that term as spent. Whoever got a forgotten
 //!    vote or acknowledgement is among those asked, and is in that term or a later one.
 //! 3. It copies the most up-to-date log, from whoever has it, leader or not. That log holds every
@@ -120,11 +120,6 @@ impl<T> Group<T> {
         if let Some(recovery) = self.recovery() {
             recovery.survivors = Some(survivors.to_vec());
         }
-    }
-
-    pub(super) fn rumoured_members(&self, context: &Context<T>) -> Vec<NodeId> {
-        let rumour = context.rumour(self.id);
-        if rumour.generation > self.record.layout.generation { rumour.members } else { Vec::new() }
     }
 
     pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {

@@ -8,6 +8,7 @@ use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, ShardId, SpaceHash, mark};
 
 use super::Group;
+use super::apply::SPLITS_KEPT;
 use super::lead::{Follower, Handover};
 use crate::command::Reshape;
 use crate::context::Context;
@@ -36,6 +37,7 @@ impl<T> Group<T> {
         self.check_ready()?;
         match self.record.layout.standing(node) {
             None => {}
+            Some(_) if !self.are_children_in_map(context, SPLITS_KEPT) => return Err(Refused::Busy),
             Some(Standing::Voter) if !self.can_spare(context, node) => return Err(Refused::TooFewVoters),
             Some(Standing::Voter) if node == context.me() => {
                 self.hand_over(context);
@@ -58,6 +60,9 @@ impl<T> Group<T> {
         }
         if at == whole.range.first || !whole.range.contains(at) {
             return Err(Refused::Invalid("a split must leave hashes on both sides"));
+        }
+        if self.record.splits.len() >= SPLITS_KEPT && !self.are_children_in_map(context, 1) {
+            return Err(Refused::Busy);
         }
         let range = HashRange { first: whole.range.first, last: at - 1 };
         let layout = Layout { generation: whole.generation + 1, range, members: whole.members.clone() };
@@ -148,7 +153,8 @@ impl<T> Group<T> {
                 let must_go = (is_silent || needs_repair(follower)) && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
-                (follower.keeps_up && !needs_repair(follower)).then_some(Standing::Voter)
+                let is_fit = follower.keeps_up && !needs_repair(follower);
+                (is_fit && self.is_in_map(context, follower)).then_some(Standing::Voter)
             };
             Some((follower.node, standing?))
         });

@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{Millis, ShardId};
-use tidewell_replica::{Config, Role};
+use tidewell_replica::Config;
 
 use crate::cluster::{Cluster, Disk, Node, STEP_MS, Weather, id};
 use crate::history::{SPACES, hash, key};
@@ -41,7 +41,8 @@ struct Chaos {
 /// Returns how many operations were released.
 pub fn run(seed: u64) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
-    let cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
+    let mut cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
+    cluster.map_lags = seed % 7 < 5;
     let backups = cluster.nodes.iter().map(|node| vec![node.disk.duplicate()]).collect();
     let mut chaos = Chaos {
         cluster,
@@ -61,7 +62,7 @@ pub fn run(seed: u64) -> u64 {
     }
     chaos.heal();
     chaos.cluster.weather = Weather::default();
-    chaos.cluster.publish_map();
+    chaos.cluster.map_lags = false;
     chaos.repair();
     chaos.cluster.check();
     chaos.cluster.history.released
@@ -100,7 +101,11 @@ impl Chaos {
             46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
             50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
             57..70 => self.harm_disk(node),
-            70..74 => cluster.publish_map(),
+            70..73 => cluster.publish_map(),
+            73..76 => {
+                cluster.report(node);
+                cluster.fetch_map(other);
+            }
             _ => self.reshape(node),
         }
     }
@@ -136,25 +141,18 @@ impl Chaos {
         };
     }
 
+    /// Judged only by what the node itself can know.
     fn has_recovered(&mut self, node: usize) -> bool {
-        let routes = self.cluster.learn_routes();
-        let Some(copies) = self.cluster.nodes[node].core.as_ref().map(|core| core.status()) else {
-            return false;
-        };
-        let mut due = routes.iter().filter(|route| route.replicas.contains(&id(node)));
-        !self.cluster.scrub(node)
-            && copies.iter().all(|copy| copy.role != Role::Recovering && !copy.damaged)
-            && due.all(|route| copies.iter().any(|copy| copy.group == route.shard))
+        self.cluster.has_rejoined(node)
+            && !self.cluster.scrub(node)
+            && self.cluster.core(node).status().iter().all(|copy| !copy.damaged)
     }
 
     fn harm_disk(&mut self, node: usize) {
         if self.harmed.is_some_and(|harmed| harmed != node && !self.has_recovered(harmed)) {
             return;
         }
-        // Recovery ends with a current map.
-        if self.harmed.replace(node) != Some(node) {
-            self.cluster.publish_map();
-        }
+        self.harmed = Some(node);
         let (cluster, backups) = (&mut self.cluster, &self.backups[node]);
         let old = if cluster.rng.random() { backups.last() } else { backups.choose(&mut cluster.rng) };
         let (old, present) = (old.unwrap().duplicate(), cluster.nodes[node].disk.clone());

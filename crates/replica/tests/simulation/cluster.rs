@@ -15,6 +15,7 @@ use tidewell_replica::{Config, GroupStatus, Replicas, Role};
 use crate::history::{History, Op};
 
 pub const STEP_MS: Millis = 10;
+const MAP_INTERVAL_MS: Millis = 500;
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -64,6 +65,10 @@ pub struct Cluster {
     /// While set, envelopes collect here, by sender and receiver, instead of travelling.
     pub parked: Option<Vec<(usize, usize, Bytes)>>,
     pub history: History,
+    /// While set, the map changes and spreads only when a test says so.
+    pub map_lags: bool,
+    /// What the control group has been told.
+    map: BTreeMap<ShardId, Route>,
     pub tune: fn(&mut Config),
     /// Sees every message on its way.
     pub tamper: Option<Tamper>,
@@ -86,6 +91,7 @@ impl Cluster {
         let mut cluster = Self::unfounded(seed, nodes, shards, tune);
         (0..nodes).for_each(|node| cluster.found(node));
         cluster.await_that("founding", |cluster| cluster.is_whole());
+        cluster.publish_map();
         cluster
     }
 
@@ -104,6 +110,8 @@ impl Cluster {
             cuts: BTreeSet::new(),
             parked: None,
             history: History::default(),
+            map_lags: false,
+            map: BTreeMap::new(),
             tune,
             tamper: None,
             bytes_sent: 0,
@@ -124,7 +132,9 @@ impl Cluster {
             let disk = self.nodes[node].disk.clone();
             let mut core =
                 Replicas::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), self.now).unwrap();
-            disk.map.iter().for_each(|route| core.note_route(route));
+            disk.map
+                .iter()
+                .for_each(|route| core.note_mapped(route.shard, route.generation, &route.replicas));
             self.nodes[node] = Node { disk, core: Some(core), ..Node::default() };
         }
     }
@@ -195,13 +205,34 @@ impl Cluster {
 
     /// Does what the control group would, for the nodes that are up.
     pub fn publish_map(&mut self) {
-        let routes = self.learn_routes();
-        for node in &mut self.nodes {
-            if let Some(core) = &mut node.core {
-                routes.iter().for_each(|route| core.note_route(route));
-                node.disk.map = routes.clone();
+        self.learn_routes();
+        self.map = self.routes.clone();
+        (0..self.nodes.len()).for_each(|node| self.fetch_map(node));
+    }
+
+    /// The map learns of the groups that one node leads.
+    pub fn report(&mut self, node: usize) {
+        let routes = self.nodes[node].core.iter().flat_map(|core| core.routes());
+        for route in routes.filter(|route| route.leader == Some(id(node))) {
+            if self.map.get(&route.shard).is_none_or(|known| known.generation < route.generation) {
+                self.map.insert(route.shard, route);
             }
         }
+    }
+
+    pub fn fetch_map(&mut self, node: usize) {
+        if let Node { core: Some(core), disk, .. } = &mut self.nodes[node] {
+            disk.map = self.map.values().cloned().collect();
+            disk.map
+                .iter()
+                .for_each(|route| core.note_mapped(route.shard, route.generation, &route.replicas));
+        }
+    }
+
+    /// What a store's readiness rests on.
+    pub fn has_rejoined(&mut self, node: usize) -> bool {
+        self.fetch_map(node);
+        self.nodes[node].core.as_ref().is_some_and(|core| core.agrees_with_map())
     }
 
     /// Every group is served, with all of its members caught up as voters, and there is no other copy.
@@ -245,6 +276,9 @@ impl Cluster {
 
     pub fn step(&mut self) {
         self.now += STEP_MS;
+        if !self.map_lags && self.now.is_multiple_of(MAP_INTERVAL_MS) {
+            self.publish_map();
+        }
         while let Some(due) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
             let (from, to, bytes) = due.remove();
             if self.nodes[to].core.is_some() {

@@ -9,6 +9,7 @@ mod cluster;
 mod fuzz;
 mod history;
 mod recovery;
+mod revival;
 mod serving;
 
 use std::sync::atomic::{AtomicU64, Ordering};

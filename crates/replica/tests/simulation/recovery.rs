@@ -1,7 +1,7 @@
 //! Restarts, and disks that come back empty, old or damaged.
 
 use bytes::Bytes;
-use tidewell_model::storage::{HashRange, Table, View};
+use tidewell_model::storage::{Table, View};
 use tidewell_replica::Role;
 
 use crate::chaos::tiny;
@@ -150,22 +150,6 @@ fn with_a_silent_voter_demoted_the_other_two_recover_without_it() {
 }
 
 #[test]
-fn an_old_disk_cannot_revive_a_group_with_a_member_that_forgot_its_removal() {
-    let mut cluster = Cluster::new(1, 4, 1, usual);
-    cluster.set_members(1, &[0, 1]);
-    cluster.nodes[0].disk.engine.flush();
-    let old = cluster.nodes[0].disk.duplicate();
-    cluster.set_members(1, &[2, 3]);
-    cluster.write(0);
-    cluster.restart_with(1, Disk::default());
-    cluster.publish_map();
-    cluster.restart_with(0, old);
-    cluster.run(10_000);
-    assert_eq!((cluster.role(0, 1), cluster.role(1, 1)), (None, None));
-    cluster.check();
-}
-
-#[test]
 fn a_crash_between_a_split_and_its_sync_is_not_taken_for_a_lost_disk() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.core(0).split(1, hash(8), 2).unwrap();
@@ -273,11 +257,9 @@ fn corrupt_snapshots_and_wrong_maps_delete_nothing() {
         }
     }));
     cluster.start(2);
-    let mut route = cluster.learn_routes().remove(0);
-    (route.generation, route.replicas) = (route.generation + 1, vec![id(0), id(1)]);
-    route.range = HashRange { first: 0, last: 1 };
+    let generation = cluster.learn_routes()[0].generation + 1;
     cluster.run(10_000);
-    cluster.core(2).note_route(&route);
+    cluster.core(2).note_mapped(1, generation, &[id(0), id(1)]);
     cluster.run(10_000);
     assert_eq!((cluster.role(2, 1), cluster.rows(2, 3)), (Some(Role::Recovering), rows));
 }

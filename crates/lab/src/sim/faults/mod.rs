@@ -6,6 +6,7 @@ mod healing;
 mod links;
 mod outage;
 mod placement;
+mod revival;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,7 @@ pub enum Kind {
     Retire,
     LoseStore,
     StopControlGroup,
+    Reunion,
 }
 
 impl Kind {
@@ -82,6 +84,7 @@ impl Kind {
         (Self::Retire, 3),
         (Self::LoseStore, 2),
         (Self::StopControlGroup, 1),
+        (Self::Reunion, 1),
     ];
 }
 
@@ -192,6 +195,7 @@ impl Injector {
             Kind::Retire => self.retire(),
             Kind::LoseStore => self.lose_store(store).await,
             Kind::StopControlGroup => self.stop_control_group().await,
+            Kind::Reunion => self.reunite_former_members().await?,
         }
         Ok(())
     }

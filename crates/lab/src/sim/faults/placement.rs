@@ -19,10 +19,14 @@ impl Injector {
             let number = self.machines.len() + 1;
             // Now and then, beside a store that is already there.
             let host = if self.rng.random_ratio(1, 4) { self.rng.random_range(1..=3) } else { number };
-            let mut machine = Machine::new(&self.world, role, number, host);
-            machine.start();
-            self.machines.push(machine);
+            self.add_machine(role, host);
         }
+    }
+
+    pub(super) fn add_machine(&mut self, role: Role, host: usize) {
+        let mut machine = Machine::new(&self.world, role, self.machines.len() + 1, host);
+        machine.start();
+        self.machines.push(machine);
     }
 
     /// The cluster refuses if it cannot do without the node.
