@@ -13,13 +13,17 @@ use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::cache::JobId;
 use crate::loader::Want;
-use crate::size::{MIB, Size};
+use crate::size::{KIB, MIB, Size};
 
 const LINE_BYTES: usize = MIB;
 const SPACE_BYTES: usize = 16 * MIB;
+/// What is kept of a fetched page while memory is short. With less, each event would cost a page.
+const FRUGAL_LINE_BYTES: usize = 16 * KIB;
+const FRUGAL_SPACE_BYTES: usize = 128 * KIB;
 const TAIL_BYTES: usize = 4 * MIB;
 /// How far ahead in a line one fetch reaches, and the most events that it asks for.
 const FETCH_AHEAD: usize = 256;
+const FRUGAL_FETCH_AHEAD: usize = 32;
 const FETCH_LIMIT: u64 = 1024;
 
 struct Queued {
@@ -71,7 +75,7 @@ pub struct Queue {
     pub busy: usize,
 }
 
-/// The time, and whether memory is too short to keep events that are not next in their line.
+/// The time, and whether memory is too short to keep many events that are not next in their line.
 #[derive(Clone, Copy)]
 pub struct Arrival {
     pub now: Millis,
@@ -149,10 +153,12 @@ impl Queue {
 
     /// Takes the page that was fetched for a line's first event, and what else in it there is room for.
     pub fn on_fetched(&mut self, program: &Name, first: Seq, events: Vec<Event>, arrival: Arrival) {
+        let (line_bytes, space_bytes) =
+            if arrival.frugal { (FRUGAL_LINE_BYTES, FRUGAL_SPACE_BYTES) } else { (LINE_BYTES, SPACE_BYTES) };
         for event in events {
             let Some(line) = self.lines.get_mut(&event.program) else { continue };
             let Ok(at) = line.waiting.binary_search_by_key(&event.seq, |queued| queued.seq) else { continue };
-            let has_room = self.event_bytes < SPACE_BYTES && !arrival.frugal && line.bytes < LINE_BYTES;
+            let has_room = self.event_bytes < space_bytes && line.bytes < line_bytes;
             if line.waiting[at].event.is_none() && (event.seq == first || has_room) {
                 if at == 0 {
                     line.list(&event.program, &mut self.turns);
@@ -170,18 +176,19 @@ impl Queue {
     }
 
     /// What the program whose turn it is needs.
-    pub fn next(&mut self, now: Millis) -> Option<Next> {
+    pub fn next(&mut self, arrival: Arrival) -> Option<Next> {
         let program = self.turns.pop_front()?;
         self.lines.get_mut(&program)?.listed = false;
-        self.next_of(&program, now)
+        self.next_of(&program, arrival)
     }
 
-    pub fn next_of(&mut self, program: &Name, now: Millis) -> Option<Next> {
+    pub fn next_of(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
         let line = self.lines.get_mut(program).filter(|line| line.job.is_none())?;
         let head = line.waiting.front_mut()?;
         let Some(event) = head.event.take() else {
             let first = head.seq;
-            let last = line.waiting[(line.waiting.len() - 1).min(FETCH_AHEAD)].seq;
+            let ahead = if frugal { FRUGAL_FETCH_AHEAD } else { FETCH_AHEAD };
+            let last = line.waiting[(line.waiting.len() - 1).min(ahead)].seq;
             let limit = (last - first + 1).min(FETCH_LIMIT) as u32;
             mark!("an event that was not kept is fetched");
             return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));

@@ -13,10 +13,10 @@ use tidewell_model::run::RunOutput;
 use tidewell_model::wave::Handled;
 use tidewell_model::{HashSet, Json, Seq, mark};
 
-use super::Space;
 use super::footprint::{Footprint, Touched};
 use super::graph::Cause;
 use super::job::{Losses, Task};
+use super::{Space, arrival};
 use crate::cache::{CellIx, JobId};
 use crate::context::Context;
 use crate::size::{MIB, Size};
@@ -216,7 +216,7 @@ impl Space {
             self.queue.put_back(run.event.clone(), cx.now);
         }
         for run in withdrawn {
-            let next = self.queue.next_of(&run.event.program, cx.now);
+            let next = self.queue.next_of(&run.event.program, arrival(cx));
             self.start_handler(cx, next, Losses { count: run.losses.count + 1, to_clients: true });
         }
     }

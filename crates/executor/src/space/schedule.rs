@@ -7,8 +7,8 @@
 use tidewell_model::Millis;
 use tidewell_model::run::Runner;
 
-use super::Space;
 use super::job::{Losses, Task};
+use super::{Space, arrival};
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::loader::Priority;
@@ -95,7 +95,7 @@ impl Space {
         }
         self.pace.batch_since.get_or_insert(cx.now);
         if self.ready_writers.is_empty() {
-            let next = self.queue.next(cx.now);
+            let next = self.queue.next(arrival(cx));
             self.start_handler(cx, next, Losses::default());
         }
         self.ready_writers.pop_front().map_or(Progress::Little, |job| self.step_job(cx, engine, job))

@@ -1,9 +1,10 @@
 //! Large shapes, judged by how many runs, loads and bytes they take and never by the time.
 
 use tidewell_executor::Config;
+use tidewell_model::load::Load;
 use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::run::ListQuery;
-use tidewell_model::{EventErrorCode, Json, Message, limits, wire};
+use tidewell_model::{EventErrorCode, Json, Message, Millis, limits, wire};
 
 use crate::language::{Op, get, id, increment, list, padded, set};
 use crate::world::{Setup, World, loads_in};
@@ -153,6 +154,22 @@ fn four_thousand_cold_programs_drain_within_the_cap_on_loads() {
     let (starts, stats) = (world.take_started().len(), world.holder_stats());
     println!("{starts} starts: {stats:?}");
     assert!(stats.loads < 161_000 && starts < 4 * 8_000);
+    world.finish();
+}
+
+#[test]
+fn a_backlog_is_fetched_by_the_page_even_when_memory_is_short() {
+    let mut world = World::new(with_budget(1));
+    world.deploy_plain(&["p"]);
+    world.nodes.iter_mut().for_each(|node| node.paused_until = Millis::MAX);
+    let events: Vec<_> = (0..500).map(|_| world.post("p", increment("count"))).collect();
+    let fetches = world.record(|message| {
+        let Message::Call { request: Request::Load(batch), .. } = message else { return false };
+        batch.loads.iter().any(|load| matches!(load, Load::Events { .. }))
+    });
+    world.nodes.iter_mut().for_each(|node| node.paused_until = 0);
+    assert_eq!(world.result(&events[499]), 500);
+    assert!((1..50).contains(&fetches.borrow().len()), "{} fetches", fetches.borrow().len());
     world.finish();
 }
 
