@@ -28,6 +28,8 @@ pub enum Effort {
     Once,
     /// Attempts under one key, at node after node, each with more patience than the last.
     Retrying,
+    /// The same, but never at this node, which is known to be out.
+    RetryingAround(usize),
 }
 
 pub struct Clients {
@@ -59,7 +61,11 @@ impl Clients {
         let started = Instant::now();
         loop {
             let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
-            let attempt = timeout(patience, self.client.send(self.client.next_node(), request));
+            let mut node = self.client.next_node();
+            if effort == Effort::RetryingAround(node) {
+                node = (node + 1) % self.client.node_count();
+            }
+            let attempt = timeout(patience, self.client.send(node, request));
             if let Ok(Ok(response)) = attempt.await
                 && !response.is_retryable()
             {
@@ -214,7 +220,7 @@ impl Clients {
 }
 
 fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {
-    if effort == Effort::Retrying { request.key(format!("tag-{tag}")) } else { request }
+    if effort == Effort::Once { request } else { request.key(format!("tag-{tag}")) }
 }
 
 fn seq_in(response: &Response) -> Option<Seq> {

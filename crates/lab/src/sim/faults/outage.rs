@@ -36,7 +36,7 @@ impl Injector {
         let name = self.machines[node].info.name.clone();
         tracing::info!(node = %name, ?outage);
         let cure = self.begin_outage(node, outage).await;
-        let served = try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space)));
+        let served = try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space, node)));
         served.await.with_context(|| format!("while {name} was {outage:?}"))?;
         self.cure_later(cure);
         Ok(())
@@ -70,12 +70,14 @@ impl Injector {
     }
 }
 
-async fn handle_an_event(clients: &Clients, space: &str) -> Result<()> {
+/// It spends no time on the node that is out. A space with more load than it can handle takes posts only
+/// now and then, and a client that seldom asks could miss all those moments.
+async fn handle_an_event(clients: &Clients, space: &str, out: usize) -> Result<()> {
     let tag = clients.new_tag();
     let script = Script { tag, steps: vec![Step::Get(cold_cell("a", Some(tag)))], end: End::Return };
     let (program, wait) = (program_name("a", 0), Duration::from_secs(1));
     let handled = until("an event to be handled", async || {
-        let answer = clients.post(space, &program, &script, wait, Effort::Retrying).await;
+        let answer = clients.post(space, &program, &script, wait, Effort::RetryingAround(out)).await;
         Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
     });
     handled.await.with_context(|| format!("in {space}"))
