@@ -127,8 +127,11 @@ impl Machine {
         self.process = Some(tokio::task::spawn_local(async move {
             let mut running = pin!(process.run(inputs, streams));
             poll_fn(|context| {
-                hardware.resumed.register(context.waker());
-                if hardware.conditions.lock().paused { Poll::Pending } else { running.as_mut().poll(context) }
+                if hardware.conditions.lock().paused {
+                    hardware.resumed.register(context.waker());
+                    return Poll::Pending;
+                }
+                running.as_mut().poll(context)
             })
             .await;
         }));

@@ -5,6 +5,7 @@
 
 mod audit;
 mod batch;
+mod clock;
 mod copies;
 mod executor;
 mod faults;

@@ -1,10 +1,10 @@
 //! One start of a simulated node: the real gateway, member and cores, driven as a real node drives them.
 
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::future::{BoxFuture, select};
-use futures_util::stream;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::Rng;
@@ -19,8 +19,8 @@ use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
-use tokio::time::timeout_at;
 
+use super::clock::Alarm;
 use super::executor::SimExecutor;
 use super::machine::{Conditions, Hardware};
 use super::runner;
@@ -79,10 +79,10 @@ impl Backend for Port {
     }
 
     fn now(&self) -> Now {
-        let elapsed = self.world.elapsed();
+        let (elapsed, conditions) = (self.world.elapsed(), self.conditions());
         Now {
-            mono: (elapsed - self.started) * self.pace_percent / 100 + self.conditions().aged,
-            wall: (EPOCH_MS + elapsed).saturating_add_signed(self.conditions().clock_error_ms),
+            mono: (elapsed - self.started) * self.pace_percent / 100 + conditions.aged,
+            wall: (EPOCH_MS + elapsed).saturating_add_signed(conditions.clock_error_ms),
         }
     }
 
@@ -166,13 +166,14 @@ impl Process {
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
         let serving =
             self.gateway.clone().serve_streams(stream::poll_fn(move |context| streams.poll_recv(context)));
-        select(pin!(serving), pin!(self.drive(inputs))).await;
+        // Each is polled only when it has been woken itself.
+        FuturesUnordered::from_iter([serving.boxed_local(), self.drive(inputs).boxed_local()]).next().await;
     }
 
     /// Ends when the process does.
     async fn drive(mut self, mut inputs: UnboundedReceiver<Input>) {
         let world = self.port.world.clone();
-        let mut batch = Vec::new();
+        let (mut batch, mut alarm) = (Vec::new(), Alarm::new());
         loop {
             let span = tracing::info_span!("node", id = %self.name, at = world.elapsed()).entered();
             batch.drain(..).for_each(|input| self.take_in(input));
@@ -189,7 +190,7 @@ impl Process {
             self.note_marks();
             let Ok(wake_at) = worked else { return tracing::info!("a write failed") };
             drop(span);
-            let _ = timeout_at(world.instant(wake_at), inputs.recv_many(&mut batch, usize::MAX)).await;
+            alarm.wait(wake_at, |context| inputs.poll_recv_many(context, &mut batch, usize::MAX)).await;
             if self.port.conditions().paused {
                 tokio::task::yield_now().await;
             }

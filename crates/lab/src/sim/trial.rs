@@ -14,6 +14,7 @@ use tidewell_model::mark::{self, Mark};
 use tokio::task::LocalSet;
 use tokio::time::timeout;
 
+use super::clock;
 use super::faults::{Injector, Kind};
 use super::machine::Machine;
 use super::process::{EPOCH_MS, token_key};
@@ -61,8 +62,7 @@ pub(super) fn connect<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Re
 }
 
 pub(super) fn run_alone(simulation: impl Future<Output = Result<Passed>>) -> Result<Passed> {
-    // With its clock paused, the runtime jumps to the next timer whenever every task waits.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    let runtime = clock::start()?;
     collect_panics();
     mark::take_trail();
     let run = async {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::task::{Context, Poll, Waker};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
@@ -11,10 +11,11 @@ use tidewell_model::mark::Mark;
 use tidewell_model::{Message, Millis, NodeId, wire};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::audit::Audit;
+use super::clock::{self, Alarm};
 use super::knobs::Knobs;
 use super::trap::Trap;
 use crate::chaos::Outside;
@@ -52,6 +53,9 @@ pub struct Network {
     under_way: BTreeMap<(Millis, u64), Packet>,
     last_arrival: BTreeMap<(NodeId, NodeId), Millis>,
     sent: u64,
+    /// When the task that carries packets next wakes by itself, and how to wake it sooner.
+    carrier: Option<(Millis, Waker)>,
+    frame: Vec<u8>,
     /// A hash of all that was sent, and when. Equal seeds must give equal ones.
     pub fingerprint: u64,
     pub audit: Audit,
@@ -65,9 +69,7 @@ pub struct Network {
 
 pub struct World {
     pub knobs: Knobs,
-    started: Instant,
     state: Mutex<(ChaCha8Rng, Network)>,
-    packet_sent: Notify,
     pub trap_sprung: Notify,
     /// Set when the clients start.
     pub outside: OnceLock<Outside>,
@@ -83,10 +85,8 @@ impl World {
         let knobs = knobs(&mut rng);
         Arc::new(Self {
             knobs,
-            started: Instant::now(),
             state: Mutex::new((rng, Network::default())),
             trap_sprung: Notify::new(),
-            packet_sent: Notify::new(),
             outside: OnceLock::new(),
         })
     }
@@ -100,11 +100,11 @@ impl World {
     }
 
     pub fn elapsed(&self) -> Millis {
-        self.started.elapsed().as_millis() as Millis
+        clock::elapsed()
     }
 
     pub fn instant(&self, elapsed: Millis) -> Instant {
-        self.started + Duration::from_millis(elapsed)
+        clock::instant(elapsed)
     }
 
     /// A time between now and `max` later.
@@ -129,8 +129,9 @@ impl World {
         if from == to {
             return network.deliver(to, Input::Message(from, message));
         }
-        let mut bytes = Vec::new();
-        wire::encode(&message, &mut bytes);
+        network.frame.clear();
+        wire::encode(&message, &mut network.frame);
+        let bytes = network.frame.clone();
         network.fingerprint = xxh3_64_with_seed(&bytes, network.fingerprint ^ now);
         if matches!(message, Message::Cluster(_)) {
             *network.membership_bytes.entry(from).or_default() += bytes.len() as u64;
@@ -154,19 +155,24 @@ impl World {
             let arrival = *last + if is_late { rng.random_range(0..=weather.max_lateness) } else { 0 };
             network.sent += 1;
             network.under_way.insert((arrival, network.sent), Packet { from, to, bytes });
+            if let Some((_, carrier)) = network.carrier.take_if(|(wakes_at, _)| arrival < *wakes_at) {
+                carrier.wake();
+            }
         }
-        self.packet_sent.notify_one();
     }
 
     /// Delivers packets as they fall due. Never ends.
     pub async fn carry_packets(self: Arc<Self>) {
+        let mut alarm = Alarm::new();
         loop {
-            let next = self.network().deliver_due(self.elapsed());
-            let _ = timeout_at(
-                self.instant(next.unwrap_or(self.elapsed() + 60_000)),
-                self.packet_sent.notified(),
-            )
-            .await;
+            let next = self.network().deliver_due(self.elapsed()).unwrap_or(self.elapsed() + 60_000);
+            let sooner_packet = |context: &mut Context<'_>| {
+                let mut network = self.network();
+                network.carrier = Some((next, context.waker().clone()));
+                let is_sooner = network.under_way.first_key_value().is_some_and(|(&(at, _), _)| at < next);
+                if is_sooner { Poll::Ready(()) } else { Poll::Pending }
+            };
+            alarm.wait(next, sooner_packet).await;
         }
     }
 }
