@@ -26,7 +26,7 @@ const LOOKUPS_AT_ONCE: usize = 16;
 /// How often each space's leader is looked up again.
 const LOOKUP_EVERY: Duration = Duration::from_secs(15);
 /// For each server machine, one effect is timed in each such interval.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const TRIAL_SPACES_PER_MACHINE: f64 = 4.0;
 /// After the load, for all checks, and for all copies to be restored.
 const AFTERMATH: Duration = Duration::from_secs(300);
