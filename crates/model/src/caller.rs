@@ -115,8 +115,20 @@ impl<T> Caller<T> {
         self.pending.len()
     }
 
+    /// Calls that wait for a shard's earlier leader go to a new one at the next tick, if they safely can.
     pub fn learn(&mut self, route: &Route) {
-        self.router.learn(route);
+        if !self.router.learn(route) {
+            return;
+        }
+        let is_astray = |pending: &Pending<T>| {
+            pending.call.hash().is_some_and(|hash| route.range.contains(hash))
+                && pending.sent_to != route.leader
+                && (pending.sent_to.is_none() || pending.call.may_resend())
+        };
+        for number in self.numbers_where(is_astray) {
+            let pending = self.take(number).expect("it was just listed");
+            self.put(Pending { sent_to: None, wake_at: 0, ..pending });
+        }
     }
 
     /// Starts a call, which ends with `Unavailable` if no attempt has succeeded by `deadline`.
@@ -158,7 +170,7 @@ impl<T> Caller<T> {
             Err(Refusal::Elsewhere(_)) if pending.call.hash().is_none() => self.give_up(pending),
             Err(Refusal::Elsewhere(route)) => {
                 if let Some(route) = &route {
-                    self.router.learn(route);
+                    self.learn(route);
                 }
                 self.avoid_last_target(&pending);
                 self.retry(now, pending);
@@ -168,8 +180,7 @@ impl<T> Caller<T> {
 
     /// The link to a node broke, so what was sent there need not wait for its timeout.
     pub fn on_unreachable(&mut self, now: Millis, node: NodeId) {
-        let sent_there = self.pending.iter().filter(|(_, pending)| pending.sent_to == Some(node));
-        for number in sent_there.map(|(&number, _)| number).collect::<Vec<_>>() {
+        for number in self.numbers_where(|pending| pending.sent_to == Some(node)) {
             let pending = self.take(number).expect("it was just listed");
             self.avoid_last_target(&pending);
             self.fate_unknown(now, pending);
@@ -234,6 +245,10 @@ impl<T> Caller<T> {
         if let (Some(hash), Some(node)) = (pending.call.hash(), pending.sent_to) {
             self.router.avoid(hash, node);
         }
+    }
+
+    fn numbers_where(&self, test: impl Fn(&Pending<T>) -> bool) -> Vec<u64> {
+        self.pending.values().filter(|pending| test(pending)).map(|pending| pending.number).collect()
     }
 
     fn put(&mut self, pending: Pending<T>) {

@@ -43,20 +43,24 @@ impl Router {
         self.by_first_hash.range(..=hash).next_back().map(|(_, known)| &known.route)
     }
 
-    /// Takes in a route, unless a newer one is known.
-    pub fn learn(&mut self, route: &Route) {
-        let Some(&first_copy) = route.replicas.first() else { return };
+    /// Takes in a route, unless a newer one is known. True if it tells of a newly elected leader.
+    pub fn learn(&mut self, route: &Route) -> bool {
+        let Some(&first_copy) = route.replicas.first() else { return false };
+        let mut is_news = false;
         let mut target = route.leader.unwrap_or(first_copy);
         // A shard keeps its first hash for life: a split gives away the upper part.
         if let Some(known) = self.by_first_hash.get(&route.range.first) {
             if (route.generation, route.term) < (known.route.generation, known.route.term) {
-                return;
+                return false;
             }
+            is_news =
+                route.leader.is_some() && (route.term > known.route.term || known.route.leader.is_none());
             if route.leader.is_none() && route.replicas.contains(&known.target) {
                 target = known.target;
             }
         }
         self.by_first_hash.insert(route.range.first, Known { route: route.clone(), target });
+        is_news
     }
 
     /// Moves on to the shard's next copy, if requests for the hash still go to `node`.

@@ -75,3 +75,13 @@ fn a_reply_to_an_earlier_start_is_ignored() {
     caller.on_reply(1, CallId { boot: 6, ..id }, Ok(Response::Done));
     assert!(caller.finished.is_empty());
 }
+
+#[test]
+fn news_of_an_election_redirects_what_waits_for_the_old_leader_unless_it_has_no_key() {
+    for (key, expected) in [(Some("k"), &[1, 3][..]), (None, &[1])] {
+        let mut caller = posting(key, 5_000);
+        [route(1, 1), route(2, 3), route(2, 3)].iter().for_each(|route| caller.learn(route));
+        tick_until(&mut caller, 100);
+        assert_eq!(sent(&mut caller).iter().map(|(to, _)| *to).collect::<Vec<_>>(), expected);
+    }
+}

@@ -51,6 +51,10 @@ pub trait Handler: Send + Sync + 'static {
     /// The connection to `peer` broke or could not be made, so messages may have been lost. Repeated a few
     /// times a second at most while sends keep failing. Closing an idle connection is not reported.
     fn on_link_down(&self, peer: PeerId);
+
+    /// The machine at `peer`'s address says that nothing listens there. A process that is only slow or paused
+    /// is never reported so. Repeated for each attempt to connect.
+    fn on_absent(&self, _peer: PeerId) {}
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! carrier, which alone takes from the queue; a spare one falls idle and closes. Whenever messages wait,
 //! there is a carrier or a task that dials.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -139,6 +140,9 @@ impl Peer {
         }
         if report {
             shared.handler.on_link_down(self.id);
+        }
+        if matches!(error, Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused) {
+            shared.handler.on_absent(self.id);
         }
     }
 

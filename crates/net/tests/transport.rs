@@ -16,6 +16,7 @@ struct Inbox {
     bytes: Mutex<Vec<u8>>,
     senders: Mutex<Vec<PeerId>>,
     links_down: Mutex<Vec<PeerId>>,
+    absent: Mutex<Vec<PeerId>>,
 }
 
 impl Handler for Inbox {
@@ -26,6 +27,10 @@ impl Handler for Inbox {
 
     fn on_link_down(&self, peer: PeerId) {
         self.links_down.lock().push(peer);
+    }
+
+    fn on_absent(&self, peer: PeerId) {
+        self.absent.lock().push(peer);
     }
 }
 
@@ -180,6 +185,22 @@ async fn a_full_queue_drops_and_an_unreachable_peer_gets_nothing_stale() {
     one.net.set_address(2, &two.address());
     one.reach(&two, 1).await;
     assert!(!two.has(7));
+}
+
+#[tokio::test]
+async fn a_peer_that_has_ended_is_reported_absent_and_one_that_stands_still_is_not() {
+    let (one, two) = pair();
+    let paused = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    one.net.set_address(3, &paused.local_addr().unwrap().to_string());
+    one.send(3, &[1]);
+    one.reach(&two, 1).await;
+    two.net.shut_down();
+    until(|| {
+        one.send(2, &[2]);
+        one.inbox.absent.lock().contains(&2) && one.saw_down(3)
+    })
+    .await;
+    assert!(!one.inbox.absent.lock().contains(&3));
 }
 
 #[tokio::test]

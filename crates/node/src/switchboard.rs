@@ -121,4 +121,10 @@ impl Handler for Switchboard {
             threads.on_unreachable(NodeId(peer));
         }
     }
+
+    fn on_absent(&self, peer: PeerId) {
+        if let Some(Parts { duty: Duty::Store(inbox), .. }) = self.parts.get() {
+            inbox.on_absent(NodeId(peer));
+        }
+    }
 }

@@ -14,7 +14,8 @@ const FULL_ENVELOPE_BYTES: usize = 2 << 20;
 pub(crate) enum PeerChange {
     FellSilent,
     Returned,
-    Restarted,
+    /// Its process has ended, whether or not another has taken its place.
+    Ended,
 }
 
 struct Peer {
@@ -57,9 +58,14 @@ impl Peers {
         peer.heard = now;
         let was_silent = std::mem::take(&mut peer.silent);
         match peer.boot.replace(boot) {
-            Some(known) if known != boot => Some(PeerChange::Restarted),
+            Some(known) if known != boot => Some(PeerChange::Ended),
             known => (known.is_none() || was_silent).then_some(PeerChange::Returned),
         }
+    }
+
+    pub fn note_absent(&mut self, node: NodeId) -> Option<PeerChange> {
+        let peer = self.peers.get_mut(&node)?;
+        (!std::mem::replace(&mut peer.silent, true)).then_some(PeerChange::Ended)
     }
 
     pub fn last_heard(&self, node: NodeId) -> Millis {

@@ -138,6 +138,14 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));
     }
 
+    /// The node's process is believed to have ended. If that is wrong, it costs an election at most.
+    pub fn on_absent(&mut self, node: NodeId) {
+        if let Some(change) = self.context.peers.note_absent(node) {
+            mark!("a peer is found absent before it is found silent");
+            self.on_peer_change(node, change);
+        }
+    }
+
     fn on_peer_change(&mut self, node: NodeId, change: PeerChange) {
         self.groups.values_mut().for_each(|group| group.on_peer_change(&mut self.context, node, change));
     }

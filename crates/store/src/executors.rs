@@ -59,6 +59,8 @@ struct Peer {
     local: bool,
     beat: Option<Beat>,
     heard_at: Millis,
+    /// Since its last beat, its address has been found without a process.
+    is_absent: bool,
     previous_boot: Option<BootId>,
     /// It counts as draining until then, whatever its other beats say.
     draining_until: Millis,
@@ -73,7 +75,8 @@ struct Peer {
 impl Peer {
     /// Its last beat, if it may be given leases.
     fn offer(&self, now: Millis) -> Option<Beat> {
-        self.beat.filter(|beat| !beat.draining && now.saturating_sub(self.heard_at) < SILENCE)
+        self.beat
+            .filter(|beat| !beat.draining && !self.is_absent && now.saturating_sub(self.heard_at) < SILENCE)
     }
 
     fn cost(&self, beat: Beat, now: Millis) -> u32 {
@@ -95,6 +98,10 @@ pub struct Executors {
     /// Own machine first, then by rendezvous hash.
     preference: BTreeSet<(bool, u64, NodeId)>,
     candidates: Vec<NodeId>,
+    /// The last beat of any executor, and since when they have come without a silence. A new leader
+    /// counts a holder's silence from before its election, unless it may have been cut off itself.
+    heard_at: Millis,
+    in_touch_since: Millis,
     ticked_at: Millis,
     next_round: Millis,
 }
@@ -102,7 +109,17 @@ pub struct Executors {
 impl Executors {
     pub fn new(node: NodeId, machine: Text) -> Self {
         let (peers, preference, candidates) = Default::default();
-        Self { node, machine, peers, preference, candidates, ticked_at: 0, next_round: 0 }
+        Self {
+            node,
+            machine,
+            peers,
+            preference,
+            candidates,
+            heard_at: 0,
+            in_touch_since: 0,
+            ticked_at: 0,
+            next_round: 0,
+        }
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
@@ -176,7 +193,14 @@ impl Executors {
         }
         beat.draining = now < peer.draining_until;
         peer.beat = Some(beat);
-        peer.heard_at = now;
+        (peer.heard_at, peer.is_absent) = (now, false);
+        if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
+            self.in_touch_since = now;
+        }
+    }
+
+    pub fn on_absent(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.is_absent = true);
     }
 
     /// Judges a holder for a shard that has been led since `led_since`, and keeps it probed.
@@ -185,8 +209,9 @@ impl Executors {
             return if now < led_since + SILENCE { Health::Well } else { Health::Gone };
         };
         peer.holds_leases.store(true, Relaxed);
-        let listening_since = peer.probed_since.unwrap_or(now).max(led_since);
-        if now >= peer.heard_at.max(listening_since) + SILENCE {
+        let listening_since = peer.probed_since.unwrap_or(now).max(led_since.min(self.in_touch_since));
+        let is_silent = now >= peer.heard_at.max(listening_since) + SILENCE;
+        if is_silent || peer.is_absent {
             return Health::Gone;
         }
         // An earlier leader may have known a newer start than an earlier beat shows.

@@ -114,6 +114,12 @@ impl<E: Engine> StoreHost<E> {
         }
     }
 
+    /// No process listens at the node's address, so its leaderships and leases need not wait for a timeout.
+    pub fn on_absent(&mut self, node: NodeId) {
+        self.around.replicas.on_absent(node);
+        self.around.executors.on_absent(node);
+    }
+
     /// A reader could not read this copy of a space.
     pub fn on_read_error(&mut self, hash: SpaceHash, error: &ReadError) {
         if let Some(group) = self.around.replicas.group_of(hash) {

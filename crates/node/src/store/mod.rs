@@ -34,6 +34,7 @@ const STUCK_AFTER: Millis = 5_000;
 enum Input {
     Message(NodeId, Message),
     Map(Arc<MapChange>),
+    Absent(NodeId),
     LogSynced(u64),
     EngineFlushed,
     WriteFailed(WriteError),
@@ -56,6 +57,10 @@ impl StoreInbox {
 
     pub fn on_map(&self, change: &Arc<MapChange>) {
         self.mailbox.put(Input::Map(change.clone()));
+    }
+
+    pub fn on_absent(&self, node: NodeId) {
+        self.mailbox.offer([Input::Absent(node)], 0);
     }
 
     /// Passes the leadership of every group to another copy.
@@ -156,6 +161,7 @@ impl Driver {
                 self.has_map = true;
                 self.host.on_map(&change);
             }
+            Input::Absent(node) => self.host.on_absent(node),
             Input::LogSynced(token) => self.host.replicas().log_synced(token),
             Input::EngineFlushed => self.host.replicas().engine_flushed(),
             Input::WriteFailed(error) => return Err(error),

@@ -185,7 +185,7 @@ impl<T> Group<T> {
                 self.wake(context);
                 self.leadership.iter_mut().for_each(|leadership| leadership.forget_quiet_round());
             }
-            if is_leader && change == PeerChange::Restarted {
+            if is_leader && change == PeerChange::Ended {
                 self.election.lose_leader(context);
             }
         }

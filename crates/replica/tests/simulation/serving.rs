@@ -48,6 +48,28 @@ fn another_node_serves_soon_after_the_leader_dies() {
 }
 
 #[test]
+fn a_leader_found_absent_is_replaced_without_a_timeout_but_not_on_one_followers_word() {
+    let failover = |seed| {
+        let mut cluster = Cluster::new(seed, 3, 1, usual);
+        cluster.run(5_000);
+        let before = term(&mut cluster, 1);
+        cluster.core(1).on_absent(id(0));
+        cluster.run(2_000);
+        assert_eq!(term(&mut cluster, 1), before, "seed {seed}");
+        cluster.write(0);
+        cluster.run(seed % 2 * 5_000);
+        cluster.crash(0);
+        cluster.run(50);
+        [1, 2].into_iter().for_each(|node| cluster.core(node).on_absent(id(0)));
+        cluster.await_that("a new leader", |cluster| cluster.leader(1).is_some())
+    };
+    let mut times = Vec::from_iter((0..200).map(failover));
+    times.sort_unstable();
+    println!("simulated failover: p50 {} ms, p90 {} ms, max {} ms", times[100], times[180], times[199]);
+    assert!(times[180] <= 400);
+}
+
+#[test]
 fn a_paused_or_cut_off_follower_causes_no_election() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     let before = term(&mut cluster, 1);

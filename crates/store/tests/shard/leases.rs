@@ -129,8 +129,16 @@ fn an_executor_that_has_stopped_draining_gets_leases_again() {
 }
 
 #[test]
-fn a_paused_store_or_a_new_leader_allows_a_full_timeout() {
-    for interrupt in [|world: &mut World| world.jump(5_000), World::reopen] {
+fn a_paused_store_or_a_new_leader_that_was_cut_off_allows_a_full_timeout() {
+    let cut_off = |world: &mut World| {
+        let beats = std::mem::take(&mut world.beats);
+        world.executors.on_absent(executor(1));
+        world.pass(5_000);
+        world.reopen();
+        world.executors.on_beat(world.now.mono, executor(1), beats[&executor(1)]);
+        world.beats = beats;
+    };
+    for interrupt in [|world: &mut World| world.jump(5_000), cut_off] {
         let world = &mut working();
         world.beats.remove(&executor(0));
         world.pass(800);
@@ -140,6 +148,30 @@ fn a_paused_store_or_a_new_leader_allows_a_full_timeout() {
         world.pass(200);
         assert_eq!(lease(world).1, 2);
     }
+}
+
+/// A machine takes a leader and a holder with it. The two timeouts must not add up.
+#[test]
+fn a_new_leader_counts_the_silence_from_before_its_election() {
+    let world = &mut working();
+    world.beats.remove(&executor(0));
+    world.pass(900);
+    world.reopen();
+    world.pass(200);
+    assert_eq!(lease(world), (Some(executor(1)), 2));
+}
+
+#[test]
+fn a_holder_whose_process_is_absent_loses_its_lease_at_once_and_gets_none_until_it_answers() {
+    let world = &mut working();
+    world.executors.on_absent(executor(0));
+    world.pass(40);
+    let spaces = fill(world, 10);
+    assert_eq!((lease(world), held_by(world, &spaces, 0)), ((Some(executor(1)), 2), 0));
+    world.pass(600);
+    world.executors.on_absent(executor(1));
+    world.pass(40);
+    assert_eq!(lease(world).0, Some(executor(0)));
 }
 
 #[test]
