@@ -102,6 +102,35 @@ proptest! {
     }
 }
 
+/// Makes the log move the idle groups' entries, and delete the files that it has written so far.
+fn outgrow_the_files(log: &DiskLog, first: u64) {
+    for index in first..first + 69 {
+        write(log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 8 << 20)))]);
+    }
+    write(log, vec![(3, LogWrite::CutBefore(first + 69))]);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while log.size_bytes() > 256 << 20 {
+        assert!(Instant::now() < deadline, "the log did not shrink");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// They came back once the file with the cut was deleted, and the next append then left a gap, which panicked.
+#[test]
+fn entries_that_were_moved_and_then_cut_stay_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    write(&log, vec![(1, LogWrite::State("idle".into())), (1, LogWrite::Append(entries(1..11, 1, 9)))]);
+    outgrow_the_files(&log, 1);
+    write(&log, vec![(1, LogWrite::Append(entries(11..13, 1, 9))), (1, LogWrite::CutBefore(13))]);
+    outgrow_the_files(&log, 70);
+    drop(log);
+
+    let log = open(folder.path());
+    write(&log, vec![(1, LogWrite::Append(entries(13..14, 1, 9)))]);
+    assert_eq!(log.entries(1, 13, 14, usize::MAX).unwrap(), entries(13..14, 1, 9));
+}
+
 #[test]
 fn files_are_freed_past_idle_groups_and_replaced_entries_stay_dead() {
     let folder = tempfile::tempdir().unwrap();
@@ -112,15 +141,7 @@ fn files_are_freed_past_idle_groups_and_replaced_entries_stay_dead() {
             vec![(idle, LogWrite::State("idle".into())), (idle, LogWrite::Append(entries(1..11, 1, 9)))],
         );
     }
-    for index in 1..70 {
-        write(&log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 8 << 20)))]);
-    }
-    write(&log, vec![(3, LogWrite::CutBefore(70))]);
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while log.size_bytes() > 256 << 20 {
-        assert!(Instant::now() < deadline, "the log did not shrink");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    outgrow_the_files(&log, 1);
     write(&log, vec![(2, LogWrite::Append(entries(5..7, 2, 9))), (2, LogWrite::CutBefore(7))]);
     drop(log);
 

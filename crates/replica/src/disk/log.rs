@@ -152,12 +152,13 @@ impl Files {
 
     /// raft-engine replays the entries that purging moved apart from the rest, and joins the two by index.
     /// If some were replaced by fewer entries, and those were all cut since, the surplus comes back to life.
+    /// So do all of them once the file with their cut is deleted, however many later entries the cut took too.
     fn drop_revived_entries(&self) -> raft_engine::Result<()> {
         let mut record = raft_engine::LogBatch::default();
         for group in self.engine.raft_groups() {
             let appended = self.engine.get(group, LAST_KEY).and_then(|bytes| bytes.try_into().ok());
             let Some(last) = self.engine.last_index(group) else { continue };
-            if appended.is_some_and(|appended| u64::from_le_bytes(appended) < last) {
+            if appended.is_some_and(|appended| u64::from_le_bytes(appended) != last) {
                 record.add_command(group, Command::Compact { index: last + 1 });
             }
         }
