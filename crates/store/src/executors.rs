@@ -47,11 +47,16 @@ pub(crate) struct Lessee {
 pub(crate) enum Health {
     Well,
     /// Alive, but much busier than another that could take some of its leases.
-    Crowded {
-        is_saturated: bool,
-    },
-    /// Silent, restarted or draining.
+    Crowded(Crowding),
+    /// Silent, absent, restarted or draining.
     Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Crowding {
+    /// The thousandths of its load that would have to move for the two to be even.
+    pub excess: u64,
+    pub is_saturated: bool,
 }
 
 #[derive(Debug, Default)]
@@ -217,16 +222,18 @@ impl Executors {
         // An earlier leader may have known a newer start than an earlier beat shows.
         match peer.beat.filter(|_| peer.heard_at >= led_since) {
             Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
-            Some(beat) if self.is_crowded(holder.node, beat, now) => {
-                Health::Crowded { is_saturated: beat.busy_permille >= SATURATED }
-            }
-            _ => Health::Well,
+            Some(beat) => self.crowding(holder.node, beat, now).map_or(Health::Well, Health::Crowded),
+            None => Health::Well,
         }
     }
 
-    fn is_crowded(&self, node: NodeId, beat: Beat, now: Millis) -> bool {
-        let busy = u32::from(beat.busy_permille);
-        busy >= SHEDDING_BUSY && self.cheapest(now, Some(node)).is_some_and(|(_, cost)| 3 * cost <= 2 * busy)
+    fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {
+        let busy = Some(u32::from(beat.busy_permille)).filter(|&busy| busy >= SHEDDING_BUSY)?;
+        let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
+        Some(Crowding {
+            excess: (500 * (busy - cost) / busy).into(),
+            is_saturated: beat.busy_permille >= SATURATED,
+        })
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

@@ -69,10 +69,8 @@ impl Shard {
         for holder in holders {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
-                Health::Crowded { is_saturated } => {
-                    moving.extend(self.leases.choose_to_shed(holder, now, is_saturated))
-                }
-                Health::Gone => moving.extend(self.leases.movable(holder, now, GRANTS_PER_TICK)),
+                Health::Crowded(crowding) => moving.extend(self.leases.choose_to_shed(holder, now, crowding)),
+                Health::Gone => moving.extend(self.leases.displace(holder, now, GRANTS_PER_TICK)),
             }
         }
         // With nobody to take them, leases stay where they are: their holder may yet come back.

@@ -4,12 +4,13 @@
 //! so a pause of the store itself costs no executor its lease. A space that moves again and again
 //! without committing waits longer each time, so that it cannot take down one executor after another.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::wave::Verdict;
 use tidewell_model::{Epoch, HashMap, Millis, Name};
 
-use crate::executors::Lessee;
+use crate::executors::{Crowding, Lessee};
 use crate::format::Header;
 
 const CHECK_HOLDERS_EVERY: Millis = 20;
@@ -22,11 +23,31 @@ const STUCK_AFTER: Millis = 30_000;
 const SHED_ONE_IN: usize = 50;
 const SHED_EVERY: Millis = 1_000;
 const SHED_AFTER: Millis = 30_000;
+/// Leases that a failure has heaped on it go faster, and at any age.
+const SHED_DISPLACED_ONE_IN: usize = 8;
+const HALF_LIFE_OF_LOAD: Millis = 4_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Due {
     Nudge,
     Move,
+}
+
+/// A count in which older additions weigh less.
+#[derive(Debug, Default)]
+struct Fading {
+    count: u64,
+    period: Millis,
+}
+
+impl Fading {
+    fn at(&self, now: Millis) -> u64 {
+        self.count >> (now / HALF_LIFE_OF_LOAD - self.period).min(63)
+    }
+
+    fn add(&mut self, more: u64, now: Millis) {
+        *self = Self { count: self.at(now) + more, period: now / HALF_LIFE_OF_LOAD };
+    }
 }
 
 /// A space that has a lease, or work.
@@ -46,8 +67,10 @@ struct Watch {
     moves: u32,
     /// How often it was moved to spread load.
     sheds: u32,
-    /// How many seqs it has used under this holder.
-    seqs: u64,
+    /// It went to its holder because the one before had failed.
+    is_displaced: bool,
+    recent_seqs: Fading,
+    pending_events: u64,
 }
 
 impl Watch {
@@ -55,9 +78,13 @@ impl Watch {
         (self.nudge_at, self.unanswered) = (now + NUDGE_EVERY, 0);
     }
 
-    /// Seqs in a thousand seconds.
-    fn pace(&self, now: Millis) -> u64 {
-        self.seqs * 1_000_000 / (now - self.granted_at).max(SHED_EVERY)
+    /// How much work it makes, compared with the shard's other spaces.
+    fn load(&self, now: Millis) -> u64 {
+        self.recent_seqs.at(now) + self.pending_events
+    }
+
+    fn is_settled(&self, now: Millis) -> bool {
+        now >= self.granted_at + (SHED_AFTER << self.sheds.min(MAX_DOUBLINGS))
     }
 
     fn doublings(&self) -> u32 {
@@ -119,9 +146,11 @@ impl Leases {
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
         let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
-        watch.seqs += new.seq.saturating_sub(old.seq);
+        // A new leader sees a space's whole past as one step.
+        watch.recent_seqs.add(if was_granted { 0 } else { new.seq.saturating_sub(old.seq) }, now);
+        watch.pending_events = new.pending_events;
         if was_granted {
-            (watch.epoch, watch.granted_at, watch.seqs) = (new.epoch, now, 0);
+            (watch.epoch, watch.granted_at) = (new.epoch, now);
         }
         if was_granted || has_begun || new_wave.is_some() {
             watch.heard(now);
@@ -185,10 +214,18 @@ impl Leases {
         self.by_holder.get(&holder).into_iter().flatten().map(|space| (space, &self.watches[space]))
     }
 
-    /// Up to `limit` of a holder's spaces that are not backing off.
-    pub fn movable(&self, holder: Lessee, now: Millis, limit: usize) -> Vec<Name> {
+    /// Up to `limit` of a failed holder's spaces that are not backing off.
+    pub fn displace(&mut self, holder: Lessee, now: Millis, limit: usize) -> Vec<Name> {
         let movable = self.held_by(holder).filter(|(_, watch)| watch.may_move(now));
-        movable.map(|(space, _)| space.clone()).take(limit).collect()
+        let going: Vec<_> = movable.map(|(space, _)| space.clone()).take(limit).collect();
+        self.update(&going, |watch| watch.is_displaced = true);
+        going
+    }
+
+    fn update(&mut self, spaces: &[Name], change: impl Fn(&mut Watch)) {
+        for space in spaces {
+            self.watches.entry(space.clone()).and_modify(&change);
+        }
     }
 
     pub fn with_epoch_below(&self, epoch: Epoch) -> Vec<Name> {
@@ -200,24 +237,32 @@ impl Leases {
             .collect()
     }
 
-    /// A space that makes much of its holder's load would only take the trouble along. It moves only off
-    /// a saturated holder, and every space waits twice as long each time.
-    pub fn choose_to_shed(&mut self, holder: Lessee, now: Millis, is_saturated: bool) -> Vec<Name> {
+    /// The busiest spaces go first, since each move costs a cold cache. But one that makes much of its
+    /// holder's load would only take the trouble along. It moves only off a saturated holder, and every
+    /// space waits twice as long each time.
+    pub fn choose_to_shed(&mut self, holder: Lessee, now: Millis, crowding: Crowding) -> Vec<Name> {
         if now < self.next_shed {
             return Vec::new();
         }
         self.next_shed = now + SHED_EVERY;
-        let total: u64 = self.held_by(holder).map(|(_, watch)| watch.pace(now)).sum();
+        let total: u64 = self.held_by(holder).map(|(_, watch)| watch.load(now)).sum();
         let may_go = |watch: &Watch| {
-            let is_settled = now >= watch.granted_at + (SHED_AFTER << watch.sheds.min(MAX_DOUBLINGS));
-            watch.busy && is_settled && (is_saturated || 4 * watch.pace(now) <= total)
+            let is_free = watch.is_displaced || watch.is_settled(now);
+            watch.busy && is_free && (crowding.is_saturated || 4 * watch.load(now) <= total)
         };
-        let share = self.held_by(holder).count().div_ceil(SHED_ONE_IN);
-        let going = self.held_by(holder).filter(|(_, watch)| may_go(watch)).take(share);
-        let going: Vec<_> = going.map(|(space, _)| space.clone()).collect();
-        for space in &going {
-            self.watches.entry(space.clone()).and_modify(|watch| watch.sheds += 1);
+        let mut willing: Vec<_> = self.held_by(holder).filter(|(_, watch)| may_go(watch)).collect();
+        willing.sort_by_key(|(_, watch)| Reverse(watch.load(now)));
+
+        let (held, mut excess) = (self.held_by(holder).count(), (total * crowding.excess).div_ceil(1_000));
+        let mut going = Vec::new();
+        for (space, watch) in willing {
+            let most = held.div_ceil(if watch.is_displaced { SHED_DISPLACED_ONE_IN } else { SHED_ONE_IN });
+            if going.len() < most && (going.is_empty() || watch.load(now) < 2 * excess) {
+                excess = excess.saturating_sub(watch.load(now));
+                going.push(space.clone());
+            }
         }
+        self.update(&going, |watch| watch.sheds += u32::from(!std::mem::take(&mut watch.is_displaced)));
         going
     }
 

@@ -232,6 +232,27 @@ fn a_half_busy_holder_sheds_its_small_spaces_and_keeps_the_one_that_makes_it_bus
     assert_eq!((held_by(world, &spaces[..1], 0), held_by(world, &spaces, 1)), (1, 9));
 }
 
+/// The survivor of a pause stayed saturated for half a minute, beside an executor that had nothing to do.
+#[test]
+fn the_busiest_of_the_leases_that_a_failure_moved_go_back_at_once_and_only_once() {
+    let world = &mut World::new(Mode::Warm);
+    beat(world, 1).busy_permille = 600;
+    world.pass(250);
+    let spaces = fill(world, 40);
+    spaces[35..].iter().for_each(|space| (0..10).for_each(|_| _ = world.post(space)));
+    let paused = world.beats.remove(&executor(0)).unwrap();
+    beat(world, 1).busy_permille = 1_000;
+    world.pass(2_000);
+    assert_eq!(held_by(world, &spaces, 1), 40);
+
+    world.beats.insert(executor(0), paused);
+    world.pass(400);
+    assert_eq!((held_by(world, &spaces[..35], 0), held_by(world, &spaces[35..], 0)), (2, 3));
+    (beat(world, 0).busy_permille, beat(world, 1).busy_permille) = (1_000, 0);
+    world.pass(20_000);
+    assert_eq!(held_by(world, &spaces, 0), 5);
+}
+
 #[test]
 fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
     let world = &mut World::with_executors(Mode::Warm, 2_000);
