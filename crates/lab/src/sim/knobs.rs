@@ -53,6 +53,8 @@ pub struct Knobs {
     pub steps_per_round: usize,
 
     pub placement: Policy,
+    /// A broken link is reported as a refused connection, whether or not the process has ended.
+    pub refuses_connections: bool,
 }
 
 impl Knobs {
@@ -94,6 +96,7 @@ impl Knobs {
                 split_bytes: one_of(rng, [4 << 10, 64 << 10, 4 << 30]),
                 split_load: one_of(rng, [2, 1_000]),
             },
+            refuses_connections: rng.random(),
         }
     }
 

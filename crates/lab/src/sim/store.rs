@@ -209,9 +209,11 @@ impl Duty for SimStore {
     }
 
     fn take_in(&mut self, input: Input) {
-        if let Input::Message(from, message) = input {
-            self.host.set_time(self.port.now());
-            self.host.receive(from, message);
+        self.host.set_time(self.port.now());
+        match input {
+            Input::Message(from, message) => self.host.receive(from, message),
+            Input::LinkDown(node) if self.port.world.knobs.refuses_connections => self.host.on_absent(node),
+            Input::LinkDown(_) => {}
         }
     }
 
