@@ -71,3 +71,17 @@ the refusals, and not the delay. The next thing to try is a rate limit on delive
 
 A store on a real file system of 100 MB stopped with "cannot write to the disk" when it was full. The others went
 on, with no wrong answer and a longest wait of 1.8 s. It refused to start while full, and recovered once there was room.
+
+## A space that fills the disk
+
+A periodic job that sets 8 MiB a run passed every limit, and a store whose disk is full stops. The manual only warned of it.
+
+| Option | Verdict |
+|---|---|
+| An exact size in the header (*reasoned*) | A read for each overwritten row on the store's thread, and a migration. |
+| RocksDB's estimate of the key range (*reasoned*) | Counts deleted rows until a compaction that may never come, so a space could stay full. |
+| Refuse all writes when the disk is low (*reasoned*) | Punishes the neighbours, and a leader does not know its followers' disks. |
+| An upper estimate, and a count only when it passes the limit | Chosen. An addition for each edit, and one small row for each MiB written. |
+
+A fixed default would either not protect a small disk or stop a busy space whose keys and outcomes alone take gigabytes
+a day, so it follows the disk.

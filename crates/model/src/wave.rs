@@ -142,4 +142,6 @@ pub enum Verdict {
     /// With the triggers, replies and failures that follow from them, its runs are too much for one
     /// commit. The executor must send fewer. A wave of one run never gets this.
     TooLarge,
+    /// The space is over its limit of size, so only runs that fail can commit.
+    Full,
 }

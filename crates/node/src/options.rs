@@ -59,6 +59,9 @@ pub struct Options {
     /// The budget for caches and buffers
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory: ByteSize,
+    /// The most that one space may store [default: a fifth of the store's disk]
+    #[arg(long, value_name = "SIZE")]
+    pub space_size: Option<ByteSize>,
     /// How long idempotency keys and outcomes are kept
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     pub retention: Duration,

@@ -145,10 +145,17 @@ impl Node {
             || Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), memory / 4 * 3);
         let disk = open().with_context(|| data.display().to_string())?;
         let node = self.info.id();
+        let volume = rustix::fs::statvfs(data).with_context(|| data.display().to_string())?;
+        let space_bytes =
+            self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
+        let retention = self.options.retention.as_millis() as u64;
         let config = store_host::Config {
             machine: self.info.machine.clone(),
             replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
-            shard: tidewell_store::Config::new(node, self.options.retention.as_millis() as u64, memory / 4),
+            shard: tidewell_store::Config {
+                space_bytes,
+                ..tidewell_store::Config::new(node, retention, memory / 4)
+            },
             placement: tidewell_control::Policy::default(),
         };
         store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)

@@ -19,11 +19,13 @@ pub struct Config {
     pub cache_bytes: usize,
     /// A wave of several runs that writes more than this is refused, and comes again in parts.
     pub wave_bytes: usize,
+    /// A space that stores more than this takes nothing new.
+    pub space_bytes: u64,
 }
 
 impl Config {
     pub fn new(node: NodeId, retention: Millis, cache_bytes: usize) -> Self {
-        Self { node, retention, cache_bytes, wave_bytes: MAX_WRITTEN_BYTES }
+        Self { node, retention, cache_bytes, wave_bytes: MAX_WRITTEN_BYTES, space_bytes: u64::MAX }
     }
 }
 

@@ -53,6 +53,9 @@ pub struct Up {
     /// Each node's budget for caches and buffers, as in 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// The most that one space may store [default: a fifth of the disk]
+    #[arg(long, value_name = "SIZE")]
+    space_size: Option<ByteSize>,
     /// How long idempotency keys and outcomes are kept [default: 24h]
     #[arg(long, value_name = "DURATION")]
     retention: Option<humantime::Duration>,
@@ -121,6 +124,7 @@ impl Up {
             self.threads.map_or_else(|| cores_of_a_node(nodes), |given| given.get().into()).to_string(),
         ));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
+        flags.extend(self.space_size.map(|size| ("--space-size", size.as_u64().to_string())));
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
         flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));

@@ -142,3 +142,42 @@ fn a_store_whose_spaces_are_stuck_for_lack_of_a_majority_is_not_ready() {
     ["store-2", "store-3"].iter().for_each(|store| cluster.resume(store));
     eventually("the store to be ready", || is_ready().then_some(()));
 }
+
+#[test]
+fn a_program_that_stores_without_end_is_stopped_until_room_is_made() {
+    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--space-size 8MiB") });
+    let bystander = Space::on(Arc::new(cluster.unwrap()), "bystander");
+    bystander.deploy("p", COUNTER);
+    let hoarder = Space::on(bystander.cluster.clone(), "hoarder");
+    hoarder.deploy(
+        "p",
+        "on: {
+            hoard(ctx, round) {
+                for (let n = 0; n < 4; n++) ctx.set(`big/${round}-${n}`, 'x'.repeat(1e6));
+                ctx.send('p/hoard', round + 1, { delayMs: 1000 });
+            },
+        }",
+    );
+    hoarder.send("POST programs/p/streams/hoard", json!(0)).is(202);
+    eventually("a refusal", || (hoarder.send("PUT docs/small", json!(1)).status == 413).then_some(()));
+    for (request, body) in [("POST programs/p/streams/hoard", json!(0)), ("PUT docs/small", json!(1))] {
+        assert_contains(&hoarder.send(request, body).is(413)["error"]["message"], "the limit of 8 MiB");
+    }
+    assert_unharmed(&bystander);
+
+    hoarder.send("DELETE programs/p", "").is(200);
+    let rounds = (0..).map(|round| (0..4).map(move |n| format!("DELETE docs/big/{round}-{n}")));
+    assert!(rounds.flatten().take_while(|request| hoarder.send(request, "").status == 200).count() >= 12);
+    eventually("room", || (hoarder.send("PUT docs/small", json!(1)).status == 200).then_some(()));
+    hoarder.deploy("p", COUNTER);
+    assert_eq!(hoarder.run("add", 1), 1);
+}
+
+#[test]
+fn a_small_space_that_overwrites_much_never_becomes_full() {
+    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--space-size 4MiB") });
+    let space = Space::on(Arc::new(cluster.unwrap()), "busy");
+    for round in 0..100 {
+        space.send("PUT docs/one", json!([round, "x".repeat(500_000)])).is(200);
+    }
+}

@@ -3,9 +3,10 @@
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::RunOutput;
-use tidewell_model::{EventError, EventErrorCode, Millis, Name, limits};
+use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits};
 
 use super::Space;
+use super::job::Task;
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::loader::{Priority, Want};
@@ -20,6 +21,8 @@ pub struct Quota {
     pub effects_committed: u64,
     counted_rows: u64,
     counted_at: u64,
+    /// The store found the space full at this seq, so events up to it fail.
+    pub full_at: Seq,
 }
 
 impl Quota {
@@ -65,9 +68,14 @@ impl Space {
         }
     }
 
-    /// Fails a run whose effects do not fit. The estimate knows nothing of deliveries, so before that it
-    /// puts the run off until the store has counted, and is then false.
+    /// Fails a run that does not fit the space or its outbox. The estimate knows nothing of deliveries, so
+    /// before the latter it puts the run off until the store has counted, and is then false.
     pub(super) fn check_quota(&mut self, id: JobId, output: &mut RunOutput) -> bool {
+        let full_at = self.quota.full_at;
+        if matches!(&self.job(id).task, Task::Handle(event) if event.seq <= full_at) {
+            fail(output, "the space is full: it stores more than its limit".into());
+            return true;
+        }
         let rows =
             output.effects.iter().filter(|effect| !matches!(effect, Effect::Cancel { .. })).count() as u64;
         if rows == 0 || self.quota.rows() + self.journal.effects + rows <= limits::OUTBOX_ROWS {
@@ -78,9 +86,12 @@ impl Space {
             self.wait_for_loads(id, vec![Want::OutboxCount]);
             return false;
         }
-        let message = format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS);
-        output.outcome = Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message)));
-        output.effects.clear();
+        fail(output, format!("the space's outbox would exceed the limit of {} rows", limits::OUTBOX_ROWS));
         true
     }
+}
+
+fn fail(output: &mut RunOutput, message: String) {
+    output.outcome = Err(Box::new(EventError::new(EventErrorCode::LimitExceeded, message)));
+    output.effects.clear();
 }

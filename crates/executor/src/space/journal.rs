@@ -162,7 +162,7 @@ impl Space {
     /// Withdraws all runs but the first `count`, which saw nothing of the others.
     pub(super) fn keep_first_runs(&mut self, cx: &mut Context, count: usize) {
         self.journal.fewer_runs = Some(count.max(1));
-        let later = self.journal.open.split_off(count.max(1).min(self.journal.open.len()));
+        let later = self.journal.open.split_off(count.min(self.journal.open.len()));
         self.undo_writes(&later);
         self.rerun(cx, later);
     }

@@ -185,7 +185,7 @@ impl Space {
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
             }
-            Verdict::Conflict | Verdict::TooLarge => {
+            Verdict::Conflict | Verdict::TooLarge | Verdict::Full => {
                 mark!("a wave is refused");
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
@@ -195,7 +195,10 @@ impl Space {
                 self.contention.on_refused();
                 if fate.verdict == Verdict::TooLarge {
                     mark!("a wave is too large");
-                    self.keep_first_runs(cx, flight.wave.handled.len() / 2);
+                    self.keep_first_runs(cx, (flight.wave.handled.len() / 2).max(1));
+                } else if fate.verdict == Verdict::Full {
+                    self.quota.full_at = fate.seq;
+                    self.keep_first_runs(cx, 0);
                 }
             }
             Verdict::Committed | Verdict::Invalid => {

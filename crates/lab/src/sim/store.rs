@@ -95,10 +95,8 @@ impl SimStore {
                 ..tidewell_replica::Config::new(port.me, port.boot, port.world.rng().random())
             },
             shard: tidewell_store::Config {
-                node: port.me,
-                retention: RETENTION,
-                cache_bytes: knobs.shard_cache_bytes,
                 wave_bytes: knobs.wave_bytes,
+                ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes)
             },
             placement: knobs.placement,
         };

@@ -5,6 +5,7 @@
 
 mod conflicts;
 mod derived;
+mod full_space;
 mod handover;
 mod language;
 mod loads;

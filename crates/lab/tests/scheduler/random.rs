@@ -134,6 +134,7 @@ impl Dice {
             ..Config::new(0, 0)
         };
         Setup {
+            space_bytes: u64::MAX,
             seed,
             executor,
             room: self.pick(&[1, 2, 256]),

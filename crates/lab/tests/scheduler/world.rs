@@ -37,12 +37,22 @@ pub struct Setup {
     pub loss: f64,
     /// The chance that a page, or a batch of answers, is cut short.
     pub short_pages: f64,
+    pub space_bytes: u64,
 }
 
 impl Default for Setup {
     fn default() -> Self {
         let executor = Config::new(0, 0);
-        Self { seed: 0, executor, room: 256, steps_per_ms: 20, max_delay: 1, loss: 0.0, short_pages: 0.0 }
+        Self {
+            seed: 0,
+            executor,
+            room: 256,
+            steps_per_ms: 20,
+            max_delay: 1,
+            loss: 0.0,
+            short_pages: 0.0,
+            space_bytes: u64::MAX,
+        }
     }
 }
 
@@ -97,8 +107,9 @@ fn clock(now: Millis) -> Now {
     Now { mono: now, wall: 1_800_000_000_000 + now }
 }
 
-fn open_shard(tables: &MemoryTables, now: Millis) -> Shard {
+fn open_shard(setup: &Setup, tables: &MemoryTables, now: Millis) -> Shard {
     let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20);
+    let config = tidewell_store::Config { space_bytes: setup.space_bytes, ..config };
     Shard::open(config, HashRange::ALL, tables, clock(now)).unwrap()
 }
 
@@ -127,6 +138,7 @@ impl World {
         let tables = MemoryTables::default();
         let mut world = Self {
             rng: ChaCha8Rng::seed_from_u64(setup.seed),
+            shard: open_shard(&setup, &tables, 0),
             setup,
             now: 0,
             library: Rc::default(),
@@ -135,7 +147,6 @@ impl World {
             filter: Box::new(|_| Some(0)),
             answers: BTreeMap::new(),
             calls: 0,
-            shard: open_shard(&tables, 0),
             tables,
             generation: route().generation,
             executors: Executors::new(STORE, "store".into()),
@@ -168,7 +179,7 @@ impl World {
     }
 
     pub fn change_leader(&mut self) {
-        let old = std::mem::replace(&mut self.shard, open_shard(&self.tables, self.now));
+        let old = std::mem::replace(&mut self.shard, open_shard(&self.setup, &self.tables, self.now));
         old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
     }
 

@@ -31,6 +31,7 @@ pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failu
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
 pub const SECRETS: Family<Name, Secret> = Family::new(Data, b'w', "secret");
+pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
 pub const EVENTS: Family<Seq, Event> = Family::new(Queues, b'e', "event");
@@ -79,6 +80,13 @@ impl OutboxEnds {
         let last = self.last.max(era.floor());
         Self { delivered: if self.delivered == self.last { last } else { self.delivered }, last }
     }
+}
+
+/// A space's keys and rows, in bytes: what its last count found, and what it has written since.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Size {
+    pub counted: u64,
+    pub written: u64,
 }
 
 /// A failure, with what a retry needs besides.

@@ -10,7 +10,7 @@ use tidewell_model::{HashMap, Name, Seq};
 use super::changes::Touched;
 use super::queue::event_weight;
 use super::triggers::Triggers;
-use crate::format::rows::{Installed, OutboxEnds};
+use crate::format::rows::{Installed, OutboxEnds, Size};
 
 /// A space may exchange effects with thousands of others, most of them rarely.
 const PARTNERS: usize = 64;
@@ -29,6 +29,9 @@ pub struct Cache {
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
+    pub(super) size: Option<Size>,
+    /// Bytes written that `size` does not include yet.
+    pub(super) unsaved_growth: u64,
 }
 
 #[derive(Debug, Default)]

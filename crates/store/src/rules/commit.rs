@@ -33,6 +33,9 @@ impl Edit<'_> {
             return Ok(Ok(self.header.seq));
         }
         self.check_change_backlog()?;
+        if writes.iter().any(|(_, value)| value.is_some()) {
+            self.check_room()?;
+        }
         let seq = self.next_seq();
         let mut firings = Firings::default();
         for (id, value) in &writes {

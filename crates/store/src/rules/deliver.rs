@@ -30,7 +30,7 @@ impl Edit<'_> {
         }
         for row in rows.into_iter().skip_while(|row| row.number <= old_mark) {
             let must_wait = matches!(row.parcel, Parcel::Letter { .. })
-                && self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS;
+                && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS || self.is_full()?);
             if row.number != mark + 1 || must_wait {
                 mark!("an effect comes ahead of its turn");
                 break;

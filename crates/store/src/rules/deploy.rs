@@ -44,6 +44,7 @@ impl Edit<'_> {
         config: Option<Json>,
         accept_from: Option<Vec<Text>>,
     ) -> Result<Response> {
+        self.check_room()?;
         let old = absent_if_malformed(self.program(&name))?;
         let kept = old.as_ref().map(|old| &old.program);
         let (hash, manifest) = match (&code, kept) {

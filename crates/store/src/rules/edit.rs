@@ -36,6 +36,7 @@ pub struct Setting<'a> {
     /// New events are refused once the oldest has waited this long.
     pub wait_limit: Option<Millis>,
     pub wave_bytes: usize,
+    pub space_bytes: u64,
     pub executors: &'a Executors,
     pub is_watched: bool,
 }
@@ -59,9 +60,11 @@ pub struct Edit<'a> {
     pub(super) nudge: bool,
     /// How long the oldest event that a wave has finished had waited.
     pub longest_wait: Millis,
+    /// The space may be over its limit of size, or under it again.
+    pub needs_count: bool,
     before: Header,
     writes: Vec<RawWrite>,
-    written_bytes: usize,
+    pub(super) written_bytes: usize,
     /// Where each key was last written, among the first `indexed` writes. Most edits never need it.
     index: HashMap<(Table, Bytes), usize>,
     indexed: usize,
@@ -101,12 +104,19 @@ impl<'a> Edit<'a> {
             repeat_feed: false,
             nudge: false,
             longest_wait: 0,
+            needs_count: false,
             before: header,
             writes: Vec::new(),
             written_bytes: 0,
             index: HashMap::default(),
             indexed: 0,
         }
+    }
+
+    pub fn apply<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.enter_era()?;
+        let value = rule(self)?;
+        self.note_growth().map(|()| value)
     }
 
     /// Completes the edit. Work gets a holder here, in the write that brings it.

@@ -45,7 +45,7 @@ impl Edit<'_> {
                 let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
             }
-            Some(value) => self.put(&SECRETS, name, value),
+            Some(value) => self.check_room().map(|()| self.put(&SECRETS, name, value))?,
             None => self.delete(&SECRETS, name),
         }
         Ok(self.next_seq())

@@ -38,7 +38,7 @@ impl Edit<'_> {
     }
 
     /// Comes before every rule. A holder from an earlier era may have lost commits in its cache.
-    pub fn enter_era(&mut self) -> Result<()> {
+    pub(super) fn enter_era(&mut self) -> Result<()> {
         let floor = self.setting.era.floor();
         if (1..floor).contains(&self.header.seq) {
             self.header.seq = floor;

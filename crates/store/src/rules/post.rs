@@ -26,6 +26,7 @@ impl Edit<'_> {
         }
         self.check_stream(&program, &stream)?;
         self.check_backlog()?;
+        self.check_room()?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         event.key = key;
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None };

@@ -55,6 +55,9 @@ impl Edit<'_> {
             mark!("a wave conflicts with a direct write");
             return Ok(Err(Verdict::Conflict));
         }
+        if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
+            return Ok(Err(Verdict::Full));
+        }
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
         Ok(self.take_events(&seqs)?.ok_or(Verdict::Invalid))
     }

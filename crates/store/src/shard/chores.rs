@@ -36,6 +36,7 @@ impl Shard {
         self.fire_timers(context);
         self.start_http(context);
         self.sweep(context);
+        self.count_rows(context);
     }
 
     /// Runs a rule that nobody waits for.

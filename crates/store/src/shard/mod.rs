@@ -7,6 +7,7 @@ mod agenda;
 mod calls;
 mod channels;
 mod chores;
+mod counts;
 mod feeds;
 mod leases;
 mod meter;
@@ -26,6 +27,7 @@ use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
 
 use self::agenda::Agenda;
 use self::channels::Channels;
+use self::counts::Counts;
 use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
@@ -60,6 +62,7 @@ pub struct Shard {
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
+    counts: Counts,
     outbound: Outbound,
     with_faults: BTreeSet<Name>,
     meter: Meter,
@@ -107,6 +110,7 @@ impl Shard {
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
+            counts: Counts::default(),
             outbound: Outbound::default(),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
@@ -161,6 +165,7 @@ impl Shard {
         self.sweeps.remove_where(departs);
         self.outbound.remove_where(departs);
         self.channels.close_all();
+        self.counts.forget_all();
         self.sweeping.take_if(|(space, _)| departs(space));
         self.meter = Meter::new(context.now.mono);
         let farewells = self.send_away(departs);
@@ -232,6 +237,7 @@ impl Shard {
             cache_bytes: self.config.cache_bytes / 2,
             wait_limit: self.strain.wait_limit(space, self.totals.pending_events),
             wave_bytes: self.config.wave_bytes,
+            space_bytes: self.config.space_bytes,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
         };
@@ -239,7 +245,11 @@ impl Shard {
         let (before, cached_before) = (resident.header, resident.cache.bytes());
         let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
         let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
-        let (value, edited) = match edit.enter_era().and_then(|()| rule(&mut edit)) {
+        let result = edit.apply(rule);
+        if edit.needs_count {
+            self.counts.ask_for(space);
+        }
+        let (value, edited) = match result {
             Ok(value) => {
                 self.strain.on_commit(space, edit.longest_wait, self.totals.pending_events, context.now.mono);
                 (value, edit.finish())

@@ -1,0 +1,101 @@
+//! The limit on what one space stores.
+//!
+//! An exact size would cost a read for each row that is overwritten. So a space keeps an upper estimate:
+//! its last count, and all that it has written since. Only when that passes the limit are its rows counted,
+//! and only a count can make it full. The estimate may miss one `step` at each change of leader.
+
+use tidewell_model::storage::{Scan, Table};
+use tidewell_model::{ErrorCode, mark};
+
+use super::Edit;
+use crate::format::rows::{SIZE, Size};
+use crate::format::successor;
+use crate::problem::{Problem, Result, absent_if_malformed};
+
+const TABLES: [Table; 3] = [Table::Data, Table::Queues, Table::History];
+const MAX_STEP: u64 = 1 << 20;
+/// What visiting a row costs, in bytes.
+const COST_OF_A_ROW: usize = 1_000;
+
+/// How far the count of one space has come.
+#[derive(Debug, Default)]
+pub struct Count {
+    tables_done: usize,
+    /// The last key visited in the current table.
+    cursor: Option<Vec<u8>>,
+    bytes: u64,
+    /// What had been written before the count began.
+    written: Option<u64>,
+}
+
+impl Edit<'_> {
+    fn size(&mut self) -> Result<Size> {
+        if self.cache.size.is_none() {
+            self.cache.size = Some(absent_if_malformed(self.stored.get(&SIZE, &()))?.unwrap_or_default());
+        }
+        Ok(self.cache.size.unwrap_or_default())
+    }
+
+    fn set_size(&mut self, size: Size) {
+        self.put(&SIZE, &(), &size);
+        self.cache.size = Some(size);
+    }
+
+    pub(super) fn is_full(&mut self) -> Result<bool> {
+        let is_full = self.size()?.counted > self.setting.space_bytes;
+        // Rows may have been deleted, or have expired.
+        self.needs_count |= is_full;
+        Ok(is_full)
+    }
+
+    pub(super) fn check_room(&mut self) -> Result<()> {
+        if !self.is_full()? {
+            return Ok(());
+        }
+        let limit = self.setting.space_bytes >> 20;
+        let message = format!("the space is full: it stores more than the limit of {limit} MiB");
+        Err(Problem::refused(ErrorCode::LimitExceeded, message))
+    }
+
+    /// Comes after every rule.
+    pub(super) fn note_growth(&mut self) -> Result<()> {
+        let limit = self.setting.space_bytes;
+        self.cache.unsaved_growth += self.written_bytes as u64;
+        if self.cache.unsaved_growth < MAX_STEP.min(limit / 64) {
+            return Ok(());
+        }
+        let Size { counted, written } = self.size()?;
+        let written = written + std::mem::take(&mut self.cache.unsaved_growth);
+        self.set_size(Size { counted, written });
+        // A space that stays just under the limit is not counted all the time.
+        self.needs_count |= counted + written > limit && written > limit / 8;
+        Ok(())
+    }
+
+    /// Visits about `budget` bytes. Returns the count if it is not finished.
+    pub fn count(&mut self, mut count: Count, mut budget: usize) -> Result<Option<Count>> {
+        let written = self.size()?.written;
+        let written_before = *count.written.get_or_insert(written);
+        let (prefix, limit) = (self.stored.prefix.bytes(), self.setting.space_bytes);
+        let end = successor(prefix.to_vec());
+        while let Some(&table) = TABLES.get(count.tables_done).filter(|_| count.bytes <= limit) {
+            let start = count.cursor.take().map_or(prefix.to_vec(), |key| [&key[..], &[0]].concat());
+            self.stored.view.scan(
+                Scan { table, start: &start, end: Some(&end), reverse: false },
+                &mut |key, row| {
+                    count.bytes += (key.len() + row.len()) as u64;
+                    budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
+                    count.cursor = (budget == 0).then(|| key.to_vec());
+                    budget > 0
+                },
+            )?;
+            if count.cursor.is_some() {
+                return Ok(Some(count));
+            }
+            count.tables_done += 1;
+        }
+        mark!("a space's size has been counted");
+        self.set_size(Size { counted: count.bytes, written: written.saturating_sub(written_before) });
+        Ok(None)
+    }
+}
