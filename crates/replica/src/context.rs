@@ -49,6 +49,8 @@ pub(crate) struct Context<T> {
     pub reshaped: bool,
     /// The process is about to stop, and wants to lead nothing.
     pub draining: bool,
+    /// Until then, this node's disk counts as slower than its peers'.
+    pub slow_until: Millis,
 }
 
 impl<T> Context<T> {
@@ -65,12 +67,17 @@ impl<T> Context<T> {
             rumours: BTreeMap::new(),
             reshaped: true,
             draining: false,
+            slow_until: 0,
             config,
         }
     }
 
     pub fn me(&self) -> NodeId {
         self.config.node
+    }
+
+    pub fn is_reluctant(&self) -> bool {
+        self.draining || self.now < self.slow_until
     }
 
     pub fn rumour(&self, group: ShardId) -> Rumour {

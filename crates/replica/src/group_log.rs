@@ -1,6 +1,6 @@
 //! One group's part of the log: the newest entries in memory, and older ones read from the disk.
 //!
-//! Only applied entries leave memory. Those are synced and never overwritten, so a read from the disk
+//! Only entries that are applied and synced leave memory. Those are never overwritten, so a read from the disk
 //! cannot race a write that is on its way there.
 
 use std::cell::Cell;

@@ -62,7 +62,8 @@ pub(crate) enum RaftMessage {
         round: u64,
         beat: Beat,
         damaged: bool,
-        draining: bool,
+        /// Its node does not want to be handed the leadership.
+        reluctant: bool,
     },
     AskVote {
         ballot: Ballot,

@@ -16,11 +16,11 @@ const APPLY_BYTES: usize = 4 << 20;
 pub(super) const SPLITS_KEPT: usize = 16;
 
 impl<T> Group<T> {
-    /// Applies what is committed and synced, so the engine is never ahead of the log. True if more is left.
+    /// Applies what is committed. True if more is left.
     pub(super) fn apply(&mut self, context: &mut Context<T>) -> bool {
         let applied_before = self.record.applied;
         let mut bytes = 0;
-        while bytes < APPLY_BYTES && self.can_apply() {
+        while bytes < APPLY_BYTES && self.can_apply(context) {
             let next = self.log().cached_after(self.record.applied.index).next();
             let entry = next.expect("unapplied entries are in memory").clone();
             bytes += entry.data.len();
@@ -34,25 +34,39 @@ impl<T> Group<T> {
         if self.record.applied != applied_before {
             self.applied_bytes += bytes as u64;
             context.engine.record(self.id, &self.record);
-            self.raft.commit_apply(self.record.applied.index);
-            self.evict(context);
         }
-        self.can_apply()
+        self.evict(context);
+        self.can_apply(context)
     }
 
-    fn can_apply(&self) -> bool {
-        let log = &self.raft.raft_log;
+    fn can_apply(&self, context: &Context<T>) -> bool {
+        let (log, applied) = (&self.raft.raft_log, self.record.applied.index);
         self.record.has_state()
-            && self.record.applied.index < log.committed.min(log.persisted)
+            && applied < log.committed
+            && (applied < log.persisted || self.may_outrun_log(context))
             && !self.is_rewriting()
     }
 
-    /// A leader keeps a few applied entries in memory while it has yet to send them.
+    /// What the followers have committed by themselves need not wait for the leader's sync. A crash can then find
+    /// the engine ahead of the log, which is started afresh from there. A new layout always waits.
+    fn may_outrun_log(&self, context: &Context<T>) -> bool {
+        let mut unapplied = self.log().cached_after(self.record.applied.index);
+        self.leadership.is_some()
+            && !self.is_swamped(context)
+            && unapplied.next().is_some_and(|entry| Reshape::decode(&entry.data).is_none())
+    }
+
+    /// Forgets entries that are applied and synced. A leader keeps a few while it has yet to send them.
     fn evict(&mut self, context: &Context<T>) {
+        let done = self.record.applied.index.min(self.raft.raft_log.persisted);
+        if done <= self.raft.raft_log.applied {
+            return;
+        }
+        self.raft.commit_apply(done);
         let streaming =
             self.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Replicate);
         let sent = streaming.map(|(_, progress)| progress.next_idx - 1).min().unwrap_or(u64::MAX);
-        self.raft.mut_store().evict(self.record.applied.index, sent, 4 * context.config.chunk_bytes);
+        self.raft.mut_store().evict(done, sent, 4 * context.config.chunk_bytes);
     }
 
     fn apply_reshape(&mut self, context: &mut Context<T>, Reshape { layout, child }: Reshape) {

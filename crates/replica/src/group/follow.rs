@@ -70,11 +70,12 @@ impl<T> Group<T> {
             RaftMessage::Append(_) if self.is_swamped(context) => return,
             RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
                 mark!("a follower is behind the leader's oldest entry");
-                return self.fall_behind(context, from);
+                return self.start_catching_up(context, from, term);
             }
             RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
                 mark!("a follower has less than it acknowledged");
-                return self.fall_behind(context, from);
+                self.start_recovery(context);
+                return self.ask_too(context, from);
             }
             RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),
             RaftMessage::TakeOver if context.draining || !self.may_campaign(context) => return,
@@ -117,7 +118,7 @@ impl<T> Group<T> {
     }
 
     /// Bounds the entries that wait in memory for a stuck disk.
-    fn is_swamped(&self, context: &Context<T>) -> bool {
+    pub(super) fn is_swamped(&self, context: &Context<T>) -> bool {
         self.log().cache_bytes() > 8 * context.config.pending_bytes && !self.is_synced(context)
     }
 
@@ -125,21 +126,15 @@ impl<T> Group<T> {
         committed.index < self.raft.raft_log.committed || self.log().holds(committed)
     }
 
-    /// The leader's log cannot bring this copy up to date.
-    fn fall_behind(&mut self, context: &mut Context<T>, leader: NodeId) {
-        self.start_recovery(context);
-        self.ask_too(context, leader);
-    }
-
     fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
         let damaged = self.record.contents == Contents::Damaged;
-        let reply = RaftMessage::HeartbeatReply { round, beat, damaged, draining: context.draining };
+        let reply = RaftMessage::HeartbeatReply { round, beat, damaged, reluctant: context.is_reluctant() };
         self.send_raft(context, leader, reply);
         if beat == Beat::Quiet {
             self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
         }
         if damaged && !self.record.layout.is_voter(context.me()) && context.now >= self.repair_at {
-            self.fall_behind(context, leader);
+            self.start_catching_up(context, leader, self.raft.term);
         }
     }
 

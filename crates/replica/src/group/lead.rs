@@ -6,6 +6,7 @@ use raft::{Progress, StateRole};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
+use super::slow_disk::{DiskWatch, Indexes};
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
 use crate::holds::Holds;
@@ -27,7 +28,7 @@ pub(super) struct Follower {
     /// The last round that it answered.
     pub round: u64,
     pub damaged: bool,
-    pub draining: bool,
+    pub reluctant: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
     /// A map of this generation or a later one is sure to name it.
@@ -54,9 +55,7 @@ pub(crate) struct Leadership<T> {
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
     commit_at_last_beat: u64,
-    /// The last beat at which this node's own disk was not behind the quorum's, or had moved on.
-    disk_moved_at: Millis,
-    synced_at_last_beat: u64,
+    pub(super) disk: DiskWatch,
 }
 
 impl<T> Leadership<T> {
@@ -77,7 +76,7 @@ impl<T> Leadership<T> {
                     heard: context.now,
                     round: 0,
                     damaged: false,
-                    draining: false,
+                    reluctant: false,
                     keeps_up: false,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
@@ -140,8 +139,7 @@ impl<T> Group<T> {
                 round: 0,
                 quiet_round: None,
                 commit_at_last_beat: self.raft.raft_log.committed,
-                disk_moved_at: context.now,
-                synced_at_last_beat: 0,
+                disk: DiskWatch::new(context.now),
             });
             leadership.set_followers(&self.record.layout, context);
             self.quiet_until = None;
@@ -237,9 +235,9 @@ impl<T> Group<T> {
         let Some(follower) = leadership.follower_mut(from) else { return false };
         follower.heard = context.now;
         match *reply {
-            RaftMessage::HeartbeatReply { round, beat, damaged, draining } if round <= last_round => {
+            RaftMessage::HeartbeatReply { round, beat, damaged, reluctant } if round <= last_round => {
                 if round > follower.round {
-                    (follower.round, follower.damaged, follower.draining) = (round, damaged, draining);
+                    (follower.round, follower.damaged, follower.reluctant) = (round, damaged, reluctant);
                 }
                 beat != Beat::Confirm
             }
@@ -267,12 +265,15 @@ impl<T> Group<T> {
         let Some(leadership) = &mut self.leadership else { return };
         let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
         let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);
-        if std::mem::replace(&mut leadership.synced_at_last_beat, synced) < synced || committed <= synced {
-            leadership.disk_moved_at = context.now;
+        leadership
+            .disk
+            .on_beat(context.now, Indexes { last: self.raft.raft_log.last_index(), synced, committed });
+        if leadership.disk.is_slow() {
+            context.slow_until = context.now + context.config.quiet_ms;
         }
-        if context.now - heard.min(leadership.disk_moved_at) > 2 * context.config.election_ms {
-            let why =
-                if heard < leadership.disk_moved_at { "no quorum answers" } else { "the disk is stuck" };
+        let moved_at = leadership.disk.moved_at;
+        if context.now - heard.min(moved_at) > 2 * context.config.election_ms {
+            let why = if heard < moved_at { "no quorum answers" } else { "the disk is stuck" };
             tracing::warn!(group = self.id, why, "stepping down");
             mark!("a leader steps down for want of a quorum");
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
@@ -322,7 +323,7 @@ impl<T> Group<T> {
         leadership.serving.is_some()
             && leadership.holds.len() == 0
             && leadership.pending.bytes() == 0
-            && self.record.applied.index == last
+            && self.record.applied.index.min(self.raft.raft_log.persisted) == last
             && leadership.followers.iter().all(is_done)
     }
 

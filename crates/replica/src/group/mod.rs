@@ -12,6 +12,7 @@ mod persist;
 mod recover;
 mod reshape;
 mod respond;
+mod slow_disk;
 mod witness;
 
 use std::collections::VecDeque;

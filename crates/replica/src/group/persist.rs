@@ -143,7 +143,9 @@ impl<T> Group<T> {
         while self.checkpoints.len() > 1 {
             let oldest = self.checkpoints[0];
             let is_small = bytes_kept.is_some_and(|most| self.applied_bytes - oldest.applied_bytes <= most);
-            if oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small) {
+            let is_needed =
+                oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small);
+            if is_needed || oldest.applied.index > self.raft.raft_log.persisted {
                 break;
             }
             base = base.max(oldest.applied);

@@ -14,6 +14,10 @@
 //!
 //! Once that is synced, everything it ever promised is true again. The argument needs the others to
 //! remember: one old, empty or damaged copy at a time, in a group with at least two voters.
+//!
+//! A running copy that only lags has forgotten nothing, so it need not wait for a silent voter. Any log will
+//! do that ends in the last term in which it took part, or later: copying that is what the appends of that
+//! term's leader would have done.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +32,9 @@ use crate::context::Context;
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
 use crate::wire::{Answer, Fetched, Message};
 
+/// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
+const PROBES_WHEN_LAGGING: u32 = 4;
+
 pub(super) struct Recovery {
     /// Names this attempt. An answer that carries it was given after the copy stopped taking part.
     pub nonce: u64,
@@ -38,9 +45,19 @@ pub(super) struct Recovery {
     contacts: BTreeSet<NodeId>,
     /// Set by the operator: the only copies that are left.
     pub survivors: Option<Vec<NodeId>>,
+    /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
+    lagged_in: Option<u64>,
+    probes_sent: u32,
     pub resend_at: Millis,
     /// Without progress until then, the attempt is given up for a new one.
     pub stalls_at: Millis,
+}
+
+impl Recovery {
+    fn can_do_without_the_rest(&self) -> bool {
+        let has_source = |term| self.answers.values().any(|answer| answer.last.term >= term);
+        self.probes_sent >= PROBES_WHEN_LAGGING && self.lagged_in.is_some_and(has_source)
+    }
 }
 
 pub(super) enum Step {
@@ -74,14 +91,17 @@ impl<T> Group<T> {
 
     pub(super) fn start_recovery(&mut self, context: &mut Context<T>) {
         self.end_install(context);
-        let earlier = self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take()));
-        let (contacts, survivors) = earlier.unwrap_or_default();
+        let earlier =
+            self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take(), it.lagged_in));
+        let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
         self.phase = Phase::Recovering(Box::new(Recovery {
             nonce: context.rng.random(),
             step: Step::Probing,
             answers: BTreeMap::new(),
             contacts,
             survivors,
+            lagged_in,
+            probes_sent: 0,
             resend_at: context.now,
             stalls_at: context.now + context.config.stall_ms(),
         }));
@@ -89,6 +109,15 @@ impl<T> Group<T> {
         context.reshaped = true;
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         self.collect(context);
+    }
+
+    /// An active copy needs what the appends of `leader` cannot bring.
+    pub(super) fn start_catching_up(&mut self, context: &mut Context<T>, leader: NodeId, term: u64) {
+        self.start_recovery(context);
+        self.ask_too(context, leader);
+        if let Some(recovery) = self.recovery() {
+            recovery.lagged_in = Some(term);
+        }
     }
 
     /// Gives the attempt up, and begins the next after a pause.
@@ -237,6 +266,7 @@ impl<T> Group<T> {
         }
         if let Some(recovery) = self.recovery() {
             recovery.resend_at = context.now + wait;
+            recovery.probes_sent = recovery.probes_sent.saturating_add(1);
         }
     }
 
@@ -265,6 +295,10 @@ impl<T> Group<T> {
         }
         let is_complete = match &recovery.survivors {
             Some(survivors) => survivors.iter().all(has_answered),
+            None if recovery.can_do_without_the_rest() => {
+                mark!("a copy that only lags does without a voter's answer");
+                true
+            }
             None => {
                 survey.contenders.iter().all(has_answered)
                     && survey.last_generation >= context.rumour(self.id).generation

@@ -139,7 +139,11 @@ impl<T> Group<T> {
             self.mark_dirty(context);
         }
         let is_damaged = self.record.contents == Contents::Damaged;
-        if context.draining || is_damaged {
+        let is_slow = self.leadership.as_ref().is_some_and(|leadership| leadership.disk.is_slow());
+        if is_slow {
+            mark!("a leader's disk is much slower than its followers'");
+        }
+        if context.draining || is_damaged || is_slow {
             self.hand_over(context);
         }
         let Some(leadership) = self.leadership.as_ref().filter(|_| self.check_ready().is_ok()) else {
@@ -183,7 +187,7 @@ impl<T> Group<T> {
     }
 
     fn successors(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
-        let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.draining);
+        let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.reluctant);
         self.record.layout.voters().filter(is_staying).filter(move |&voter| self.is_sound(context, voter))
     }
 

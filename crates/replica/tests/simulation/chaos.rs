@@ -62,6 +62,7 @@ pub fn run(seed: u64) -> u64 {
     }
     chaos.heal();
     chaos.cluster.weather = Weather::default();
+    chaos.cluster.nodes.iter_mut().for_each(|node| node.max_disk_delay_ms = 0);
     chaos.cluster.map_lags = false;
     chaos.repair();
     chaos.cluster.check();
@@ -97,7 +98,10 @@ impl Chaos {
             15..21 => drop(cluster.cuts.insert((node, other))),
             21..29 => cluster.start(node),
             29..41 => self.heal(),
-            41..46 => self.change_weather(),
+            41..44 => self.change_weather(),
+            44..46 => {
+                cluster.nodes[node].max_disk_delay_ms = *[0, 200, 1_500].choose(&mut cluster.rng).unwrap()
+            }
             46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
             50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
             57..70 => self.harm_disk(node),

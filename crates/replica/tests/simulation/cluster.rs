@@ -37,6 +37,8 @@ pub struct Node {
     pub core: Option<Replicas<MemoryEngine, Op>>,
     pub paused_until: Millis,
     pub disk_is_stuck: bool,
+    /// Each sync takes up to this much longer.
+    pub max_disk_delay_ms: Millis,
     /// When each log batch will be synced.
     syncs: VecDeque<(Millis, u64)>,
     flush_ends: Option<Millis>,
@@ -311,8 +313,8 @@ impl Cluster {
             output.events.into_iter().for_each(|event| self.history.observe(event));
             if let Some(batch) = output.log {
                 self.log_batches += 1;
-                node.syncs
-                    .push_back((now + self.rng.random_range(0..=self.weather.max_sync_ms), batch.token));
+                let delay = self.rng.random_range(0..=self.weather.max_sync_ms + node.max_disk_delay_ms);
+                node.syncs.push_back((now + delay, batch.token));
                 node.disk.log.write(batch);
             }
             if output.flush_engine {

@@ -11,6 +11,7 @@ mod history;
 mod recovery;
 mod revival;
 mod serving;
+mod slow_copies;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

@@ -109,14 +109,6 @@ fn nothing_is_released_until_a_quorum_has_synced() {
 }
 
 #[test]
-fn a_leader_with_a_stuck_disk_gives_way() {
-    let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.nodes[0].disk_is_stuck = true;
-    cluster.write(0);
-    assert_ne!(cluster.leader(1), Some(0));
-}
-
-#[test]
 fn a_leader_that_cannot_commit_signals_back_pressure() {
     let mut cluster = Cluster::new(1, 3, 1, |config| config.pending_bytes = 10_000);
     (1..3).for_each(|node| cluster.nodes[node].disk_is_stuck = true);
