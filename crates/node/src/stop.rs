@@ -6,8 +6,10 @@ use tokio::sync::mpsc;
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
+        if !tidewell_replica::disk::is_panic_caught() {
+            report(panic);
+            std::process::abort();
+        }
     }));
 }
 

@@ -56,6 +56,10 @@ impl GroupLog {
     ) -> Result<Option<Self>, ReadError> {
         let mut log = Self { before_cache: applied, ..Self::empty(group, disk, base) };
         let is_stored = base.index < applied.index && applied.index <= last_index;
+        // Entries that were cut may come back, and the next would not follow on from them.
+        if (1..base.index).contains(&last_index) {
+            return Ok(None);
+        }
         if applied != base
             && !(is_stored && log.read(applied.index, applied.index + 1, 0)?[0].term == applied.term)
         {

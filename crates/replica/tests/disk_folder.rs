@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewell_model::storage::{Scan, Table, View};
-use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, OpenError};
+use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, DiskLog, OpenError};
 use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, WriteError};
 
 const ROWS: u64 = 2_000;
 const ENTRIES: u64 = 20;
+const LOG_FILE_BYTES: usize = 32 << 20;
 
 fn lock(path: &Path) -> Arc<DataFolder> {
     Arc::new(DataFolder::lock(path, "store-1").unwrap())
@@ -90,6 +91,67 @@ fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
         assert_eq!(disk.log.groups().unwrap(), []);
         assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(None));
         assert!(fs::read_dir(folder.path().join("corrupt-1")).unwrap().count() >= 2);
+    }
+}
+
+#[test]
+fn only_three_corrupt_folders_are_kept_and_the_largest_is_among_them() {
+    let folder = filled_folder();
+    fs::create_dir(folder.path().join("corrupt-mine")).unwrap();
+    for _ in 0..6 {
+        fs::remove_file(folder.path().join("LABEL")).unwrap();
+        Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
+    }
+    let kept: Vec<_> =
+        (1..=6).filter(|number| folder.path().join(format!("corrupt-{number}")).exists()).collect();
+    assert!(matches!(kept[..], [1, _, 6]), "{kept:?}");
+    assert!(folder.path().join("corrupt-mine").exists());
+}
+
+fn append(log: &DiskLog, index: u64, bytes: usize) -> Result<(), WriteError> {
+    let entry = Entry { data: vec![1; bytes].into(), ..entry(index) };
+    log.write(&[LogBatch { token: index, writes: vec![(1, LogWrite::Append(vec![entry]))] }])
+}
+
+fn log_file(path: &Path, number: u64) -> PathBuf {
+    path.join(format!("log/{number:016}.raftlog"))
+}
+
+/// The first used to fail every start with an I/O error, and the second with a panic.
+#[test]
+fn an_older_log_file_whose_last_record_is_damaged_or_gone_is_corruption() {
+    let damages: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes[1 << 20] ^= 1,
+        |bytes| {
+            // A record begins with 16 bytes of header. Its entry has 9 before the data.
+            let data = bytes.windows(2_000).position(|run| run.iter().all(|&byte| byte == 1)).unwrap();
+            bytes.truncate(data - 25);
+        },
+    ];
+    for damage in damages {
+        let folder = filled_folder();
+        let log = open(folder.path()).unwrap().log;
+        append(&log, ENTRIES + 1, LOG_FILE_BYTES).unwrap();
+        append(&log, ENTRIES + 2, 10).unwrap();
+        drop(log);
+        edit(log_file(folder.path(), 1), damage);
+        let error = open(folder.path()).err();
+        assert!(matches!(error, Some(OpenError::Corrupt(_))), "{error:?}");
+    }
+}
+
+/// The first device takes no writes, and the second cannot be synced.
+#[test]
+fn a_full_disk_and_a_failed_sync_are_errors_that_name_their_cause() {
+    for (device, cause) in [("/dev/full", "no storage space"), ("/dev/null", "fdatasync")] {
+        let folder = filled_folder();
+        let log = open(folder.path()).unwrap().log;
+        append(&log, ENTRIES + 1, LOG_FILE_BYTES).unwrap();
+        std::os::unix::fs::symlink(device, log_file(folder.path(), 2)).unwrap();
+        let error = append(&log, ENTRIES + 2, 10).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+        fs::remove_file(log_file(folder.path(), 2)).unwrap();
+        assert_eq!(append(&log, ENTRIES + 2, 10), Err(error));
     }
 }
 

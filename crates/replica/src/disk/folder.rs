@@ -3,10 +3,12 @@
 //! The label is written after the log and the state have been created, and removed before they are set
 //! aside. So a folder is whole if it has all three and fresh if it has none. Anything else is corrupt.
 
+use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u32 = 1;
@@ -18,6 +20,8 @@ const LABEL: &str = "LABEL";
 const DAMAGE_NOTE: &str = "DAMAGED";
 const LOG: &str = "log";
 const STATE: &str = "state";
+const ASIDE_PREFIX: &str = "corrupt-";
+const ASIDE_KEPT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -54,16 +58,35 @@ impl DataFolder {
         Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
     }
 
-    /// Moves the data into a new subfolder, which is returned and never deleted, and leaves the folder fresh.
+    /// Moves the data into a new subfolder, which is returned, and leaves the folder fresh.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
-        let mut candidates = (1u64..).map(|number| self.path.join(format!("corrupt-{number}")));
-        let aside = candidates.find(|path| !path.exists()).expect("there are numbers enough");
+        let mut earlier = self.aside_numbers()?;
+        let aside = self.aside_path(earlier.iter().max().map_or(1, |last| last.saturating_add(1)));
+        // The smallest go first: a disk that goes bad at every start must not push out the one with the data.
+        earlier.sort_by_cached_key(|&number| Reverse((bytes_in(&self.aside_path(number)), number)));
+        for &number in earlier.iter().skip(ASIDE_KEPT - 1) {
+            tracing::warn!(folder = %self.aside_path(number).display(), "deleting earlier corrupt data");
+            fs::remove_dir_all(self.aside_path(number))?;
+        }
         fs::create_dir(&aside)?;
         for part in [LABEL, LOG, STATE, DAMAGE_NOTE].into_iter().filter(|part| self.has(part)) {
             fs::rename(self.path.join(part), aside.join(part))?;
             self.handle.sync_all()?;
         }
         Ok(aside)
+    }
+
+    fn aside_path(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{ASIDE_PREFIX}{number}"))
+    }
+
+    fn aside_numbers(&self) -> io::Result<Vec<u64>> {
+        let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
+        let number = |entry: &fs::DirEntry| {
+            let number = entry.file_name().to_str()?.strip_prefix(ASIDE_PREFIX)?.parse().ok()?;
+            (entry.path() == self.aside_path(number) && entry.path().is_dir()).then_some(number)
+        };
+        Ok(entries.iter().filter_map(number).collect())
     }
 
     pub(super) fn log_path(&self) -> PathBuf {
@@ -129,6 +152,11 @@ impl DataFolder {
         file.sync_all()?;
         self.handle.sync_all()
     }
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let files = WalkDir::new(folder).into_iter().flatten().filter_map(|entry| entry.metadata().ok());
+    files.map(|file| file.len()).sum()
 }
 
 /// The checksum tells a damaged name from another node's.

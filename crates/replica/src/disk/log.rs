@@ -1,9 +1,10 @@
 //! The log, in raft-engine.
 //!
-//! One call of [`DiskLog::write`] is one checksummed record and one `fdatasync`, so a crash leaves a prefix
-//! of whole batches. If the sync fails, raft-engine panics, as it should: the data's fate is unknown.
+//! Batches are joined into checksummed records, and each record is synced before the next is written. So a
+//! crash leaves a prefix of whole batches. After a failed write or sync, nothing more is written.
 
 use std::fs::{self, File};
+use std::io;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -13,9 +14,11 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use super::worker::Worker;
-use super::{DataFolder, OpenError};
+use super::{DataFolder, OpenError, panics};
 use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
+/// A record of this size takes no further batch. raft-engine refuses one of 2 GiB.
+const FULL_RECORD_BYTES: usize = 64 << 20;
 const STATE_KEY: &[u8] = b"s";
 /// The index of the last entry appended. See [`Files::drop_revived_entries`].
 const LAST_KEY: &[u8] = b"l";
@@ -53,7 +56,7 @@ impl DiskLog {
             fs::read_dir(&path)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
         }
         let config = Config {
-            dir: path.to_str().ok_or_else(|| std::io::Error::other("its path is not UTF-8"))?.to_owned(),
+            dir: path.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
             recovery_threads: 1,
             // Entries live for seconds, and the disk has more bandwidth to spare than the CPU.
@@ -62,7 +65,8 @@ impl DiskLog {
             purge_threshold: ReadableSize::mb(512),
             ..Config::default()
         };
-        let engine = raft_engine::Engine::open(config).map_err(open_error)?;
+        let engine = panics::catch_from_any_thread(|| raft_engine::Engine::open(config));
+        let engine = engine.map_err(open_panic)?.map_err(open_error)?;
         let files =
             Files { engine, failure: OnceLock::new(), purging: Mutex::new(()), folder: folder.clone() };
         files.drop_revived_entries().map_err(open_error)?;
@@ -73,19 +77,12 @@ impl DiskLog {
 
     /// Writes the batches and syncs them. Call it from one thread. After an error every later call fails too.
     pub fn write(&self, batches: &[LogBatch]) -> Result<(), WriteError> {
-        if let Some(failure) = self.files.failure.get() {
-            return Err(failure.clone());
-        }
         let writes = || batches.iter().flat_map(|batch| &batch.writes);
         let clears = writes().any(|(_, write)| matches!(write, LogWrite::Clear));
         let cuts = writes().any(|(_, write)| matches!(write, LogWrite::CutBefore(_)));
 
         let _no_purge = clears.then(|| self.files.purging.lock());
-        let mut record = raft_engine::LogBatch::default();
-        writes()
-            .try_for_each(|(group, write)| encode(&mut record, *group, write))
-            .and_then(|()| self.files.engine.write(&mut record, true))
-            .map_err(|error| self.files.fail(&error))?;
+        self.files.guard(|| self.files.append(batches))?;
         if (clears || cuts) && !self.purger.has_backlog() {
             self.purger.give(());
         }
@@ -135,19 +132,44 @@ impl Log for DiskLog {
 }
 
 impl Files {
-    /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
-    fn purge(&self) {
-        let _purging = self.purging.lock();
-        if let Err(error) = self.engine.purge_expired_files() {
-            self.fail(&error);
+    fn append(&self, batches: &[LogBatch]) -> raft_engine::Result<()> {
+        let mut record = raft_engine::LogBatch::default();
+        for batch in batches {
+            if record.approximate_size() >= FULL_RECORD_BYTES {
+                self.engine.write(&mut std::mem::take(&mut record), true)?;
+            }
+            batch.writes.iter().try_for_each(|(group, write)| encode(&mut record, *group, write))?;
         }
+        self.engine.write(&mut record, true).map(drop)
     }
 
-    fn fail(&self, error: &Error) -> WriteError {
-        if let Error::Corruption(damage) = error {
-            self.folder.note_damage(damage);
+    /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
+    fn purge(self: &Arc<Self>) {
+        let _purging = self.purging.lock();
+        // The next write reports a failure.
+        self.guard(|| self.engine.purge_expired_files().map(drop)).ok();
+    }
+
+    /// Changes the files, unless an earlier change has failed.
+    fn guard(self: &Arc<Self>, change: impl FnOnce() -> raft_engine::Result<()>) -> Result<(), WriteError> {
+        if let Some(failure) = self.failure.get() {
+            return Err(failure.clone());
         }
-        self.failure.get_or_init(|| WriteError(format!("log: {error}"))).clone()
+        let cause = match panics::catch(change) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => {
+                if let Error::Corruption(damage) = &error {
+                    self.folder.note_damage(damage);
+                }
+                describe(&error)
+            }
+            Err(panic) => {
+                // Closing the files would sync them, and panic again.
+                std::mem::forget(self.clone());
+                panic
+            }
+        };
+        Err(self.failure.get_or_init(|| WriteError(format!("log: {cause}"))).clone())
     }
 
     /// raft-engine replays the entries that purging moved apart from the rest, and joins the two by index.
@@ -187,12 +209,31 @@ fn encode(record: &mut raft_engine::LogBatch, group: ShardId, write: &LogWrite) 
     Ok(())
 }
 
-fn open_error(error: Error) -> OpenError {
+/// raft-engine's text for an I/O error names the call, but not what went wrong.
+fn describe(error: &Error) -> String {
     match error {
-        Error::Io(error) => OpenError::Io(error),
+        Error::Io(error) => format!("{error}: {}", error.kind()),
+        _ => error.to_string(),
+    }
+}
+
+fn open_panic(message: String) -> OpenError {
+    let cause = format!("log: {message}");
+    if message.contains("has a hole") { OpenError::Corrupt(cause) } else { io::Error::other(cause).into() }
+}
+
+fn open_error(error: Error) -> OpenError {
+    match &error {
+        // It tries to cut a damaged last record off any file, but only the newest is open for writing.
+        Error::Io(cause)
+            if cause.kind() == io::ErrorKind::InvalidInput && cause.to_string() == "ftruncate" =>
+        {
+            OpenError::Corrupt("log: the last record of an older file is damaged".into())
+        }
+        Error::Io(cause) => io::Error::new(cause.kind(), format!("log: {}", describe(&error))).into(),
         Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => {
             OpenError::Corrupt(format!("log: {error}"))
         }
-        _ => OpenError::Io(std::io::Error::other(error)),
+        _ => OpenError::Io(io::Error::other(error)),
     }
 }

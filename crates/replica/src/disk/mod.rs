@@ -10,6 +10,7 @@ mod engine;
 mod folder;
 mod layers;
 mod log;
+mod panics;
 mod rocks;
 mod tuning;
 mod worker;
@@ -21,6 +22,7 @@ pub use engine::DiskEngine;
 pub use folder::{DataFolder, OpenError};
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
+pub use panics::is_panic_caught;
 
 /// The folder stays locked for as long as either part lives.
 pub struct Disk {
