@@ -405,3 +405,50 @@ impl Member {
         self.actions.push(MemberAction::Send(to, message.into()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::atlas::Entry;
+
+    const BOOT: BootId = 7;
+
+    /// Whether the member then saves its map, and whether it calls it current after that.
+    fn take_in(member: &mut Member, message: &ToMember) -> (bool, bool) {
+        member.receive(0, NodeId(1), &postcard::to_stdvec(message).unwrap());
+        member.tick(0, Activity::default);
+        let actions = member.take_actions();
+        let saved_at = actions.iter().position(|action| matches!(action, MemberAction::Save));
+        let vouches =
+            |action: &MemberAction| matches!(action, MemberAction::Map(it) if it.is_current_and_saved);
+        assert!(!actions[..saved_at.unwrap_or(0)].iter().any(vouches));
+        (saved_at.is_some(), actions.iter().any(vouches))
+    }
+
+    #[test]
+    fn a_map_is_current_only_at_the_version_that_the_controller_named_to_this_start() {
+        let (name, machine) = ("store-1".parse().unwrap(), "m".into());
+        let info =
+            NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() };
+        let mut member = Member::new(info, 1, Atlas::default(), BOOT);
+        let news = |version| {
+            ToMember::News(Some(Delta {
+                since: 0,
+                entries: vec![(version, Entry::Control(vec![NodeId(1)]))],
+            }))
+        };
+        let heard = |boot, map_version| ToMember::Heard {
+            boot,
+            map_version,
+            news: None,
+            relay: None,
+            report_after: 500,
+        };
+
+        assert_eq!(take_in(&mut member, &news(5)), (true, false));
+        assert_eq!(take_in(&mut member, &heard(BOOT - 1, 5)), (false, false));
+        assert_eq!(take_in(&mut member, &heard(BOOT, 9)), (false, false));
+        assert_eq!(take_in(&mut member, &news(8)), (true, false));
+        assert_eq!(take_in(&mut member, &news(9)), (true, true));
+    }
+}

@@ -145,7 +145,8 @@ impl<T> Group<T> {
             let is_small = bytes_kept.is_some_and(|most| self.applied_bytes - oldest.applied_bytes <= most);
             let is_needed =
                 oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small);
-            if is_needed || oldest.applied.index > self.raft.raft_log.persisted {
+            // raft-rs is told of an applied entry only once it is synced, and may read it until then.
+            if is_needed || oldest.applied.index > self.raft.raft_log.applied {
                 break;
             }
             base = base.max(oldest.applied);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewell_model::storage::{Table, View};
-use tidewell_replica::Role;
+use tidewell_replica::{Entry, LogBatch, LogWrite, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, STEP_MS, id};
@@ -180,6 +180,20 @@ fn a_slow_founder_is_not_taken_for_a_second_lost_disk() {
         cluster.start(2);
         cluster.check();
     }
+}
+
+#[test]
+fn entries_from_before_the_logs_start_are_dropped_if_they_come_back() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write_everywhere();
+    cluster.restart_with(2, Disk::default());
+    cluster.await_that("the snapshot", |cluster| cluster.is_whole());
+    cluster.crash(2);
+    let revived = LogWrite::Append(vec![Entry { index: 2, term: 2, data: Bytes::new() }]);
+    cluster.nodes[2].disk.log.write(LogBatch { token: 1, writes: vec![(1, revived)] });
+    cluster.nodes[2].disk.log.sync(1);
+    cluster.start(2);
+    cluster.check();
 }
 
 #[test]
