@@ -7,56 +7,81 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
+use crate::frame::Frames;
 use crate::handshake::Session;
 use crate::pace::Pace;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, Verdict};
+use crate::stream::Stream;
 use crate::transport::Shared;
 use crate::{Error, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct Connection {
+pub struct Connection {
     shared: Arc<Shared>,
     peer: Arc<Peer>,
     pulse: Arc<Pulse>,
+    stream: Stream,
+    pace: Mutex<Pace>,
+    in_a_hurry: AtomicBool,
     closing: AtomicBool,
 }
 
 pub fn start(shared: &Arc<Shared>, session: Session) {
-    let connection = Connection {
+    let pulse = Arc::<Pulse>::default();
+    let connection = Arc::new(Connection {
         shared: shared.clone(),
         peer: shared.peer(session.peer.id),
-        pulse: Arc::default(),
+        stream: Stream::new(session.stream, pulse.clone()),
+        pulse,
+        pace: Mutex::new(Pace::new(shared.counters.messages_sent.get())),
+        in_a_hurry: AtomicBool::new(false),
         closing: AtomicBool::new(false),
-    };
+    });
     shared.counters.connections_made.add(1);
     shared.counters.open_connections.add(1);
-    connection.peer.connected(shared, &connection.pulse, session.peer.boot);
-    shared.spawn(connection.run(session));
+    connection.peer.connected(shared, &connection, session.peer.boot);
+    shared.spawn(connection.run(session.handshake_time));
 }
 
 impl Connection {
-    async fn run(self, mut session: Session) {
-        let (reader, writer) = tokio::io::split(&mut session.stream);
+    /// Has the task write what is queued, once the connection has rested.
+    pub fn wake_writer(&self) {
+        self.pulse.wake_writer.notify_one();
+    }
+
+    /// Has what is queued written without a rest. On a quiet node the calling thread does so itself. On a
+    /// busy one it has more work waiting, and the task is likely to be awake.
+    pub fn write_now(&self) {
+        let is_busy = self.pace.lock().rests_until().is_some();
+        if is_busy || !self.stream.try_write(|| self.take_queue()) {
+            self.in_a_hurry.store(true, Relaxed);
+            self.wake_writer();
+        }
+    }
+
+    async fn run(self: Arc<Self>, handshake_time: Duration) {
         let result = tokio::select! {
             biased;
-            result = async { tokio::try_join!(self.read(reader), self.write(writer)) } => result,
-            error = self.watch(session.handshake_time) => Err(error),
+            result = async { tokio::try_join!(self.read(), self.write()) } => result,
+            error = self.watch(handshake_time) => Err(error),
         };
         if let Err(error) = result {
-            // Resets the connection, or the kernel would deliver what it holds whenever the peer returns.
-            session.stream.get_ref().0.set_zero_linger().ok();
-            self.peer.fail(&self.shared, Some(&self.pulse), &error);
+            self.stream.reset_on_close();
+            self.peer.fail(&self.shared, Some(&self), &error);
         }
         self.shared.counters.open_connections.subtract(1);
     }
 
-    async fn read(&self, mut stream: impl AsyncRead + Unpin) -> Result<(), Error> {
+    async fn read(&self) -> Result<(), Error> {
         let max_bytes = frame::FULL_BYTES + self.shared.config.max_message_bytes;
-        while let Some(frame) = frame::read(&mut stream, max_bytes, || self.pulse.heard_messages()).await? {
+        while let Some(frame) =
+            frame::read(&mut &self.stream, max_bytes, || self.pulse.heard_messages()).await?
+        {
             self.pulse.heard_anything();
             if !frame.is_empty() {
                 self.shared.counters.bytes_received.add(frame.len());
@@ -67,30 +92,38 @@ impl Connection {
         Ok(())
     }
 
-    async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> Result<(), Error> {
-        let counters = &self.shared.counters;
-        let mut pace = Pace::new(counters.messages_sent.get());
+    async fn write(&self) -> Result<(), Error> {
         loop {
             self.pulse.wake_writer.notified().await;
+            self.rest().await;
             if self.closing.load(Relaxed) {
-                return Ok(stream.shutdown().await?);
+                return Ok(self.stream.shut_down().await?);
             }
-            let frames = self.peer.take(&self.shared, &self.pulse);
-            if !frames.is_empty() {
-                counters.writes.add(1);
-                counters.messages_sent.add(frames.messages());
-                counters.bytes_sent.add(frames.bytes().len());
-                self.pulse.began_writing();
-                stream.write_all(frames.bytes()).await?;
-                stream.flush().await?;
-                self.pulse.wrote_messages();
-                drop(frames);
-                pace.rest(counters.messages_sent.get()).await;
-            } else if self.pulse.take_debt() {
-                stream.write_all(&frame::EMPTY).await?;
-                stream.flush().await?;
-            }
+            let take = || match self.take_queue() {
+                frames if frames.is_empty() && self.pulse.take_debt() => Frames::sign_of_life(),
+                frames => frames,
+            };
+            self.stream.write(take).await?;
         }
+    }
+
+    async fn rest(&self) {
+        let rested = self.pace.lock().rests_until();
+        while !self.in_a_hurry.swap(false, Relaxed)
+            && let Some(rested) = rested.filter(|&rested| Instant::now() < rested)
+            && timeout_at(rested, self.pulse.wake_writer.notified()).await.is_ok()
+        {}
+    }
+
+    fn take_queue(&self) -> Frames {
+        let (frames, counters) = (self.peer.take(&self.shared, self), &self.shared.counters);
+        if !frames.is_empty() {
+            counters.writes.add(1);
+            counters.messages_sent.add(frames.messages());
+            counters.bytes_sent.add(frames.bytes().len());
+            self.pace.lock().on_write(Instant::now(), counters.messages_sent.get());
+        }
+        frames
     }
 
     async fn watch(&self, round_trip: Duration) -> Error {
@@ -102,8 +135,8 @@ impl Connection {
     }
 
     fn close(&self) {
+        self.peer.release(&self.shared, self);
         self.closing.store(true, Relaxed);
-        self.peer.release(&self.shared, &self.pulse);
-        self.pulse.wake_writer.notify_one();
+        self.wake_writer();
     }
 }

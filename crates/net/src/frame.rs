@@ -9,8 +9,7 @@ const HEADER_BYTES: usize = 4;
 pub const FULL_BYTES: usize = 256 * 1024;
 /// How far a reader allocates ahead of what has arrived.
 const READ_AHEAD_BYTES: usize = 64 * 1024;
-/// Carries nothing, and shows that its sender is alive.
-pub const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
 /// Frames back to back, ready for the wire.
 #[derive(Default)]
@@ -21,6 +20,11 @@ pub struct Frames {
 }
 
 impl Frames {
+    /// One frame that carries nothing, and shows that its sender is alive.
+    pub fn sign_of_life() -> Self {
+        Self { bytes: EMPTY.into(), ..Self::default() }
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }

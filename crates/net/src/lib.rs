@@ -13,13 +13,14 @@ mod handshake;
 mod pace;
 mod peer;
 mod pulse;
+mod stream;
 mod tls;
 mod transport;
 
 use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
-pub use transport::Transport;
+pub use transport::{Batch, Transport};
 
 pub type PeerId = u64;
 

@@ -5,14 +5,15 @@
 //! there is a carrier or a task that dials.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::connection::Connection;
 use crate::frame::Frames;
-use crate::pulse::{Pulse, SILENCE_LIMIT};
+use crate::pulse::SILENCE_LIMIT;
 use crate::transport::Shared;
 use crate::{Error, PeerId, dial};
 
@@ -41,7 +42,8 @@ struct State {
 }
 
 struct Carrier {
-    pulse: Arc<Pulse>,
+    /// Weak, so that the socket closes when its task ends.
+    connection: Weak<Connection>,
     boot: u64,
     since: Instant,
 }
@@ -71,41 +73,51 @@ impl Peer {
     }
 
     pub fn send(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) {
+        if self.enqueue(shared, write) {
+            self.carrier().inspect(|carrier| carrier.wake_writer());
+        }
+    }
+
+    pub fn carrier(&self) -> Option<Arc<Connection>> {
+        self.state.lock().carrier.as_ref()?.connection.upgrade()
+    }
+
+    /// True if the queue was empty, so that the caller must see to waking the writer.
+    pub fn enqueue(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let counters = &shared.counters;
         let mut state = self.state.lock();
         let queued = state.queue.bytes().len();
         let full = queued >= QUEUE_BYTES
             || (queued >= SHORT_QUEUE_BYTES && counters.queued_bytes.get() >= ALL_QUEUES_BYTES);
         if full {
-            return counters.messages_dropped.add(1);
+            counters.messages_dropped.add(1);
+            return false;
         }
         if !state.queue.push(shared.config.max_message_bytes, write) {
             tracing::error!(peer = self.id, "dropped a message that is over the size limit");
-            return counters.messages_dropped.add(1);
+            counters.messages_dropped.add(1);
+            return false;
         }
         counters.queued_bytes.add(state.queue.bytes().len() - queued);
-        if queued == 0 {
-            let wake = state.carrier.as_ref().map(|carrier| carrier.pulse.clone());
-            self.dial_if_needed(shared, &mut state);
-            drop(state);
-            wake.inspect(|pulse| pulse.wake_writer.notify_one());
-        }
+        self.dial_if_needed(shared, &mut state);
+        queued == 0
     }
 
     /// All that has gathered, if `connection` is the carrier.
-    pub fn take(&self, shared: &Shared, connection: &Arc<Pulse>) -> Frames {
+    pub fn take(&self, shared: &Shared, connection: &Connection) -> Frames {
         let mut state = self.state.lock();
         if state.is_carrier(connection) { state.take_queue(shared) } else { Frames::default() }
     }
 
     /// Makes a new connection the carrier, unless both sides have just dialled at once. Otherwise the peer
     /// has restarted or given the old one up.
-    pub fn connected(&self, shared: &Shared, connection: &Arc<Pulse>, boot: u64) {
+    pub fn connected(&self, shared: &Shared, connection: &Arc<Connection>, boot: u64) {
         let mut state = self.state.lock();
         let restarted = state.carrier.as_ref().is_some_and(|old| old.boot != boot);
         if restarted || state.carrier.as_ref().is_none_or(|old| old.since.elapsed() >= SILENCE_LIMIT) {
-            state.carrier = Some(Carrier { pulse: connection.clone(), boot, since: Instant::now() });
-            connection.wake_writer.notify_one();
+            state.carrier =
+                Some(Carrier { connection: Arc::downgrade(connection), boot, since: Instant::now() });
+            connection.wake_writer();
         }
         state.outage = None;
         drop(state);
@@ -115,7 +127,7 @@ impl Peer {
     }
 
     /// `connection` is closing in good order. What is queued takes the next one.
-    pub fn release(self: &Arc<Self>, shared: &Arc<Shared>, connection: &Arc<Pulse>) {
+    pub fn release(self: &Arc<Self>, shared: &Arc<Shared>, connection: &Connection) {
         let mut state = self.state.lock();
         if state.is_carrier(connection) {
             state.carrier = None;
@@ -124,7 +136,7 @@ impl Peer {
     }
 
     /// `connection` broke, or none could be made. That matters only if no other carries the queue.
-    pub fn fail(&self, shared: &Shared, connection: Option<&Arc<Pulse>>, error: &Error) {
+    pub fn fail(&self, shared: &Shared, connection: Option<&Connection>, error: &Error) {
         let mut state = self.state.lock();
         if !connection.map_or(state.carrier.is_none(), |connection| state.is_carrier(connection)) {
             return;
@@ -162,8 +174,8 @@ impl Peer {
 }
 
 impl State {
-    fn is_carrier(&self, connection: &Arc<Pulse>) -> bool {
-        self.carrier.as_ref().is_some_and(|carrier| Arc::ptr_eq(&carrier.pulse, connection))
+    fn is_carrier(&self, connection: &Connection) -> bool {
+        self.carrier.as_ref().is_some_and(|carrier| std::ptr::eq(carrier.connection.as_ptr(), connection))
     }
 
     fn is_stranded(&self) -> bool {

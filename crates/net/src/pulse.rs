@@ -15,7 +15,7 @@ const TICK: Duration = Duration::from_millis(100);
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
-/// The flags belong to the connection's one task; they are atomic only so that it can move between threads.
+/// The flags belong to the connection's one task, and to a thread that writes in its place.
 #[derive(Default)]
 pub struct Pulse {
     /// There are messages to write, an answer is due, or the connection is closing.

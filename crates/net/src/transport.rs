@@ -62,6 +62,11 @@ impl Transport {
         self.0.peer(to).send(&self.0, write);
     }
 
+    /// For a thread that has many messages to send at the end of its round.
+    pub fn batch(&self) -> Batch<'_> {
+        Batch { shared: &self.0, peers: HashMap::default() }
+    }
+
     /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
     pub fn set_address(&self, peer: PeerId, address: &str) {
         self.0.peer(peer).set_address(address);
@@ -93,6 +98,25 @@ impl Transport {
     /// Stops listening and breaks all connections, as the end of the process would.
     pub fn shut_down(&self) {
         self.0.stopped.send_replace(true);
+    }
+}
+
+/// Messages that leave when it is dropped, in one write to each peer, however busy the node is.
+pub struct Batch<'a> {
+    shared: &'a Arc<Shared>,
+    peers: HashMap<PeerId, Arc<Peer>>,
+}
+
+impl Batch<'_> {
+    /// Otherwise like [`Transport::send`].
+    pub fn send(&mut self, to: PeerId, write: impl FnOnce(&mut Vec<u8>)) {
+        self.peers.entry(to).or_insert_with(|| self.shared.peer(to)).enqueue(self.shared, write);
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        self.peers.values().filter_map(|peer| peer.carrier()).for_each(|carrier| carrier.write_now());
     }
 }
 

@@ -139,6 +139,58 @@ async fn messages_from_another_thread_arrive_once_in_order_and_batched() {
     assert_eq!(one.net.counters().queued_bytes.get(), 0);
 }
 
+/// The test's runtime has one thread, so no task runs until the batch has been counted.
+#[tokio::test]
+async fn a_quiet_node_writes_a_batch_from_the_thread_that_made_it() {
+    let (one, two) = pair();
+    one.send(2, &[0]);
+    until(|| two.has(0)).await;
+    let mut batch = one.net.batch();
+    (1..=3).for_each(|byte| batch.send(2, |buffer| buffer.push(byte)));
+    assert_eq!(one.net.counters().writes.get(), 1);
+    drop(batch);
+    assert_eq!(one.net.counters().writes.get(), 2);
+    until(|| *two.inbox.bytes.lock() == [0, 1, 2, 3]).await;
+}
+
+/// Some messages are more than a socket takes at once, so the task has to finish what a thread began.
+#[tokio::test]
+async fn batches_and_single_messages_of_several_threads_stay_whole_and_in_order() {
+    let (one, two) = pair();
+    let length_of = |number: u8| if number.is_multiple_of(100) { 3 << 20 } else { 3 };
+    let threads = [0, 1].map(|thread| {
+        let net = one.net.clone();
+        std::thread::spawn(move || {
+            for number in 1..=255 {
+                let write = |buffer: &mut Vec<u8>| {
+                    buffer.push(thread);
+                    buffer.resize(buffer.len() + length_of(number), number);
+                };
+                if number % 3 == 0 {
+                    net.send(2, write)
+                } else {
+                    net.batch().send(2, write)
+                }
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        })
+    });
+    let total: usize = (1..=255).map(|number| 2 * (1 + length_of(number))).sum();
+    until(|| two.inbox.bytes.lock().len() >= total).await;
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
+
+    let (bytes, mut last_numbers) = (two.inbox.bytes.lock(), [0; 2]);
+    let mut rest = &bytes[..];
+    while let Some((&thread, after)) = rest.split_first() {
+        let number = &mut last_numbers[usize::from(thread)];
+        *number += 1;
+        let contents;
+        (contents, rest) = after.split_at(length_of(*number));
+        assert!(contents.iter().all(|byte| byte == number));
+    }
+    assert_eq!(last_numbers, [255; 2]);
+}
+
 #[tokio::test]
 async fn a_stranger_is_answered_over_its_own_connection() {
     let (one, two) = pair();

@@ -1,0 +1,115 @@
+//! A connection's encrypted stream, which its task reads and any thread may write.
+//!
+//! A thread that writes for itself spares the task a wake-up. It never waits: what the socket does not take
+//! at once is left to the task, and nobody else touches the stream's writing side until that has gone out.
+//! Frames are taken from the peer's queue under the stream's lock, so they leave in order.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::frame::Frames;
+use crate::pulse::Pulse;
+
+pub struct Stream {
+    pulse: Arc<Pulse>,
+    state: Mutex<State>,
+}
+
+struct State {
+    tls: Box<TlsStream<TcpStream>>,
+    /// Stays until the kernel has all of it.
+    outgoing: Frames,
+    written: usize,
+    /// Met by another thread, and kept for the task.
+    failure: Option<io::Error>,
+}
+
+impl Stream {
+    pub fn new(tls: Box<TlsStream<TcpStream>>, pulse: Arc<Pulse>) -> Self {
+        Self {
+            pulse,
+            state: Mutex::new(State { tls, outgoing: Frames::default(), written: 0, failure: None }),
+        }
+    }
+
+    /// Writes what `take` gives, unless the stream is in use. False if the task has to go on from here.
+    pub fn try_write(&self, take: impl FnOnce() -> Frames) -> bool {
+        let Some(mut state) = self.state.try_lock().filter(|state| state.outgoing.is_empty()) else {
+            return false;
+        };
+        state.begin(take(), &self.pulse);
+        match state.poll_finish(&mut Context::from_waker(Waker::noop()), &self.pulse) {
+            Poll::Ready(Ok(())) => return true,
+            Poll::Ready(Err(error)) => state.failure = Some(error),
+            Poll::Pending => {}
+        }
+        false
+    }
+
+    /// For the task. Finishes what another thread began, and then writes what `take` gives.
+    pub async fn write(&self, take: impl FnOnce() -> Frames) -> io::Result<()> {
+        let mut take = Some(take);
+        std::future::poll_fn(|context| {
+            let mut state = self.state.lock();
+            ready!(state.poll_finish(context, &self.pulse))?;
+            let Some(take) = take.take() else { return Poll::Ready(Ok(())) };
+            state.begin(take(), &self.pulse);
+            state.poll_finish(context, &self.pulse)
+        })
+        .await
+    }
+
+    /// For the task, once the connection no longer carries its peer's queue.
+    pub async fn shut_down(&self) -> io::Result<()> {
+        self.write(Frames::default).await?;
+        std::future::poll_fn(|context| Pin::new(&mut self.state.lock().tls).poll_shutdown(context)).await
+    }
+
+    /// Makes closing discard what the kernel holds, which it would otherwise deliver whenever the peer returns.
+    pub fn reset_on_close(&self) {
+        self.state.lock().tls.get_ref().0.set_zero_linger().ok();
+    }
+}
+
+impl State {
+    fn begin(&mut self, frames: Frames, pulse: &Pulse) {
+        if frames.messages() > 0 {
+            pulse.began_writing();
+        }
+        (self.outgoing, self.written) = (frames, 0);
+    }
+
+    fn poll_finish(&mut self, context: &mut Context<'_>, pulse: &Pulse) -> Poll<io::Result<()>> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        if self.outgoing.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        while self.written < self.outgoing.bytes().len() {
+            let rest = &self.outgoing.bytes()[self.written..];
+            self.written += ready!(Pin::new(&mut self.tls).poll_write(context, rest))?;
+        }
+        ready!(Pin::new(&mut self.tls).poll_flush(context))?;
+        // Under the lock, so that the answer cannot be read before it is awaited.
+        if std::mem::take(&mut self.outgoing).messages() > 0 {
+            pulse.wrote_messages();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for &Stream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.state.lock().tls).poll_read(context, buffer)
+    }
+}
