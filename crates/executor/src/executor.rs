@@ -151,7 +151,13 @@ impl<R: Runner> Executor<R> {
         self.cx.caller.outgoing.drain(..)
     }
 
-    /// Whether it holds no space and awaits nothing, so that it needs no ticks.
+    /// When a tick next has something to do, if ever.
+    pub fn next_tick(&self) -> Option<Millis> {
+        let is_busy = self.cx.caller.in_flight() > 0 || self.eviction_spent;
+        if is_busy { Some(self.cx.now) } else { self.timers.first().map(|&(at, _)| at) }
+    }
+
+    /// Whether it holds no space and awaits nothing.
     pub fn is_idle(&self) -> bool {
         self.slots.is_empty() && self.cx.caller.in_flight() == 0
     }

@@ -124,12 +124,12 @@ fn drive(core: Executor<impl Runner>, thread: &Thread, switchboard: &Switchboard
     let (mut lane, mut batch) = (Lane::new(core), Vec::new());
     let (mut measured_since, mut busy) = (Instant::now(), Duration::ZERO);
     loop {
-        thread.inbox.take(&mut batch, lane.patience());
+        thread.inbox.take(&mut batch, lane.patience(clock.now()));
         let (woke, now) = (Instant::now(), clock.now());
         lane.take_in(now, batch.drain(..));
         let slice_end = Instant::now() + WORK_SLICE;
         lane.work(now, || Instant::now() < slice_end);
-        lane.core.flush(clock.now()).for_each(|(to, message)| switchboard.send(to, message));
+        switchboard.send_all(lane.core.flush(clock.now()));
 
         busy += woke.elapsed();
         let measured = measured_since.elapsed();

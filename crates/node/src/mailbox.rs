@@ -1,16 +1,26 @@
 //! The inbox of a thread that drives a core. The thread takes all that has gathered at once, which is
 //! where batching across spaces comes from: the busier it is, the larger its batches.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 /// Beyond this, messages are dropped, as the network might have dropped them.
 const MAX_BYTES: usize = 128 << 20;
 
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    Now,
+    /// Does not wake the thread before the time that it has named.
+    WhenDue,
+}
+
 struct Contents<T> {
-    items: Vec<T>,
+    urgent: Vec<T>,
+    gathering: Vec<T>,
     bytes: usize,
+    /// The thread sleeps although the next items to gather are due.
+    awaits_any: bool,
 }
 
 pub(crate) struct Mailbox<T> {
@@ -20,35 +30,111 @@ pub(crate) struct Mailbox<T> {
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self { contents: Mutex::new(Contents { items: Vec::new(), bytes: 0 }), filled: Condvar::new() }
+        let contents = Contents { urgent: Vec::new(), gathering: Vec::new(), bytes: 0, awaits_any: false };
+        Self { contents: Mutex::new(contents), filled: Condvar::new() }
     }
 }
 
 impl<T> Mailbox<T> {
     /// For inputs that must not be lost, and whose senders are bounded by other means.
     pub fn put(&self, item: T) {
-        self.contents.lock().items.push(item);
+        self.contents.lock().urgent.push(item);
         self.filled.notify_one();
     }
 
     /// Takes the items, which hold about `bytes` beyond their own size, or drops them if it is full.
     pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize) {
+        self.offer_sorted(items.into_iter().map(|item| (Urgency::Now, item)), bytes);
+    }
+
+    pub fn offer_sorted(&self, items: impl Iterator<Item = (Urgency, T)>, bytes: usize) {
         let mut contents = self.contents.lock();
-        if contents.bytes + contents.items.len() * size_of::<T>() < MAX_BYTES {
-            contents.bytes += bytes;
-            contents.items.extend(items);
-            drop(contents);
+        if contents.bytes + (contents.urgent.len() + contents.gathering.len()) * size_of::<T>() >= MAX_BYTES {
+            return;
+        }
+        contents.bytes += bytes;
+        items.for_each(|(urgency, item)| match urgency {
+            Urgency::Now => contents.urgent.push(item),
+            Urgency::WhenDue => contents.gathering.push(item),
+        });
+        let wakes = contents.awaits_any || !contents.urgent.is_empty();
+        drop(contents);
+        if wakes {
             self.filled.notify_one();
         }
     }
 
-    /// Moves everything into the empty `batch`, waiting up to `patience` for something to come.
+    /// Moves everything into the empty `batch`, waiting up to `patience` for something to come. For a
+    /// mailbox whose items are all urgent.
     pub fn take(&self, batch: &mut Vec<T>, patience: Duration) {
+        self.take_sorted(batch, &mut Vec::new(), Instant::now(), patience);
+    }
+
+    /// The same, but the items that are not urgent go into `gathered`, and stay where they are until `due`.
+    pub fn take_sorted(&self, urgent: &mut Vec<T>, gathered: &mut Vec<T>, due: Instant, patience: Duration) {
+        let mut now = Instant::now();
+        let deadline = now + patience;
         let mut contents = self.contents.lock();
-        if contents.items.is_empty() && !patience.is_zero() {
-            self.filled.wait_for(&mut contents, patience);
+        while contents.urgent.is_empty() && (now < due || contents.gathering.is_empty()) && now < deadline {
+            contents.awaits_any = due <= now;
+            self.filled.wait_until(&mut contents, if due <= now { deadline } else { deadline.min(due) });
+            now = Instant::now();
         }
-        contents.bytes = 0;
-        std::mem::swap(&mut contents.items, batch);
+        contents.awaits_any = false;
+        std::mem::swap(&mut contents.urgent, urgent);
+        if due <= now {
+            std::mem::swap(&mut contents.gathering, gathered);
+        }
+        if contents.gathering.is_empty() {
+            contents.bytes = 0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(600);
+
+    fn take(mailbox: &Mailbox<u8>, due: Instant) -> (Vec<u8>, Vec<u8>) {
+        let (mut urgent, mut gathered) = (Vec::new(), Vec::new());
+        mailbox.take_sorted(&mut urgent, &mut gathered, due, LONG);
+        (urgent, gathered)
+    }
+
+    #[test]
+    fn urgent_items_pass_those_that_are_not_due() {
+        let mailbox = Mailbox::default();
+        mailbox
+            .offer_sorted([(Urgency::WhenDue, 1), (Urgency::Now, 2), (Urgency::WhenDue, 3)].into_iter(), 0);
+        assert_eq!(take(&mailbox, Instant::now() + LONG), (vec![2], vec![]));
+        let due = Instant::now() + Duration::from_millis(5);
+        assert_eq!(take(&mailbox, due), (vec![], vec![1, 3]));
+        assert!(Instant::now() >= due);
+    }
+
+    #[test]
+    fn an_item_that_comes_after_it_was_due_wakes_the_thread() {
+        let mailbox = Mailbox::default();
+        std::thread::scope(|scope| {
+            let taker = scope.spawn(|| take(&mailbox, Instant::now()));
+            while !mailbox.contents.lock().awaits_any {
+                std::thread::yield_now();
+            }
+            mailbox.offer_sorted([(Urgency::WhenDue, 1)].into_iter(), 0);
+            assert_eq!(taker.join().unwrap(), (vec![], vec![1]));
+        });
+    }
+
+    #[test]
+    fn items_that_gather_count_toward_the_bound() {
+        let mailbox = Mailbox::default();
+        mailbox.offer_sorted([(Urgency::WhenDue, 1), (Urgency::Now, 2)].into_iter(), MAX_BYTES);
+        take(&mailbox, Instant::now() + LONG);
+        mailbox.offer([3], 0);
+        assert_eq!(take(&mailbox, Instant::now()), (vec![], vec![1]));
+        mailbox.offer([4], 0);
+        assert_eq!(take(&mailbox, Instant::now()), (vec![4], vec![]));
     }
 }

@@ -70,6 +70,20 @@ impl Switchboard {
         }
     }
 
+    /// Sends what a thread has gathered in a round, without waiting for more.
+    pub fn send_all(&self, messages: impl IntoIterator<Item = (NodeId, Message)>) {
+        let (mut batch, mut own) = (self.parts().transport.batch(), Vec::new());
+        for (to, message) in messages {
+            if to == self.me {
+                own.push(message);
+            } else {
+                batch.send(to.0, |frame| wire::encode(&message, frame));
+            }
+        }
+        drop(batch);
+        self.deliver(self.me, own, 0);
+    }
+
     pub fn publish(&self, change: &Arc<MapChange>) {
         let parts = self.parts();
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));

@@ -146,6 +146,12 @@ impl<E: Engine, T> Replicas<E, T> {
         }
     }
 
+    /// How long the next tick can wait: until the next heartbeat if all groups are quiet, or else not at all.
+    pub fn quiet_for(&self) -> Millis {
+        let is_quiet = self.groups.values().all(|group| group.is_quiet() || group.is_dormant());
+        if is_quiet { self.next_beat.saturating_sub(self.context.now) } else { 0 }
+    }
+
     fn on_peer_change(&mut self, node: NodeId, change: PeerChange) {
         self.groups.values_mut().for_each(|group| group.on_peer_change(&mut self.context, node, change));
     }

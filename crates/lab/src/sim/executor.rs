@@ -87,7 +87,7 @@ impl Duty for SimExecutor {
             thread.lane.work(now, || steps.next().is_some());
             thread.lane.core.flush(now).for_each(|(to, message)| self.port.send(to, message));
             thread.vitals = Vitals::default().next(now.mono, 0.1, thread.lane.core.stats().queue_wait);
-            patience = patience.min(thread.lane.patience());
+            patience = patience.min(thread.lane.patience(now));
         }
         Ok(world.elapsed() + (patience.as_millis() as Millis).max(1))
     }

@@ -223,12 +223,12 @@ impl Duty for SimStore {
             self.finish(work)?;
         }
         let work = self.host.flush()?;
+        let tick_at = now + work.patience.max(TICK).as_millis() as Millis;
         self.start(work);
         if self.readings_at.is_some_and(|at| at <= now) {
             self.readings_at = Some(now + READINGS_INTERVAL);
             self.publish_readings();
         }
-        let tick_at = now + TICK.as_millis() as Millis;
         Ok(self.under_way.first_key_value().map_or(tick_at, |(&(done_at, _), _)| done_at.min(tick_at)))
     }
 

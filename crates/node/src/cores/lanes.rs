@@ -9,7 +9,7 @@ use tidewell_model::run::Runner;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now};
 
-/// How long a thread with no spaces sleeps.
+/// How long a thread with nothing due sleeps.
 pub const IDLE_PATIENCE: Duration = Duration::from_millis(100);
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
@@ -54,12 +54,12 @@ impl<R: Runner> Lane<R> {
     }
 
     /// How long the next round may wait for an input.
-    pub fn patience(&self) -> Duration {
-        match (self.has_work, self.core.is_idle()) {
-            (true, _) => Duration::ZERO,
-            (false, true) => IDLE_PATIENCE,
-            (false, false) => TICK,
+    pub fn patience(&self, now: Now) -> Duration {
+        if self.has_work {
+            return Duration::ZERO;
         }
+        let until = |tick: Millis| Duration::from_millis(tick.saturating_sub(now.mono));
+        self.core.next_tick().map_or(IDLE_PATIENCE, until).clamp(TICK, IDLE_PATIENCE)
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_control::{Activity, Policy, ShardReport};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterMessage, MapChange};
@@ -156,8 +157,8 @@ impl<E: Engine> StoreHost<E> {
             }
         }
         self.start_reads();
-        self.work.is_behind =
-            self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
+        let is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
+        self.work.patience = if is_behind { Duration::ZERO } else { self.rest().max(TICK) };
         self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
     }
@@ -190,6 +191,13 @@ impl<E: Engine> StoreHost<E> {
             damaged: count(|group| group.damaged),
             stored_bytes: groups.iter().map(|group| group.size_bytes).sum(),
         }
+    }
+
+    /// How long an idle store can do without a tick.
+    fn rest(&self) -> Duration {
+        let rest = self.around.replicas.quiet_for();
+        let is_free = |led: &LedShard| !led.rules.has_deadline_within(self.around.now, rest);
+        Duration::from_millis(if self.led.values().all(is_free) { rest } else { 0 })
     }
 
     fn tick(&mut self) {

@@ -1,5 +1,7 @@
 //! What a store process's core asks of its driver, and tells about itself.
 
+use std::time::Duration;
+
 use tidewell_control::Activity;
 use tidewell_model::message::ReadJob;
 use tidewell_model::{Message, NodeId};
@@ -17,8 +19,8 @@ pub struct Work<Snapshot> {
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
-    /// Work was left for the next batch, which should not wait for an input.
-    pub is_behind: bool,
+    /// How long the next batch may wait for an input.
+    pub patience: Duration,
 }
 
 impl<Snapshot> Default for Work<Snapshot> {
@@ -29,7 +31,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             flush_engine: false,
             reads: Vec::new(),
             requests: Vec::new(),
-            is_behind: false,
+            patience: Duration::ZERO,
         }
     }
 }

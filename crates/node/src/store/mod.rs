@@ -2,9 +2,10 @@
 
 mod readers;
 mod requests;
+mod rounds;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_control::Activity;
@@ -19,6 +20,7 @@ use tidewell_store::{HttpResult, HttpTicket};
 use self::readers::Readers;
 pub use self::requests::AllowedHost;
 use self::requests::Requester;
+use self::rounds::Rounds;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
@@ -52,7 +54,8 @@ pub(crate) struct StoreInbox {
 
 impl StoreInbox {
     pub fn deliver(&self, from: NodeId, messages: Vec<Message>, bytes: usize) {
-        self.mailbox.offer(messages.into_iter().map(|message| Input::Message(from, message)), bytes);
+        let sorted = |message| (rounds::urgency_of(&message), Input::Message(from, message));
+        self.mailbox.offer_sorted(messages.into_iter().map(sorted), bytes);
     }
 
     pub fn on_map(&self, change: &Arc<MapChange>) {
@@ -138,20 +141,34 @@ struct Driver {
 
 impl Driver {
     fn run(mut self) -> Result<(), WriteError> {
-        let mut batch = Vec::new();
+        let (mut urgent, mut calls, mut rounds) = (Vec::new(), Vec::new(), Rounds::new(Instant::now()));
         let (mut readings_at, mut patience) = (0, TICK);
         loop {
-            self.inbox.mailbox.take(&mut batch, patience);
+            self.inbox.mailbox.take_sorted(&mut urgent, &mut calls, rounds.next_at(), patience);
+            if !calls.is_empty() {
+                rounds.begin(Instant::now(), calls.len());
+            }
+            // Other nodes wait for what follows from these, so it leaves before the calls are looked at.
+            if !urgent.is_empty() || calls.is_empty() {
+                patience = self.step(&mut urgent)?;
+            }
+            if !calls.is_empty() {
+                patience = self.step(&mut calls)?;
+            }
             let now = self.clock.now();
-            self.host.set_time(now);
-            batch.drain(..).try_for_each(|input| self.take_in(input))?;
-            patience = self.carry_out_work()?;
             if self.has_map && now.mono >= readings_at {
                 readings_at = now.mono + READINGS_INTERVAL;
                 let readings = self.host.readings();
                 *self.inbox.readings.lock() = Some((now.mono, readings));
             }
         }
+    }
+
+    /// Returns how long the next step may wait for an input.
+    fn step(&mut self, inputs: &mut Vec<Input>) -> Result<Duration, WriteError> {
+        self.host.set_time(self.clock.now());
+        inputs.drain(..).try_for_each(|input| self.take_in(input))?;
+        self.carry_out_work()
     }
 
     fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
@@ -172,11 +189,10 @@ impl Driver {
         Ok(())
     }
 
-    /// Returns how long the next batch may wait for an input.
     fn carry_out_work(&mut self) -> Result<Duration, WriteError> {
         let work = self.host.flush()?;
         work.log.into_iter().for_each(|batch| self.log_queue.put(batch));
-        work.messages.into_iter().for_each(|(to, message)| self.switchboard.send(to, message));
+        self.switchboard.send_all(work.messages);
         work.reads.into_iter().for_each(|(snapshot, jobs)| self.readers.read(Arc::new(snapshot), jobs));
         work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));
         if work.flush_engine {
@@ -185,6 +201,6 @@ impl Driver {
                 inbox.mailbox.put(result.map_or_else(Input::WriteFailed, |()| Input::EngineFlushed));
             });
         }
-        Ok(if work.is_behind { Duration::ZERO } else { TICK })
+        Ok(work.patience)
     }
 }

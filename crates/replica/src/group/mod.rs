@@ -117,6 +117,10 @@ impl<T> Group<T> {
         })
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.quiet_until.is_some()
+    }
+
     pub fn mark_dirty(&mut self, context: &mut Context<T>) {
         if !std::mem::replace(&mut self.dirty, true) {
             context.dirty.push(self.id);

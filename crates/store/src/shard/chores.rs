@@ -1,7 +1,7 @@
 //! What a leader does unasked. Each chore looks only at what is due, and does a bounded amount of it.
 
 use tidewell_model::era::Era;
-use tidewell_model::{Millis, Name, mark};
+use tidewell_model::{Millis, Name, Now, mark};
 
 use super::leases::Due;
 use super::{Shard, report};
@@ -37,6 +37,11 @@ impl Shard {
         self.start_http(context);
         self.sweep(context);
         self.count_rows(context);
+    }
+
+    /// Whether a tick that comes only after `span` would be late for a timer or a waiting client.
+    pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
+        self.timers.first_due(now.wall + span).is_some() || self.waiters.any_lapses_by(now.mono + span)
     }
 
     /// Runs a rule that nobody waits for.

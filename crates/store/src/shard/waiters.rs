@@ -48,6 +48,10 @@ impl Waiters {
         }
     }
 
+    pub fn any_lapses_by(&self, time: Millis) -> bool {
+        self.by_deadline.first_key_value().is_some_and(|(ticket, _)| ticket.0 <= time)
+    }
+
     pub fn time_out(&mut self, now: Millis, out: &mut Vec<Action>) {
         while let Some((&ticket, _)) =
             self.by_deadline.first_key_value().filter(|(ticket, _)| ticket.0 <= now)

@@ -1,0 +1,73 @@
+//! When a store's thread takes in calls.
+//!
+//! Each round of calls becomes a log entry, and an entry costs three syncs and a dozen writes to sockets,
+//! whatever it holds. So a busy store lets calls gather, and this is the one place where they do: all that
+//! follows from an entry is a batch already, and is handled and sent at once.
+
+use std::time::{Duration, Instant};
+
+use tidewell_model::Message;
+use tidewell_model::request::Request;
+
+use crate::mailbox::Urgency;
+
+/// Each call a second adds this to the time between rounds: a millisecond at 10,000.
+const GAP_PER_CALL_PER_S: Duration = Duration::from_nanos(100);
+const MAX_GAP: Duration = Duration::from_micros(1_500);
+const WINDOW: Duration = Duration::from_millis(20);
+
+/// Loads are the only calls that wait for no other copy.
+pub(super) fn urgency_of(message: &Message) -> Urgency {
+    match message {
+        Message::Call { request: Request::Load(_), .. } => Urgency::Now,
+        Message::Call { .. } => Urgency::WhenDue,
+        _ => Urgency::Now,
+    }
+}
+
+pub(super) struct Rounds {
+    began_at: Instant,
+    gap: Duration,
+    counting_since: Instant,
+    calls: usize,
+}
+
+impl Rounds {
+    pub fn new(now: Instant) -> Self {
+        Self { began_at: now, gap: Duration::ZERO, counting_since: now, calls: 0 }
+    }
+
+    pub fn next_at(&self) -> Instant {
+        self.began_at + self.gap
+    }
+
+    pub fn begin(&mut self, now: Instant, calls: usize) {
+        self.began_at = now;
+        self.calls += calls;
+        let elapsed = now - self.counting_since;
+        if elapsed >= WINDOW {
+            let rate = std::mem::take(&mut self.calls) as f64 / elapsed.as_secs_f64();
+            self.gap = GAP_PER_CALL_PER_S.mul_f64(rate).min(MAX_GAP);
+            self.counting_since = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_gather_for_longer_the_more_of_them_come() {
+        let start = Instant::now();
+        let mut rounds = Rounds::new(start);
+        let mut gap_micros = |windows: u32, calls| {
+            let now = start + windows * WINDOW;
+            rounds.begin(now, calls);
+            (rounds.next_at() - now).as_micros()
+        };
+        assert_eq!(gap_micros(1, 200), 1_000);
+        assert_eq!(gap_micros(2, 100_000), MAX_GAP.as_micros());
+        assert_eq!(gap_micros(1_000, 1), 0);
+    }
+}
