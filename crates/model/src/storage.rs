@@ -76,8 +76,8 @@ pub trait View {
 /// A leader's view: applied state under its own pending writes. All that is written through one
 /// of these goes into one log entry, so it commits whole or not at all, and never before earlier writes.
 pub trait Txn: View {
-    fn put(&mut self, table: Table, key: Bytes, value: Bytes);
-    fn delete(&mut self, table: Table, key: Bytes);
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
+    fn delete(&mut self, table: Table, key: &[u8]);
 }
 
 /// Tables in memory, for tests and simulations. A clone is a cheap snapshot.
@@ -103,12 +103,12 @@ impl View for MemoryTables {
 }
 
 impl Txn for MemoryTables {
-    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
-        self.0.insert((table, key), value);
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
+        self.0.insert((table, Bytes::copy_from_slice(key)), Bytes::copy_from_slice(value));
     }
 
-    fn delete(&mut self, table: Table, key: Bytes) {
-        self.0.remove(&(table, key));
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.0.remove(&(table, Bytes::copy_from_slice(key)));
     }
 }
 

@@ -113,7 +113,7 @@ fn load(groups: u64, items_per_flush: u64) -> Duration {
             let mut leader = cluster.nodes[0].leader_of(hash).unwrap();
             leader.get(Table::Spaces, &key).unwrap();
             for table in [Table::Spaces, Table::Queues, Table::History] {
-                leader.put(table, key.clone(), value.clone());
+                leader.put(table, &key, &value);
             }
             leader.hold(());
             if n % items_per_flush == 0 {

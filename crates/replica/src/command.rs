@@ -56,7 +56,12 @@ pub(crate) struct Row<'a> {
     pub value: Option<&'a [u8]>,
 }
 
-impl Row<'_> {
+impl<'a> Row<'a> {
+    /// `place` must be where a row starts.
+    pub fn at(entry: &'a [u8], place: usize) -> Self {
+        Rows(&entry[place..]).next().expect("a row starts there")
+    }
+
     pub fn encoded_len(&self) -> usize {
         ROW_HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
     }
@@ -77,6 +82,16 @@ impl RowWriter {
         self.0.put_u32_le(row.value.map_or(DELETED, |value| value.len() as u32));
         self.0.put_slice(row.key);
         self.0.put_slice(row.value.unwrap_or_default());
+    }
+
+    /// Overwrites the value of the row that starts at `place`, which must be of the same length.
+    pub fn overwrite(&mut self, place: usize, row: Row<'_>) {
+        let value = row.value.unwrap_or_default();
+        self.0[place + ROW_HEADER_BYTES + row.key.len()..][..value.len()].copy_from_slice(value);
+    }
+
+    pub fn written(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn finish(self) -> Bytes {

@@ -19,6 +19,11 @@ pub fn head_of(key: &[u8]) -> u64 {
     u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
 
+/// In a scan's order.
+pub fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
+}
+
 impl Key {
     #[inline]
     pub fn new(bytes: &[u8]) -> Key {

@@ -5,7 +5,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
 
 use crate::Engine;
-use crate::command::Territory;
+use crate::command::{Row, Territory};
 use crate::group::Leadership;
 
 /// Back-pressure sets in above this many held items.
@@ -54,10 +54,10 @@ impl<E, T> Leader<'_, E, T> {
             || self.engine.is_behind()
     }
 
-    fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
-        let is_owned = Territory::of(self.group, self.range).contains(table, &key);
+    fn write(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        let is_owned = Territory::of(self.group, self.range).contains(table, key);
         assert!(is_owned, "group {} does not own the key {key:?} of {table:?}", self.group);
-        self.leadership.pending.write(table, key, value);
+        self.leadership.pending.write(Row { table, key, value });
     }
 }
 
@@ -72,11 +72,11 @@ impl<E: View, T> View for Leader<'_, E, T> {
 }
 
 impl<E: View, T> Txn for Leader<'_, E, T> {
-    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.write(table, key, Some(value));
     }
 
-    fn delete(&mut self, table: Table, key: Bytes) {
+    fn delete(&mut self, table: Table, key: &[u8]) {
         self.write(table, key, None);
     }
 }

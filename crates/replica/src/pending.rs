@@ -1,82 +1,135 @@
 //! A leader's writes that are not applied yet, and reading through them.
 //!
-//! Each log entry is one small layer. A write costs one insertion, and applying an entry drops its
-//! layer whole. The leader keeps the number of layers small by merging flushes while many are in flight.
+//! Each log entry is one small layer: the entry's own bytes, and an index of them. So a write allocates nothing,
+//! and applying an entry drops its layer whole. The leader keeps the number of layers small by merging flushes
+//! while many are in flight.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
 use crate::command::{Row, RowWriter, TABLES, table_number};
-use crate::key::Key;
+use crate::key::{Key, directed};
 
+/// Room for the rows of a few events.
+const FIRST_BYTES: usize = 4096;
+const FIRST_ROWS: usize = 28;
+
+/// Where each key's newest row starts in an entry.
 #[derive(Default)]
-struct Layer {
-    tables: [BTreeMap<Key, Option<Bytes>>; TABLES.len()],
-    bytes: usize,
+struct Index {
+    /// With the key's hash.
+    by_hash: HashTable<(u64, usize)>,
+    /// Made by the first scan. Most layers meet none.
+    in_order: OnceCell<[BTreeMap<Key, usize>; TABLES.len()]>,
+}
+
+#[derive(Clone, Copy)]
+struct Layer<'a> {
+    entry: &'a [u8],
+    index: &'a Index,
+}
+
+impl<'a> Layer<'a> {
+    fn find(self, hash: u64, table: Table, key: &[u8]) -> Option<Row<'a>> {
+        let found = self.index.by_hash.find(hash, is_row(self.entry, hash, table, key));
+        found.map(|&(_, place)| Row::at(self.entry, place))
+    }
+
+    fn rows(self, scan: Scan<'_>) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let in_order = self.index.in_order.get_or_init(|| {
+            let mut tables = <[BTreeMap<Key, usize>; TABLES.len()]>::default();
+            for &(_, place) in &self.index.by_hash {
+                let row = Row::at(self.entry, place);
+                tables[table_number(row.table)].insert(Key::new(row.key), place);
+            }
+            tables
+        });
+        let end = scan.end.map(Key::new).map_or(Bound::Unbounded, Bound::Excluded);
+        let places = in_order[table_number(scan.table)].range((Bound::Included(Key::new(scan.start)), end));
+        directed(places, scan.reverse).map(move |(_, &place)| Row::at(self.entry, place))
+    }
+}
+
+fn is_row(entry: &[u8], hash: u64, table: Table, key: &[u8]) -> impl Fn(&(u64, usize)) -> bool {
+    move |&(own_hash, place)| {
+        own_hash == hash && matches!(Row::at(entry, place), row if row.table == table && row.key == key)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Pending {
-    open: Layer,
+    open: Option<(RowWriter, Index)>,
     /// By the index of their entries.
-    sealed: VecDeque<(u64, Layer)>,
+    sealed: VecDeque<(u64, Bytes, Index)>,
     sealed_bytes: usize,
+    /// Random, because users choose the keys.
+    hasher: RandomState,
 }
 
 impl Pending {
-    pub fn write(&mut self, table: Table, key: Bytes, value: Option<Bytes>) {
-        let row_bytes = Row { table, key: &key, value: None }.encoded_len();
-        self.open.bytes += value.as_ref().map_or(0, Bytes::len);
-        match self.open.tables[table_number(table)].insert(Key::new(&key), value) {
-            Some(replaced) => self.open.bytes -= replaced.map_or(0, |value| value.len()),
-            None => self.open.bytes += row_bytes,
+    pub fn write(&mut self, row: Row<'_>) {
+        let hash = self.hasher.hash_one(row.key);
+        let (writer, index) = self.open.get_or_insert_with(|| {
+            let index = Index { by_hash: HashTable::with_capacity(FIRST_ROWS), ..Index::default() };
+            (RowWriter::with_capacity(FIRST_BYTES), index)
+        });
+        let (entry, end) = (writer.written(), writer.written().len());
+        let slot = index.by_hash.entry(hash, is_row(entry, hash, row.table, row.key), |&(hash, _)| hash);
+        let (_, place) = slot.or_insert((hash, end)).into_mut();
+        // As a header mostly is. Otherwise both rows stay in the entry, and are applied in order.
+        if *place < end && Row::at(entry, *place).value.map(<[u8]>::len) == row.value.map(<[u8]>::len) {
+            return writer.overwrite(*place, row);
+        }
+        *place = end;
+        writer.push(row);
+        if let Some(in_order) = index.in_order.get_mut() {
+            in_order[table_number(row.table)].insert(Key::new(row.key), end);
         }
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.open.bytes
+        self.open.as_ref().map_or(0, |(writer, _)| writer.written().len())
     }
 
     pub fn bytes(&self) -> usize {
-        self.open.bytes + self.sealed_bytes
+        self.open_bytes() + self.sealed_bytes
     }
 
     pub fn sealed_count(&self) -> usize {
         self.sealed.len()
     }
 
-    /// Turns the open layer into the data of the entry `index`.
-    pub fn seal(&mut self, index: u64) -> Bytes {
-        let layer = std::mem::take(&mut self.open);
-        let mut writer = RowWriter::with_capacity(layer.bytes);
-        for (table, rows) in TABLES.into_iter().zip(&layer.tables) {
-            for (key, value) in rows {
-                writer.push(Row { table, key, value: value.as_deref() });
-            }
-        }
-        self.sealed_bytes += layer.bytes;
-        self.sealed.push_back((index, layer));
-        writer.finish()
+    /// Turns the open layer, which must have rows, into the data of the entry `number`.
+    pub fn seal(&mut self, number: u64) -> Bytes {
+        let (writer, index) = self.open.take().expect("something has been written");
+        let entry = writer.finish();
+        self.sealed_bytes += entry.len();
+        self.sealed.push_back((number, entry.clone(), index));
+        entry
     }
 
     pub fn drop_applied(&mut self, applied: u64) {
-        while let Some((_, layer)) = self.sealed.pop_front_if(|(index, _)| *index <= applied) {
-            self.sealed_bytes -= layer.bytes;
+        while let Some((_, entry, _)) = self.sealed.pop_front_if(|(number, ..)| *number <= applied) {
+            self.sealed_bytes -= entry.len();
         }
     }
 
-    fn oldest_first(&self, table: Table) -> impl DoubleEndedIterator<Item = &BTreeMap<Key, Option<Bytes>>> {
-        let table = table_number(table);
-        self.sealed.iter().map(|(_, layer)| layer).chain([&self.open]).map(move |layer| &layer.tables[table])
+    fn newest_first(&self) -> impl Iterator<Item = Layer<'_>> {
+        let open = self.open.iter().map(|(writer, index)| Layer { entry: writer.written(), index });
+        open.chain(self.sealed.iter().rev().map(|(_, entry, index)| Layer { entry, index }))
     }
 
     pub fn get(&self, below: &impl View, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let sought = Key::new(key);
-        match self.oldest_first(table).rev().find_map(|rows| rows.get(&sought)) {
-            Some(value) => Ok(value.clone()),
+        let hash = self.hasher.hash_one(key);
+        match self.newest_first().find_map(|layer| layer.find(hash, table, key)) {
+            Some(row) => Ok(row.value.map(Bytes::copy_from_slice)),
             None => below.get(table, key),
         }
     }
@@ -90,10 +143,10 @@ impl Pending {
         if scan.end.is_some_and(|end| end <= scan.start) {
             return Ok(());
         }
-        let mut above = Merge::new(self.oldest_first(scan.table), scan);
+        let mut above = Merge::new(self.newest_first().map(|layer| layer.rows(scan)), scan.reverse);
         let mut going = true;
         below.scan(scan, &mut |key, value| {
-            while let Some((newer_key, newer)) = above.pop_up_to(Some(key)) {
+            while let Some(Row { key: newer_key, value: newer, .. }) = above.pop_up_to(Some(key)) {
                 going = newer.is_none_or(|newer| visit(newer_key, newer));
                 if !going || newer_key == key {
                     return going;
@@ -102,71 +155,55 @@ impl Pending {
             going = visit(key, value);
             going
         })?;
-        while going && let Some((key, value)) = above.pop_up_to(None) {
+        while going && let Some(Row { key, value, .. }) = above.pop_up_to(None) {
             going = value.is_none_or(|value| visit(key, value));
         }
         Ok(())
     }
 }
 
-type LayerRange<'a> = std::collections::btree_map::Range<'a, Key, Option<Bytes>>;
-type LayerRow<'a> = (&'a [u8], Option<&'a [u8]>);
-
 /// The layers' rows in a scan's order, each key once with its newest value.
-struct Merge<'a> {
+struct Merge<'a, Rest> {
     /// Newest first: each layer's next row, and the rest.
-    layers: Vec<(LayerRow<'a>, LayerRange<'a>)>,
+    layers: Vec<(Row<'a>, Rest)>,
     reverse: bool,
 }
 
-impl<'a> Merge<'a> {
-    fn new(
-        oldest_first: impl DoubleEndedIterator<Item = &'a BTreeMap<Key, Option<Bytes>>>,
-        scan: Scan<'_>,
-    ) -> Self {
-        let bounds = (
-            Bound::Included(Key::new(scan.start)),
-            scan.end.map(Key::new).map_or(Bound::Unbounded, Bound::Excluded),
-        );
-        let layers = oldest_first.rev().filter_map(|rows| {
-            let mut rest = rows.range(bounds.clone());
-            Some((next_row(&mut rest, scan.reverse)?, rest))
-        });
-        Self { layers: layers.collect(), reverse: scan.reverse }
+impl<'a, Rest: Iterator<Item = Row<'a>>> Merge<'a, Rest> {
+    fn new(newest_first: impl Iterator<Item = Rest>, reverse: bool) -> Self {
+        Self { layers: newest_first.filter_map(|mut rest| Some((rest.next()?, rest))).collect(), reverse }
     }
 
     /// The next row, unless it comes after `limit`.
-    fn pop_up_to(&mut self, limit: Option<&[u8]>) -> Option<LayerRow<'a>> {
+    fn pop_up_to(&mut self, limit: Option<&[u8]>) -> Option<Row<'a>> {
         let reverse = self.reverse;
         let order = |a: &[u8], b: &[u8]| if reverse { b.cmp(a) } else { a.cmp(b) };
-        let row = self.layers.iter().map(|(row, _)| *row).min_by(|a, b| order(a.0, b.0))?;
-        if limit.is_some_and(|limit| order(row.0, limit).is_gt()) {
+        let row = self.layers.iter().map(|(row, _)| *row).min_by(|a, b| order(a.key, b.key))?;
+        if limit.is_some_and(|limit| order(row.key, limit).is_gt()) {
             return None;
         }
         self.layers.retain_mut(|(next, rest)| {
-            next.0 != row.0 || next_row(rest, reverse).map(|following| *next = following).is_some()
+            next.key != row.key || rest.next().map(|following| *next = following).is_some()
         });
         Some(row)
     }
 }
 
-fn next_row<'a>(rest: &mut LayerRange<'a>, reverse: bool) -> Option<LayerRow<'a>> {
-    let (key, value) = if reverse { rest.next_back() } else { rest.next() }?;
-    Some((key, value.as_deref()))
-}
-
 #[cfg(test)]
 mod tests {
+    use proptest::collection::vec;
     use proptest::prelude::*;
     use tidewell_model::storage::{MemoryTables, Txn};
 
     use super::*;
     use crate::command::Rows;
 
-    fn write(tables: &mut MemoryTables, key: &[u8], value: Option<&[u8]>) {
+    const USED: [Table; 2] = [Table::Data, Table::Queues];
+
+    fn write(tables: &mut MemoryTables, Row { table, key, value }: Row<'_>) {
         match value {
-            Some(value) => tables.put(Table::Data, key.to_vec().into(), value.to_vec().into()),
-            None => tables.delete(Table::Data, key.to_vec().into()),
+            Some(value) => tables.put(table, key, value),
+            None => tables.delete(table, key),
         }
     }
 
@@ -185,32 +222,44 @@ mod tests {
     proptest! {
         #[test]
         fn reads_see_the_newest_write_wherever_it_is(
-            steps in prop::collection::vec((0..12u8, prop::option::of(any::<[u8; 1]>()), 0..6u8), 0..60),
+            steps in vec((0..2usize, 0..12u8, prop::option::of(vec(any::<u8>(), 0..3)), 0..16u8), 0..120),
             (start, end, reverse, limit) in (0..12u8, prop::option::of(0..13u8), any::<bool>(), 1..12usize),
         ) {
             let (mut pending, mut applied, mut expected) = <(Pending, MemoryTables, MemoryTables)>::default();
             let mut entries = VecDeque::new();
-            for (index, (key, value, then)) in (1..).zip(steps) {
-                pending.write(Table::Data, vec![key].into(), value.map(|value| value.to_vec().into()));
-                write(&mut expected, &[key], value.as_ref().map(|value| &value[..]));
+            let end = end.map(|end| [end]);
+            let scan = Scan { table: Table::Data, start: &[start], end: end.as_ref().map(|end| &end[..]), reverse };
+            for (index, (table, key, value, then)) in (1..).zip(steps) {
+                let row = Row { table: USED[table], key: &[key], value: value.as_deref() };
+                pending.write(row);
+                write(&mut expected, row);
                 if then < 2 {
                     let bytes = pending.open_bytes();
                     entries.push_back((index, pending.seal(index)));
-                    prop_assert_eq!(entries[entries.len() - 1].1.len(), 1 + bytes);
+                    prop_assert_eq!(entries[entries.len() - 1].1.len(), bytes);
                 } else if then == 2 && let Some((index, entry)) = entries.pop_front() {
-                    Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row.key, row.value));
+                    Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row));
                     pending.drop_applied(index);
+                } else if then < 6 {
+                    prop_assert_eq!(
+                        first_rows(limit, |visit| pending.scan(&applied, scan, visit).unwrap()),
+                        first_rows(limit, |visit| expected.scan(scan, visit).unwrap())
+                    );
                 }
             }
-            for key in 0..12 {
-                prop_assert_eq!(pending.get(&applied, Table::Data, &[key]), expected.get(Table::Data, &[key]));
+            for (table, key) in USED.into_iter().flat_map(|table| (0..12).map(move |key| (table, [key]))) {
+                prop_assert_eq!(pending.get(&applied, table, &key), expected.get(table, &key));
             }
-            let end = end.map(|end| [end]);
-            let scan = Scan { table: Table::Data, start: &[start], end: end.as_ref().map(|end| &end[..]), reverse };
-            prop_assert_eq!(
-                first_rows(limit, |visit| pending.scan(&applied, scan, visit).unwrap()),
-                first_rows(limit, |visit| expected.scan(scan, visit).unwrap())
-            );
         }
+    }
+
+    #[test]
+    fn a_row_that_keeps_its_length_is_in_the_entry_once() {
+        let mut pending = Pending::default();
+        for value in [b"old", b"new"] {
+            pending.write(Row { table: Table::Spaces, key: b"key", value: Some(value) });
+        }
+        let entry = pending.seal(1);
+        assert_eq!(Vec::from_iter(Rows::of(&entry).unwrap().map(|row| row.value)), [Some(&b"new"[..])]);
     }
 }

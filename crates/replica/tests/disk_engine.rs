@@ -53,8 +53,8 @@ struct Model {
 impl Model {
     fn apply(&mut self, write: &Write) {
         match write.clone() {
-            Write::Put(table, key, value) => self.tables.put(table, key.into(), value.into()),
-            Write::Delete(table, key) => self.tables.delete(table, key.into()),
+            Write::Put(table, key, value) => self.tables.put(table, &key, &value),
+            Write::Delete(table, key) => self.tables.delete(table, &key),
             Write::DeleteRange(table, start, end) => {
                 let is_kept = |((of, key), _): &((Table, Bytes), Bytes)| {
                     *of != table || *key < start || end.as_ref().is_some_and(|end| key >= end)
@@ -101,7 +101,7 @@ fn contents(view: &dyn View) -> MemoryTables {
     let mut tables = MemoryTables::default();
     for table in TABLES {
         let mut keep = |key: &[u8], value: &[u8]| {
-            tables.put(table, key.to_vec().into(), value.to_vec().into());
+            tables.put(table, key, value);
             true
         };
         view.scan(Scan { table, start: &[], end: None, reverse: false }, &mut keep).unwrap();

@@ -37,12 +37,12 @@ impl View for Sink {
 }
 
 impl Txn for Sink {
-    fn put(&mut self, _: Table, key: Bytes, value: Bytes) {
+    fn put(&mut self, _: Table, key: &[u8], value: &[u8]) {
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + key.len() + value.len());
     }
 
-    fn delete(&mut self, table: Table, key: Bytes) {
-        self.put(table, key, Bytes::new());
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.put(table, key, &[]);
     }
 }
 

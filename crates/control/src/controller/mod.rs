@@ -183,7 +183,7 @@ impl Controller {
     fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {
         let version = self.next_version;
         self.next_version += 1;
-        txn.put(Table::Control, atlas::encode(&entry.key()).into(), atlas::encode(&(version, &entry)).into());
+        txn.put(Table::Control, &atlas::encode(&entry.key()), &atlas::encode(&(version, &entry)));
         self.atlas.insert(version, entry);
     }
 

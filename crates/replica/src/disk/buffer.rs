@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::EngineWrite;
 use crate::command::TABLES;
-use crate::key::{Key, head_of};
+use crate::key::{Key, directed, head_of};
 
 /// The most that a scan has to sort in one space.
 const MAX_UNSORTED: usize = 256;
@@ -301,10 +301,6 @@ impl Buffer {
         let value = &self.text[version.start + version.key_len as usize..][..version.value_len as usize];
         (!version.is_deletion).then_some(value)
     }
-}
-
-fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
 }
 
 #[cfg(test)]

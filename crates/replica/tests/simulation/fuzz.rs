@@ -68,7 +68,7 @@ fn envelopes() {
 fn write(cluster: &mut Cluster, size: u8) {
     for node in 0..3 {
         if let Some(mut leader) = cluster.core(node).leader(1) {
-            leader.put(Table::Data, key(0, size.into()), vec![size; 8 * usize::from(size)].into());
+            leader.put(Table::Data, &key(0, size.into()), &vec![size; 8 * usize::from(size)]);
         }
     }
     cluster.step();

@@ -105,10 +105,10 @@ impl Cluster {
         if writes {
             self.history.written += 1;
             (length, last) = (length + 1, self.history.written);
-            leader.put(Table::Spaces, key(space, 0), key(space, length));
-            leader.put(Table::History, key(space, length), key(space, last));
-            leader.put(Table::Queues, key(space, length), Bytes::new());
-            leader.delete(Table::Queues, key(space, length.saturating_sub(QUEUE_LENGTH)));
+            leader.put(Table::Spaces, &key(space, 0), &key(space, length));
+            leader.put(Table::History, &key(space, length), &key(space, last));
+            leader.put(Table::Queues, &key(space, length), &[]);
+            leader.delete(Table::Queues, &key(space, length.saturating_sub(QUEUE_LENGTH)));
         }
         leader.hold(Op { space, least: self.history.length(space), length, last });
         true

@@ -141,7 +141,7 @@ fn many_large_writes_between_two_flushes_still_fit_in_messages() {
     let value = Bytes::from(vec![7; 1 << 20]);
     for (request, mebibytes) in [1, 55, 1, 20].into_iter().enumerate() {
         let mut leader = cluster.core(0).leader(1).unwrap();
-        (0..mebibytes).for_each(|n| leader.put(Table::Data, key(request as u64, n), value.clone()));
+        (0..mebibytes).for_each(|n| leader.put(Table::Data, &key(request as u64, n), &value));
     }
     cluster.check();
     assert_eq!(cluster.nodes[2].disk.engine.get(Table::Data, &key(1, 54)), Ok(Some(value)));
@@ -181,7 +181,7 @@ fn the_control_group_owns_its_table_beside_shards_of_any_range() {
     (0..3).for_each(|node| cluster.core(node).found(CONTROL_GROUP, HashRange::ALL, &[id(0), id(1), id(2)]));
     for n in 0..100 {
         cluster.await_that("a leader", |cluster| cluster.leader(CONTROL_GROUP) == Some(0));
-        cluster.core(0).leader(CONTROL_GROUP).unwrap().put(Table::Control, vec![n].into(), key(0, 0));
+        cluster.core(0).leader(CONTROL_GROUP).unwrap().put(Table::Control, &[n], &key(0, 0));
         cluster.write(0);
     }
     cluster.restart_with(1, Disk::default());
@@ -210,7 +210,7 @@ fn malformed_messages_never_panic() {
             for (node, group) in [0, 1, 2].map(|node| (node, 1 + n % 2)) {
                 if let Some(mut leader) = cluster.core(node).leader(group) {
                     let space = (group - 1) * (SPACES - 1);
-                    leader.put(Table::Data, key(space, n % 100), key(space, n));
+                    leader.put(Table::Data, &key(space, n % 100), &key(space, n));
                 }
             }
             match n % 500 {

@@ -40,10 +40,14 @@ impl SpacePrefix {
     /// `part` is a row's key, or the start of several.
     pub fn key(&self, tag: u8, part: &impl KeyPart) -> Vec<u8> {
         let mut key = Vec::with_capacity(self.0.len() + 1 + part.size());
+        self.write_key(tag, part, &mut key);
+        key
+    }
+
+    pub fn write_key(&self, tag: u8, part: &impl KeyPart, key: &mut Vec<u8>) {
         key.extend_from_slice(&self.0);
         key.push(tag);
-        part.write(&mut key);
-        key
+        part.write(key);
     }
 }
 

@@ -17,8 +17,13 @@ pub use reader::{Reader, Span};
 const VERSION: u8 = 1;
 
 pub fn encode<T: Serialize>(row: &T) -> Bytes {
-    let row = (VERSION, row);
-    postcard::to_extend(&row, Vec::with_capacity(encoded_size(&row))).expect("rows encode").into()
+    let mut bytes = Vec::with_capacity(1 + encoded_size(row));
+    encode_into(&mut bytes, row);
+    bytes.into()
+}
+
+pub fn encode_into<T: Serialize>(bytes: &mut Vec<u8>, row: &T) {
+    postcard::to_io(&(VERSION, row), bytes).expect("rows encode");
 }
 
 pub fn encoded_size<T: Serialize>(value: &T) -> usize {

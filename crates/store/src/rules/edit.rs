@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::era::Era;
@@ -13,11 +12,12 @@ use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::storage::Table;
-use tidewell_model::{DocId, ErrorCode, HashMap, Millis, Name, Now, Seq};
+use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
 
 use super::Cache;
 use super::outbox::Outgoing;
-use crate::format::{Family, Header, KeyPart, Reader, encode};
+use super::writes::Writes;
+use crate::format::{Family, Header, KeyPart, Reader};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors};
 
@@ -41,9 +41,6 @@ pub struct Setting<'a> {
     pub is_watched: bool,
 }
 
-/// `None` deletes.
-pub type RawWrite = (Table, Bytes, Option<Bytes>);
-
 pub struct Edit<'a> {
     pub(super) setting: Setting<'a>,
     /// The space as it was before this edit.
@@ -63,17 +60,13 @@ pub struct Edit<'a> {
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,
     before: Header,
-    writes: Vec<RawWrite>,
-    pub(super) written_bytes: usize,
-    /// Where each key was last written, among the first `indexed` writes. Most edits never need it.
-    index: HashMap<(Table, Bytes), usize>,
-    indexed: usize,
+    pub(super) writes: Writes,
 }
 
 /// An edit that succeeded, for the shard to apply.
 pub struct Edited {
     pub header: Header,
-    pub writes: Vec<RawWrite>,
+    pub writes: Writes,
     /// What to tell the holder, if anything.
     pub feed: Option<Vec<FeedItem>>,
     pub nudge: bool,
@@ -106,10 +99,7 @@ impl<'a> Edit<'a> {
             longest_wait: 0,
             needs_count: false,
             before: header,
-            writes: Vec::new(),
-            written_bytes: 0,
-            index: HashMap::default(),
-            indexed: 0,
+            writes: Writes::new(),
         }
     }
 
@@ -127,7 +117,8 @@ impl<'a> Edit<'a> {
         }
         if self.header != self.before || !self.writes.is_empty() {
             self.header.age = self.setting.age;
-            self.writes.push((Table::Spaces, self.stored.prefix.bytes().clone(), Some(encode(&self.header))));
+            let key = self.stored.prefix.bytes();
+            self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(&self.header));
         }
         let has_news = self.has_raised_seq() || self.header.epoch > self.before.epoch;
         Edited {
@@ -167,44 +158,35 @@ impl<'a> Edit<'a> {
         family: &Family<K, R>,
         key: &K,
     ) -> Result<Option<R>> {
-        for (at, (table, key, _)) in self.writes.iter().enumerate().skip(self.indexed) {
-            self.index.insert((*table, key.clone()), at);
-        }
-        self.indexed = self.writes.len();
-        match self.index.get(&(family.table, self.whole_key(family, key))) {
-            Some(&at) => self.writes[at].2.as_ref().map(|bytes| family.decode(bytes)).transpose(),
+        match self.writes.last(family.table, self.stored.prefix.key(family.tag, key)) {
+            Some(row) => row.map(|bytes| family.decode(bytes)).transpose(),
             None => self.stored.get(family, key),
         }
     }
 
     pub(super) fn put<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
-        self.write(family.table, self.whole_key(family, key), Some(encode(row)));
+        self.write(family, key, Some(row));
     }
 
     pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
-        self.write(family.table, self.whole_key(family, key), None);
+        self.write(family, key, None::<&()>);
     }
 
     /// Deletes a row by the key that a scan gave.
     pub(super) fn delete_scanned<K, R>(&mut self, family: &Family<K, R>, key: &[u8]) {
-        self.write(family.table, self.whole_key(family, &key), None);
+        self.write(family, &key, None::<&()>);
     }
 
     /// Whether the edit has outgrown what one request may add to a log entry, which must fit a message.
     pub(super) fn check_size(&self, limit: usize) -> Result<()> {
-        if self.written_bytes <= limit {
+        if self.writes.bytes() <= limit {
             return Ok(());
         }
         let message = format!("the request writes more than the limit of {} MiB", limit >> 20);
         Err(Problem::refused(ErrorCode::LimitExceeded, message))
     }
 
-    fn write(&mut self, table: Table, key: Bytes, row: Option<Bytes>) {
-        self.written_bytes += key.len() + row.as_ref().map_or(0, Bytes::len);
-        self.writes.push((table, key, row));
-    }
-
-    fn whole_key<K, R>(&self, family: &Family<K, R>, key: &impl KeyPart) -> Bytes {
-        self.stored.prefix.key(family.tag, key).into()
+    fn write<K, R>(&mut self, family: &Family<K, R>, key: &impl KeyPart, row: Option<&impl Serialize>) {
+        self.writes.push(family.table, |text| self.stored.prefix.write_key(family.tag, key, text), row);
     }
 }

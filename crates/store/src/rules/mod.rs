@@ -21,6 +21,7 @@ mod room;
 mod timers;
 mod triggers;
 mod wave;
+mod writes;
 
 pub use cache::Cache;
 pub use deploy::no_such_program;

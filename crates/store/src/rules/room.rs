@@ -60,7 +60,7 @@ impl Edit<'_> {
     /// Comes after every rule.
     pub(super) fn note_growth(&mut self) -> Result<()> {
         let limit = self.setting.space_bytes;
-        self.cache.unsaved_growth += self.written_bytes as u64;
+        self.cache.unsaved_growth += self.writes.bytes() as u64;
         if self.cache.unsaved_growth < MAX_STEP.min(limit / 64) {
             return Ok(());
         }

@@ -261,12 +261,7 @@ impl Shard {
                 return Err(problem);
             }
         };
-        for (table, key, row) in edited.writes {
-            match row {
-                Some(row) => context.txn.put(table, key, row),
-                None => context.txn.delete(table, key),
-            }
-        }
+        edited.writes.apply(context.txn);
         resident.header = edited.header;
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
             resident.feed.push(&mut context.out.held, space, holder, before.seq, items, edited.nudge);

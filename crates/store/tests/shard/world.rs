@@ -61,12 +61,12 @@ impl View for Disk {
 }
 
 impl Txn for Disk {
-    fn put(&mut self, table: Table, key: Bytes, value: Bytes) {
+    fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.writes += 1;
         self.tables.put(table, key, value);
     }
 
-    fn delete(&mut self, table: Table, key: Bytes) {
+    fn delete(&mut self, table: Table, key: &[u8]) {
         self.writes += 1;
         self.tables.delete(table, key);
     }

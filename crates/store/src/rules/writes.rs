@@ -1,0 +1,110 @@
+//! The rows that one edit has written, in one piece of memory.
+
+use serde::Serialize;
+use tidewell_model::HashMap;
+use tidewell_model::storage::{Table, Txn};
+
+use crate::format::encode_into;
+
+/// Enough for most edits.
+const FIRST_BYTES: usize = 2048;
+const FIRST_ROWS: usize = 16;
+/// The most rows that a search goes through one by one.
+const MAX_UNINDEXED: usize = 32;
+
+/// Places in [`Writes::text`]. A deletion has no bytes after its key, where any row has its version.
+#[derive(Clone, Copy)]
+struct Write {
+    table: Table,
+    start: usize,
+    key_end: usize,
+    end: usize,
+}
+
+pub struct Writes {
+    text: Vec<u8>,
+    rows: Vec<Write>,
+    /// The last write of each key, among the first `indexed`.
+    index: HashMap<(Table, Vec<u8>), Write>,
+    indexed: usize,
+}
+
+impl Writes {
+    pub fn new() -> Self {
+        let (text, rows) = (Vec::with_capacity(FIRST_BYTES), Vec::with_capacity(FIRST_ROWS));
+        Self { text, rows, index: HashMap::default(), indexed: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// Of all keys and rows.
+    pub fn bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    /// `None` deletes.
+    pub fn push(&mut self, table: Table, write_key: impl FnOnce(&mut Vec<u8>), row: Option<&impl Serialize>) {
+        let start = self.text.len();
+        write_key(&mut self.text);
+        let key_end = self.text.len();
+        row.inspect(|row| encode_into(&mut self.text, row));
+        self.rows.push(Write { table, start, key_end, end: self.text.len() });
+    }
+
+    /// `None` if the key has not been written; `Some(None)` if its row was deleted.
+    pub fn last(&mut self, table: Table, key: Vec<u8>) -> Option<Option<&[u8]>> {
+        if self.rows.len() > self.indexed + MAX_UNINDEXED {
+            for &write in &self.rows[self.indexed..] {
+                self.index.insert((write.table, self.key(write).to_vec()), write);
+            }
+            self.indexed = self.rows.len();
+        }
+        let recent = self.rows[self.indexed..].iter().rfind(|&&it| it.table == table && self.key(it) == key);
+        recent.or_else(|| self.index.get(&(table, key))).map(|&write| self.row(write))
+    }
+
+    pub fn apply(&self, txn: &mut dyn Txn) {
+        for &write in &self.rows {
+            match self.row(write) {
+                Some(row) => txn.put(write.table, self.key(write), row),
+                None => txn.delete(write.table, self.key(write)),
+            }
+        }
+    }
+
+    fn key(&self, write: Write) -> &[u8] {
+        &self.text[write.start..write.key_end]
+    }
+
+    fn row(&self, write: Write) -> Option<&[u8]> {
+        Some(&self.text[write.key_end..write.end]).filter(|row| !row.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::storage::{MemoryTables, View};
+
+    use super::*;
+    use crate::format::encode;
+
+    #[test]
+    fn the_last_write_of_a_key_is_found_and_applied_however_many_follow_it() {
+        let (mut writes, mut expected) = (Writes::new(), HashMap::default());
+        for step in 0..10 * MAX_UNINDEXED {
+            let (table, key) = ([Table::Data, Table::Queues][step % 2], vec![(step * 7 % 45) as u8]);
+            let row = (step % 7 > 0).then_some(step);
+            assert_eq!(
+                writes.last(table, key.clone()),
+                expected.get(&(table, key.clone())).map(Option::as_deref)
+            );
+            writes.push(table, |text| text.extend(&key), row.as_ref());
+            expected.insert((table, key), row.as_ref().map(encode));
+        }
+        let mut tables = MemoryTables::default();
+        writes.apply(&mut tables);
+        expected.into_iter().for_each(|((table, key), row)| assert_eq!(tables.get(table, &key), Ok(row)));
+    }
+}
