@@ -27,6 +27,9 @@ pub const MAX_FIRST_LEVEL_FILES: u64 = 24;
 
 pub fn database(budget: &Budget, create: bool) -> Options {
     let mut blocks = blocks();
+    // Indexes and filters grow with the data, so they are cached in small parts, within the budget.
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
     blocks.set_block_cache(&Cache::new_hyper_clock_cache(budget.cache_bytes, 0));
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
@@ -50,7 +53,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options
 }
 
-/// For the file that a buffer becomes.
+/// For the file that a buffer becomes. Nearly every read asks its filter, which stays in memory in one piece.
 pub fn new_file() -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&blocks());
@@ -63,8 +66,5 @@ fn blocks() -> BlockBasedOptions {
     blocks.set_bloom_filter(10.0, false);
     // Larger blocks are cheaper to write and dearer to read.
     blocks.set_block_size(8 << 10);
-    // Indexes and filters grow with the data, so they are cached in small parts, within the budget.
-    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    blocks.set_partition_filters(true);
     blocks
 }
