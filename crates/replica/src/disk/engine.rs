@@ -127,8 +127,9 @@ impl Engine for DiskEngine {
     }
 
     fn is_behind(&self) -> bool {
-        self.layers.buffers.len() - self.written.len() >= Budget::BUFFERS
-            && self.layers.buffers[0].read().bytes() > self.buffer_bytes / 4
+        let lacks_buffers = self.layers.buffers.len() - self.written.len() >= Budget::BUFFERS
+            && self.layers.buffers[0].read().bytes() > self.buffer_bytes / 4;
+        lacks_buffers || self.rocks.is_crowded()
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {

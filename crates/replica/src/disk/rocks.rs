@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,12 +52,13 @@ fn bounded(mut options: ReadOptions, start: &[u8], end: &[u8]) -> ReadOptions {
 pub struct Rocks {
     db: DB,
     folder: Arc<DataFolder>,
+    was_crowded: AtomicBool,
 }
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
         let db = DB::open(&tuning::database(budget, fresh), folder.state_path());
-        let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone() };
+        let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone(), was_crowded: true.into() };
         // Other copies can stand in for a damaged row, but no group starts without its record.
         let unreadable = rocks.record_rows().find_map(Result::err);
         unreadable.map_or(Ok(rocks), |error| Err(open_error(error)))
@@ -79,18 +82,35 @@ impl Rocks {
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))
+        self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))?;
+        self.check_crowding();
+        Ok(())
     }
 
     /// RocksDB holds back only the writes that go to its memtables.
     fn wait_for_compaction(&self) {
-        let count =
-            |name: &properties::PropName| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
-        while count(&properties::num_files_at_level(0)) >= tuning::MAX_FIRST_LEVEL_FILES
-            && count(properties::BACKGROUND_ERRORS) == 0
-        {
+        while self.awaits_compaction(tuning::MAX_FIRST_LEVEL_FILES) {
             std::thread::sleep(COMPACTION_POLL);
         }
+    }
+
+    /// Whether compaction is behind. Asks RocksDB only if it was so after the last write, and ever since.
+    pub fn is_crowded(&self) -> bool {
+        self.was_crowded.load(Relaxed) && self.check_crowding()
+    }
+
+    fn check_crowding(&self) -> bool {
+        let is_crowded = self.awaits_compaction(tuning::CROWDED_FIRST_LEVEL_FILES);
+        self.was_crowded.store(is_crowded, Relaxed);
+        is_crowded
+    }
+
+    /// After an error none will come, and the next write reports it.
+    fn awaits_compaction(&self, first_level_files: u64) -> bool {
+        let count =
+            |name: &properties::PropName| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        count(&properties::num_files_at_level(0)) >= first_level_files
+            && count(properties::BACKGROUND_ERRORS) == 0
     }
 
     /// Tells whether `table` may hold each of a rising series of keys. A key that falls before the next stored
@@ -225,4 +245,34 @@ fn open_error(error: rocksdb::Error) -> OpenError {
     let damaged = matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotSupported)
         || lacks.iter().any(|words| error.as_ref().contains(words));
     if damaged { OpenError::Corrupt(format!("state: {error}")) } else { std::io::Error::other(error).into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let rocks = Rocks::open(&folder, true, &Budget::of(64 << 20)).unwrap();
+        assert!(!rocks.is_crowded());
+
+        rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        for _ in 0..tuning::MAX_FIRST_LEVEL_FILES {
+            rocks
+                .write([EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" }].into_iter())
+                .unwrap();
+        }
+        assert!(rocks.is_crowded());
+
+        rocks.db.set_options(&[("disable_auto_compactions", "false")]).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while rocks.is_crowded() {
+            assert!(Instant::now() < deadline, "the first level was never compacted");
+            std::thread::sleep(COMPACTION_POLL);
+        }
+    }
 }

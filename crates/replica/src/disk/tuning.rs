@@ -22,8 +22,10 @@ impl Budget {
     }
 }
 
-/// A read may search every file of the first level, so no more are added until compaction has caught up.
-pub const MAX_FIRST_LEVEL_FILES: u64 = 24;
+/// A read may search every file of the first level, so at this many, leaders take no new work.
+pub const CROWDED_FIRST_LEVEL_FILES: u64 = 30;
+/// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
+pub const MAX_FIRST_LEVEL_FILES: u64 = 48;
 
 pub fn database(budget: &Budget, create: bool) -> Options {
     let mut blocks = blocks();
@@ -39,7 +41,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.set_block_based_table_factory(&blocks);
     options.set_max_background_jobs(4);
     // Each compaction of the first level rewrites all of the next, since every file spans all keys.
-    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_level_zero_file_num_compaction_trigger(16);
     options.set_max_bytes_for_level_base(768 * MIB as u64);
     // The first two levels are soon rewritten, so compressing them saves little.
     options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
