@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 use std::iter::{successors, zip};
 use std::num::NonZeroU32;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -19,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::EngineWrite;
 use crate::command::TABLES;
-use crate::key::{Key, directed, head_of};
+use crate::key::{Key, SortKey, directed, head_of};
 
 /// The most that a scan has to sort in one space.
 const MAX_UNSORTED: usize = 256;
@@ -118,13 +119,14 @@ impl Buffer {
         }
     }
 
-    /// An empty buffer in the same memory, which the kernel then need not clear and map again.
-    pub fn recycle(self) -> Self {
-        let Self { mut text, mut versions, mut chains, .. } = self;
+    /// An empty buffer in the same memory, which the kernel then need not clear and map again. The rest is in
+    /// many small pieces, and takes milliseconds to drop.
+    pub fn recycle(self) -> (Self, impl Send) {
+        let Self { mut text, mut versions, mut chains, spaces, .. } = self;
         text.clear();
         versions.clear();
         chains.fill(None);
-        Self { text, versions, chains, ..Self::with_capacity(0) }
+        (Self { text, versions, chains, ..Self::with_capacity(0) }, spaces)
     }
 
     /// About how much memory it holds.
@@ -222,15 +224,15 @@ impl Buffer {
     /// Each key's last version.
     fn newest_in_order(&self, space: &SpaceKeys) -> impl Iterator<Item = &Version> {
         // Short loops let the processor fetch many rows at once, where a sort would wait for each.
-        let mut rows: Vec<_> = space.versions.iter().map(|&at| (0, self.key_at(at), Reverse(at))).collect();
-        let first = rows[0].1;
-        let shared = rows.iter().fold(first.len(), |len, (_, key, _)| shared_len(&first[..len], key));
-        for (word, key, _) in &mut rows {
-            *word = head_of(&key[shared..]);
-        }
+        let keys: Vec<_> = self.at(&space.versions).map(|version| self.key(version)).collect();
+        black_box(keys.iter().fold(0, |any, key| any | key.last().unwrap_or(&0)));
+        let shared = keys.iter().fold(keys[0].len(), |len, key| shared_len(&keys[0][..len], key));
+        let mut rows: Vec<_> = zip(&keys, &space.versions)
+            .map(|(key, &at)| (SortKey::of(&key[shared..]), Reverse(at)))
+            .collect();
         rows.sort_unstable();
-        rows.dedup_by_key(|(word, key, _)| (*word, *key));
-        rows.into_iter().map(|(.., Reverse(at))| &self.versions[at as usize])
+        rows.dedup_by_key(|(key, _)| *key);
+        rows.into_iter().map(|(_, Reverse(at))| &self.versions[at as usize])
     }
 
     fn append(&mut self, table: Table, key: &[u8], value: Option<&[u8]>, written: BatchNumber) {
@@ -304,10 +306,6 @@ impl Buffer {
 
     fn key(&self, version: &Version) -> &[u8] {
         version.key(&self.text)
-    }
-
-    fn key_at(&self, at: u32) -> &[u8] {
-        self.key(&self.versions[at as usize])
     }
 
     fn value(&self, version: &Version) -> Option<&[u8]> {

@@ -70,7 +70,13 @@ impl DiskEngine {
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
         let spare = self.spare.take().and_then(Arc::into_inner).map(SharedBuffer::into_inner);
-        let empty = spare.map_or_else(|| Buffer::with_capacity(self.buffer_bytes), Buffer::recycle);
+        let empty = match spare.map(Buffer::recycle) {
+            Some((empty, rest)) => {
+                self.write_back.give(Job::Drop(Box::new(rest)));
+                empty
+            }
+            None => Buffer::with_capacity(self.buffer_bytes),
+        };
         Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 

@@ -21,6 +21,7 @@ pub type Written = Result<RocksSnapshot, WriteError>;
 pub enum Job {
     Write(Arc<SharedBuffer>),
     Flush(Flushed),
+    Drop(Box<dyn Send>),
 }
 
 struct WriteBack {
@@ -47,6 +48,7 @@ impl WriteBack {
                 self.written.send(result).ok();
             }
             (Job::Flush(done), failure) => done(failure.map_or(Ok(()), Err)),
+            (Job::Drop(rest), _) => drop(rest),
         }
     }
 
