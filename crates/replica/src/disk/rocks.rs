@@ -3,6 +3,7 @@
 //! All tables share one key space, so that one file holds all of a buffer and is added atomically. A key
 //! starts with the number of its section: a table's, or that of the groups' records.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -12,10 +13,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
-use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::{ShardId, SpaceHash};
 
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
@@ -26,6 +28,7 @@ const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
+type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
 type StoredKey = SmallVec<[u8; 96]>;
 
 fn stored_key(section: u8, key: &[u8]) -> StoredKey {
@@ -53,12 +56,20 @@ pub struct Rocks {
     db: DB,
     folder: Arc<DataFolder>,
     was_crowded: AtomicBool,
+    /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
+    /// with the number of the set of files that they hold for.
+    sizes: Mutex<(u64, Sizes)>,
 }
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
         let db = DB::open(&tuning::database(budget, fresh), folder.state_path());
-        let rocks = Rocks { db: db.map_err(open_error)?, folder: folder.clone(), was_crowded: true.into() };
+        let rocks = Rocks {
+            db: db.map_err(open_error)?,
+            folder: folder.clone(),
+            was_crowded: true.into(),
+            sizes: Mutex::default(),
+        };
         // Other copies can stand in for a damaged row, but no group starts without its record.
         let unreadable = rocks.record_rows().find_map(Result::err);
         unreadable.map_or(Ok(rocks), |error| Err(open_error(error)))
@@ -107,10 +118,12 @@ impl Rocks {
 
     /// After an error none will come, and the next write reports it.
     fn awaits_compaction(&self, first_level_files: u64) -> bool {
-        let count =
-            |name: &properties::PropName| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
-        count(&properties::num_files_at_level(0)) >= first_level_files
-            && count(properties::BACKGROUND_ERRORS) == 0
+        self.count(&properties::num_files_at_level(0)) >= first_level_files
+            && self.count(properties::BACKGROUND_ERRORS) == 0
+    }
+
+    fn count(&self, property: &properties::PropName) -> u64 {
+        self.db.property_int_value(property).ok().flatten().unwrap_or(0)
     }
 
     /// Tells whether `table` may hold each of a rising series of keys. A key that falls before the next stored
@@ -146,6 +159,15 @@ impl Rocks {
 
     /// Counts what has left the buffers.
     pub fn size(&self, range: HashRange) -> u64 {
+        let (files, sizes) = &mut *self.sizes.lock();
+        let current = self.count(properties::CURRENT_SUPER_VERSION_NUMBER);
+        if std::mem::replace(files, current) != current {
+            sizes.clear();
+        }
+        *sizes.entry((range.first, range.last)).or_insert_with(|| self.measure(range))
+    }
+
+    fn measure(&self, range: HashRange) -> u64 {
         let end = [range.last.to_be_bytes(), [0xff; 8]].concat();
         let spans =
             Table::OF_SHARDS.map(|table| (row_key(table, &range.first.to_be_bytes()), row_key(table, &end)));
@@ -253,11 +275,25 @@ mod tests {
 
     use super::*;
 
+    fn open(dir: &Path) -> Rocks {
+        Rocks::open(&Arc::new(DataFolder::lock(dir, "store").unwrap()), true, &Budget::of(64 << 20)).unwrap()
+    }
+
+    #[test]
+    fn a_size_that_was_asked_for_before_follows_each_write() {
+        let dir = tempfile::tempdir().unwrap();
+        let (rocks, value) = (open(dir.path()), vec![7; 100_000]);
+        for written in 0..3 {
+            assert_eq!(rocks.size(HashRange::ALL) / 100_000, written);
+            let key = &[written as u8; 9];
+            rocks.write([EngineWrite::Put { table: Table::Data, key, value: &value }].into_iter()).unwrap();
+        }
+    }
+
     #[test]
     fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
-        let rocks = Rocks::open(&folder, true, &Budget::of(64 << 20)).unwrap();
+        let rocks = open(dir.path());
         assert!(!rocks.is_crowded());
 
         rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
