@@ -29,9 +29,6 @@ class Secret {
   }
 }
 
-const askSpace = host(Call.Space);
-const askProgram = host(Call.Program);
-const askConfig = host(Call.Config);
 const askEvent = host(Call.Event);
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
@@ -42,19 +39,11 @@ const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
 const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
 const REQUEST_OPTIONS = ["method", "headers", "body", "replyTo", "context"];
-let space, program, config, event;
+let event;
 
 // A derived value gets the same object. The host refuses it what only handlers may do.
+// glue.c adds `space`, `program` and `config`.
 const ctx = {
-  get space() {
-    return (space ??= askSpace());
-  },
-  get program() {
-    return (program ??= askProgram());
-  },
-  get config() {
-    return (config ??= askConfig());
-  },
   get event() {
     return (event ??= askEvent());
   },

@@ -17,9 +17,12 @@ static JSContext *ctx;
 
 // Tells a view's number from the engine's own small ones.
 #define VIEW_BIT 0x80000000u
+// The same for a property whose value is the reply to a call.
+#define CALL_BIT 0x40000000u
 
 // Kept from programs, for frames that the engine does not check and for reporting an error.
 #define STACK_RESERVE (64 * 1024)
+#define KEPT_BYTES 2048
 
 static JSValue checked(JSValue value);
 
@@ -32,9 +35,13 @@ static JSValue checked(JSValue value);
 __attribute__((import_module("tidewell"), import_name("call")))
 size_t host_call(int call, const void *arguments, size_t length, void *reply, size_t capacity);
 
-// The functions that run.js returns, in its order.
-enum { HookAdopt, HookStart, HookFinish, HookFail, HookRaise, HookTrack, HookCount };
+// What run.js returns, in its order.
+enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, HookTrack, HookContext, HookCount };
 static JSValue hooks[HookCount];
+
+// What `adopt` gave for each.
+static JSValue sections[3];
+static bool has_promises;
 
 static struct { uint8_t *bytes; size_t capacity; } reply;
 
@@ -69,6 +76,9 @@ static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValue
     if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
     uint8_t last;
     JSValue value = read_tape(reply.bytes, &last);
+    // A run's first values are left for the reset to free, which costs nothing.
+    static size_t bytes_taken;
+    if (bytes_taken < KEPT_BYTES && (bytes_taken += size) < KEPT_BYTES) js_dup(value);
     if (last != TagThrow) return value;
     JSValue thrown = JS_Call(ctx, hooks[HookRaise], JS_UNDEFINED, 1, vc(&value));
     JS_FreeValue(ctx, value);
@@ -76,6 +86,7 @@ static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValue
 }
 
 static JSValue js_bytecode_autoinit(JSContext *realm, JSObject *object, JSAtom key, void *opaque) {
+    if ((uintptr_t)opaque & CALL_BIT) return call_host(ctx, JS_UNDEFINED, 0, NULL, (uintptr_t)opaque & ~CALL_BIT);
     if (!((uintptr_t)opaque & VIEW_BIT)) return engine_bytecode_autoinit(realm, object, key, opaque);
     JSValue number = js_int32((uintptr_t)opaque & ~VIEW_BIT);
     return call_host(ctx, JS_UNDEFINED, 1, vc(&number), CallOpenView);
@@ -96,8 +107,8 @@ static JSValue checked(JSValue value) {
     __builtin_trap();
 }
 
-static void call_hook(int hook, int count, JSValue *arguments) {
-    JS_FreeValue(ctx, checked(JS_Call(ctx, hooks[hook], JS_UNDEFINED, count, vc(arguments))));
+static JSValue call_hook(int hook, int count, JSValue *arguments) {
+    return checked(JS_Call(ctx, hooks[hook], JS_UNDEFINED, count, vc(arguments)));
 }
 
 static void run_jobs(void) {
@@ -107,6 +118,7 @@ static void run_jobs(void) {
 }
 
 static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
+    has_promises = true;
     call_hook(HookTrack, 3, (JSValue[]){promise, reason, js_bool(handled)});
 }
 
@@ -142,6 +154,13 @@ static void make_room(void) {
     }
 }
 
+// Gives `ctx` a constant that the host is asked for on first use.
+static void define_on_context(const char *name, uintptr_t call) {
+    void *opaque = (void *)(call | CALL_BIT);
+    JS_DefineAutoInitProperty(ctx, hooks[HookContext], JS_NewAtom(ctx, name), JS_AUTOINIT_ID_BYTECODE, opaque,
+                              JS_PROP_CONFIGURABLE | JS_PROP_ENUMERABLE);
+}
+
 // Runs once, at build time.
 EXPORT(initialize) {
     rt = JS_NewRuntime3(&(JSRuntimeOptions){JS_RUNTIME_OPTIONS_VERSION, .random_bytes = fixed_bytes});
@@ -162,6 +181,9 @@ EXPORT(initialize) {
     JSValue host = JS_NewCFunction(ctx, bind_call, "host", 1);
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, 1, vc(&host)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
+    define_on_context("space", CallSpace);
+    define_on_context("program", CallProgram);
+    define_on_context("config", CallConfig);
     evaluate("export const program = (definition) => definition;", "tidewell", JS_EVAL_TYPE_MODULE);
     run_jobs();
     JS_SetHostPromiseRejectionTracker(rt, track_rejection, NULL);
@@ -197,12 +219,27 @@ EXPORT(load) {
     if (state == JS_PROMISE_REJECTED) checked(JS_Throw(ctx, JS_PromiseResult(ctx, evaluation)));
     if (state == JS_PROMISE_PENDING) checked(JS_ThrowTypeError(ctx, "the module awaits a promise that never settles"));
     JSValue exports = checked(JS_GetModuleNamespace(ctx, JS_VALUE_GET_PTR(module)));
-    call_hook(HookAdopt, 1, &exports);
+    for (size_t i = 0; i < countof(sections); i++) sections[i] = call_hook(HookAdopt, 2, (JSValue[]){exports, js_int32(i)});
+}
+
+// Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.
+static JSValue call_entry(JSValue entry) {
+    JSValue section = sections[JS_VALUE_GET_INT(JS_GetPropertyUint32(ctx, entry, 0))];
+    JSValue function = JS_GetPropertyValue(ctx, JS_GetPropertyUint32(ctx, section, 1), JS_GetPropertyUint32(ctx, entry, 1));
+    if (JS_IsUndefined(checked(function))) call_host(ctx, JS_UNDEFINED, 0, NULL, CallNoHandler);
+    JSValue arguments[] = {hooks[HookContext], JS_GetPropertyUint32(ctx, entry, 2)};
+    return checked(JS_Call(ctx, function, JS_GetPropertyUint32(ctx, section, 0), 2, vc(arguments)));
 }
 
 // Runs one handler or derived value of the loaded module.
 EXPORT(run) {
-    call_hook(HookStart, 0, NULL);
+    JSValue entry = checked(call_host(ctx, JS_UNDEFINED, 0, NULL, CallBegin));
+    JSValue result = JS_IsUndefined(entry) ? call_hook(HookDescribe, countof(sections), sections) : call_entry(entry);
+    if (JS_IsObject(result) && JS_IsFunction(ctx, checked(JS_GetProperty(ctx, result, JS_ATOM_then)))) {
+        has_promises = true;
+        call_hook(HookFollow, 1, &result);
+    }
     run_jobs();
-    call_hook(HookFinish, 0, NULL);
+    if (has_promises) result = call_hook(HookFinish, 1, &result);
+    checked(call_host(ctx, JS_UNDEFINED, 1, vc(&result), CallReturn));
 }

@@ -1,56 +1,49 @@
-// The course of a run, as hooks that glue.c calls.
+// The parts of a run's course that are rare, as hooks that glue.c calls.
 
-const begin = host(Call.Begin);
-const returnValue = host(Call.Return);
 const threw = host(Call.Threw);
-const noHandler = host(Call.NoHandler);
-const { apply } = Reflect;
+
 /** The host names a section by its place here. */
 const SECTIONS = ["on", "derive", "onChange"];
-/** For each section, its object and a map of its functions. */
-const sections = [];
+
 /** Rejected promises that nothing has handled, with their reasons. */
 const unhandled = new Map();
-let result, isPending;
+let isPending, fulfilment;
 
-function adopt({ default: definition }) {
+/** Gives the object that a section's functions are called on, and then an object of only those. */
+function adopt({ default: definition }, index) {
   if (typeof definition !== "object" || definition === null) {
     throw new TypeError("the module must `export default program({ on, derive, onChange })`");
   }
-  options(definition, "a program", SECTIONS);
-  for (const name of SECTIONS) {
-    const owner = definition[name] ?? {};
-    if (typeof owner !== "object") throw new TypeError(`"${name}" must be an object of functions`);
-    const functions = new Map(Object.entries(owner));
-    for (const [key, value] of functions) {
-      if (typeof value !== "function") throw new TypeError(`"${key}" in "${name}" must be a function`);
-    }
-    sections.push({ owner, functions });
+  if (index === 0) options(definition, "a program", SECTIONS);
+  const name = SECTIONS[index];
+  const owner = definition[name];
+  if (owner === undefined || owner === null) return NO_SECTION;
+  if (typeof owner !== "object") throw new TypeError(`"${name}" must be an object of functions`);
+  const functions = { __proto__: null, ...owner };
+  for (const key in functions) {
+    if (typeof functions[key] !== "function") throw new TypeError(`"${key}" in "${name}" must be a function`);
   }
+  return [owner, functions];
 }
 
-function start() {
-  const entry = begin();
-  if (entry === undefined) {
-    result = sections.map(({ functions }) => [...functions.keys()]);
-    return;
-  }
-  const { owner, functions } = sections[entry[0]];
-  result = apply(functions.get(entry[1]) ?? noHandler(), owner, [ctx, entry[2]]);
-  if (typeof result?.then === "function") {
-    isPending = true;
-    Promise.resolve(result).then((value) => {
-      result = value;
-      isPending = false;
-    }, fail);
-  }
+const NO_SECTION = [undefined, { __proto__: null }];
+
+const describe = (...sections) => sections.map((section) => Object.keys(section[1]));
+
+function follow(promise) {
+  isPending = true;
+  Promise.resolve(promise).then((value) => {
+    fulfilment = value;
+    isPending = false;
+  }, fail);
 }
 
-function finish() {
+/** For a run that had to do with promises. Gives its result. */
+function finish(returned) {
   // Work that was started and not awaited must not fail in silence while the rest commits.
   if (unhandled.size > 0) fail(unhandled.values().next().value);
   if (isPending) throw new TypeError("the returned promise never settles");
-  returnValue(result);
+  return isPending === undefined ? returned : fulfilment;
 }
 
 function fail(error) {
@@ -74,4 +67,4 @@ function track(promise, reason, isHandled) {
   else unhandled.set(promise, reason);
 }
 
-const hooks = [adopt, start, finish, fail, raise, track];
+const hooks = [adopt, describe, follow, finish, fail, raise, track, ctx];

@@ -1,5 +1,8 @@
 // Builds an engine value from a tape that the host wrote. `Tag` in abi.rs gives the format.
 
+// This many keys or values need no memory but the stack.
+#define FEW 16
+
 typedef uint32_t Word __attribute__((aligned(1), may_alias));
 typedef double Double __attribute__((aligned(1), may_alias));
 
@@ -15,11 +18,14 @@ static inline JSValue take_string(const uint8_t **at, uint8_t tag) {
     return tag == TagUtf8 ? JS_NewStringLen(ctx, text, length) : js_new_string8_len(ctx, text, length);
 }
 
-// Not JS_NewAtomLen, which confuses UTF-8 with Latin-1 keys of the same bytes.
+// JS_NewAtomLen confuses UTF-8 with Latin-1 keys of the same bytes, so it gets only those that are ASCII.
 static JSAtom take_key(const uint8_t **at, int *flags) {
     *flags = *(*at)++ ? JS_PROP_C_W_E | JS_PROP_AUTOINIT : JS_PROP_C_W_E;
     uint8_t tag = *(*at)++;
-    return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
+    if (tag == TagUtf8) return JS_NewAtomStr(ctx, JS_VALUE_GET_STRING(take_string(at, tag)));
+    uint32_t length = take_word(at);
+    *at += length;
+    return JS_NewAtomLen(ctx, (const char *)*at - length, length);
 }
 
 typedef struct { JSAtom atom; int flags; } Key;
@@ -54,7 +60,7 @@ static JSShape *make_shape(JSObject *prototype, const Key *keys, uint32_t count,
 static JSShape *take_shape(const uint8_t **at) {
     JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
     uint32_t count = take_word(at), hash = shape_initial_hash(prototype);
-    Key *keys = js_malloc(ctx, (count + 1) * sizeof(Key));
+    Key few[FEW], *keys = count <= FEW ? few : js_malloc(ctx, count * sizeof(Key));
     for (uint32_t i = 0; i < count; i++) {
         keys[i].atom = take_key(at, &keys[i].flags);
         hash = shape_hash(rt, hash, keys[i].atom, keys[i].flags);
@@ -62,7 +68,7 @@ static JSShape *take_shape(const uint8_t **at) {
     JSShape *shape = find_shape(prototype, keys, count, hash);
     if (!shape) shape = make_shape(prototype, keys, count, hash);
     for (uint32_t i = 0; i < count; i++) JS_FreeAtom(ctx, keys[i].atom);
-    js_free(ctx, keys);
+    if (keys != few) js_free(ctx, keys);
     return shape;
 }
 
@@ -93,7 +99,8 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
     static JSShape *shapes[SHAPE_SLOTS];
     static_assert(SHAPE_SLOTS <= 64 && sizeof(JSProperty) == sizeof(JSValue), "");
     uint64_t used_slots = 0;
-    JSValue *stack = js_malloc(ctx, take_word(&at) * sizeof(JSValue)), *top = stack;
+    uint32_t most = take_word(&at);
+    JSValue few[FEW], *stack = most <= FEW ? few : js_malloc(ctx, most * sizeof(JSValue)), *top = stack;
     for (;;) {
         uint8_t tag = *at++;
         JSValue value;
@@ -142,7 +149,7 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
         default:
             *last = tag;
             value = top[-1];
-            js_free(ctx, stack);
+            if (stack != few) js_free(ctx, stack);
             for (; used_slots; used_slots &= used_slots - 1) js_free_shape(rt, shapes[ctz64(used_slots)]);
             return value;
         }

@@ -62,7 +62,7 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
 async fn load(machine: &mut Machine, modules: &Modules) -> Result<(), Box<EventError>> {
     let hash = machine.run().job.code.hash;
     let (bytecode, is_new) = match modules.cache.get(&hash) {
-        Some(Prepared::Evaluated(snapshot)) => return machine.restore(&snapshot).await,
+        Some(Prepared::Evaluated(snapshot)) => return machine.restore(snapshot).await,
         Some(Prepared::Bytecode(bytecode)) => (bytecode, false),
         None => (compile(machine).await?, true),
     };

@@ -232,7 +232,8 @@ impl Run {
             Task::Derive(name) => {
                 reply.int(1);
                 reply.string(name);
-                reply.array(2);
+                reply.undefined();
+                reply.array(3);
             }
             Task::Describe => {}
         }

@@ -6,15 +6,13 @@
 //! of the table's own cards, and clearing that marks a lower one, down to card 0, which marks itself.
 //! So either every written card is marked, or one of the table's is, and the memory is thrown away.
 
-use std::ops::Range;
-
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
 
 const CARD: usize = 1 << CARD_SHIFT;
 /// A write marks the card in which it starts, and is at most this long.
 const OVERHANG: usize = 16;
 /// The grain of a snapshot.
-const BLOCK: usize = 64;
+const BLOCK: usize = 32;
 /// The table is searched this many cards at a time.
 const GROUP: usize = 64;
 const _: () = assert!(CARD_TABLE_BYTES.is_multiple_of(CARD * GROUP));
@@ -30,28 +28,41 @@ pub fn write(memory: &mut [u8], at: usize, bytes: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// Makes `memory` equal to `base` followed by zeros. Returns how many bytes that took.
+/// Puts back all that is marked, from `base`, which is whole cards, followed by zeros. Returns how many bytes that took.
 pub fn reset(memory: &mut [u8], base: &[u8]) -> Result<usize, Tampered> {
     let mut restored = 0;
-    each_written(memory, |memory, range| {
-        let split = base.len().clamp(range.start, range.end);
-        memory[range.start..split].copy_from_slice(base.get(range.start..split).unwrap_or_default());
-        if split < range.end {
-            memory[split..range.end].fill(0);
+    each_marked(memory, |memory, card| {
+        memory[card] = 0;
+        (card * CARD..(card + 1) * CARD)
+            .step_by(CARD / 2)
+            .for_each(|at| put_back::<{ CARD / 2 }>(memory, base, at));
+        if (card + 1) * CARD < memory.len() {
+            put_back::<OVERHANG>(memory, base, (card + 1) * CARD);
         }
-        restored += range.len();
+        restored += CARD;
     })?;
-    let cards = memory_cards(memory.len());
-    memory[..=cards].fill(0);
+    // A range that ends with the memory marks the card after it.
+    memory[memory_cards(memory.len())] = 0;
     Ok(restored)
+}
+
+/// The length is a constant so that the copy takes a few instructions, and no call.
+#[inline(always)]
+fn put_back<const BYTES: usize>(memory: &mut [u8], base: &[u8], at: usize) {
+    *memory[at..].first_chunk_mut().expect("the part is in the memory") = *original::<BYTES>(base, at);
+}
+
+#[inline(always)]
+fn original<const BYTES: usize>(base: &[u8], at: usize) -> &[u8; BYTES] {
+    base.get(at..).and_then(<[u8]>::first_chunk).unwrap_or(&[0; BYTES])
 }
 
 fn memory_cards(bytes: usize) -> usize {
     bytes / CARD
 }
 
-/// Visits, in order, ranges that cover everything written since the last reset.
-fn each_written(memory: &mut [u8], mut visit: impl FnMut(&mut [u8], Range<usize>)) -> Result<(), Tampered> {
+/// Visits the marked cards, in order.
+fn each_marked(memory: &mut [u8], mut visit: impl FnMut(&mut [u8], usize)) -> Result<(), Tampered> {
     for first in (0..memory_cards(memory.len())).step_by(GROUP) {
         let group: &[u8; GROUP] = memory[first..].first_chunk().expect("the table is in the memory");
         if group.iter().fold(0, |any, mark| any | mark) == 0 {
@@ -62,10 +73,8 @@ fn each_written(memory: &mut [u8], mut visit: impl FnMut(&mut [u8], Range<usize>
         }
         let mut marks = marks_of(group);
         while marks != 0 {
-            let start = marks.trailing_zeros() as usize;
-            let end = start + (marks >> start).trailing_ones() as usize;
-            marks &= u64::MAX.unbounded_shl(end as u32);
-            visit(memory, (first + start) * CARD..((first + end) * CARD + OVERHANG).min(memory.len()));
+            visit(memory, first + marks.trailing_zeros() as usize);
+            marks &= marks - 1;
         }
     }
     Ok(())
@@ -81,42 +90,43 @@ fn marks_of(group: &[u8; GROUP]) -> u64 {
 /// How a memory differed from the base between two calls, when its stack held nothing.
 pub struct Snapshot {
     pub memory_bytes: usize,
-    ranges: Box<[Range<u32>]>,
-    /// The contents of the ranges, one after another.
-    bytes: Box<[u8]>,
+    /// Where each block goes.
+    places: Box<[u32]>,
+    blocks: Box<[[u8; BLOCK]]>,
 }
 
 impl Snapshot {
     pub fn take(memory: &mut [u8], base: &[u8]) -> Result<Self, Tampered> {
-        let (mut ranges, mut bytes) = (Vec::<Range<u32>>::new(), Vec::new());
+        let (mut places, mut blocks) = (Vec::new(), Vec::new());
         let mut next = CARD_TABLE_BYTES + STACK_BYTES;
-        each_written(memory, |memory, range| {
-            for at in (range.start.max(next)..range.end).step_by(BLOCK) {
-                let block = &memory[at..at + BLOCK];
-                if block != base.get(at..at + BLOCK).unwrap_or(&[0; BLOCK]) {
-                    bytes.extend_from_slice(block);
-                    match ranges.last_mut() {
-                        Some(last) if last.end == at as u32 => last.end += BLOCK as u32,
-                        _ => ranges.push(at as u32..(at + BLOCK) as u32),
-                    }
+        each_marked(memory, |memory, card| {
+            let end = ((card + 1) * CARD + OVERHANG).min(memory.len());
+            for at in ((card * CARD).max(next)..end).step_by(BLOCK) {
+                let block = memory[at..].first_chunk().expect("a memory is whole blocks");
+                if block != original::<BLOCK>(base, at) {
+                    places.push(at as u32);
+                    blocks.push(*block);
                 }
                 next = at + BLOCK;
             }
         })?;
-        Ok(Self { memory_bytes: memory.len(), ranges: ranges.into(), bytes: bytes.into() })
+        Ok(Self { memory_bytes: memory.len(), places: places.into(), blocks: blocks.into() })
     }
 
-    /// `memory` must have been reset, and hold at least `memory_bytes`.
+    /// `memory` must have been reset, and hold at least `memory_bytes`. This marks no cards, since most
+    /// blocks are alone in theirs: the next reset must go with [`Self::undo`].
     pub fn restore(&self, memory: &mut [u8]) {
-        let mut bytes = &self.bytes[..];
-        for range in &self.ranges {
-            let part = bytes.split_off(..range.len()).expect("the ranges add up to the bytes");
-            write(memory, range.start as usize, part).expect("the memory is large enough");
+        for (&at, block) in self.places.iter().zip(&self.blocks) {
+            *memory[at as usize..].first_chunk_mut().expect("the memory is large enough") = *block;
         }
     }
 
+    pub fn undo(&self, memory: &mut [u8], base: &[u8]) {
+        self.places.iter().for_each(|&at| put_back::<BLOCK>(memory, base, at as usize));
+    }
+
     pub fn byte_len(&self) -> usize {
-        size_of_val(&*self.ranges) + self.bytes.len()
+        size_of_val(&*self.places) + size_of_val(&*self.blocks)
     }
 }
 
@@ -131,7 +141,7 @@ mod tests {
     const SIZE: usize = 24 << 16;
 
     fn base() -> Vec<u8> {
-        (0..HEAP + 20_000).map(|at| if at < HEAP { 0 } else { at as u8 | 1 }).collect()
+        (0..HEAP + 80 * CARD).map(|at| if at < HEAP { 0 } else { at as u8 | 1 }).collect()
     }
 
     fn clean() -> Vec<u8> {
@@ -164,6 +174,8 @@ mod tests {
             prop_assert!(memory == clean());
             snapshot.restore(&mut memory);
             prop_assert!(memory[HEAP..] == written);
+            guest_store(&mut memory, HEAP + 250, [5; 16]);
+            snapshot.undo(&mut memory, &base());
             reset(&mut memory, &base()).unwrap();
             prop_assert!(memory == clean());
         }

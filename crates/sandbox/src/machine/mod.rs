@@ -77,6 +77,8 @@ pub struct Machine {
     secret: [u8; 32],
     /// The most that one reset has had to restore: a measure of the pages that this machine holds.
     touched_bytes: usize,
+    /// The snapshot that is in the memory.
+    restored: Option<Arc<Snapshot>>,
 }
 
 #[derive(Default)]
@@ -109,7 +111,7 @@ impl Machine {
         let exports = [export("compile")?, export("load")?, export("run")?];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
-        Ok(Self { store, memory, stack_pointer, exports, base, secret, touched_bytes: 0 })
+        Ok(Self { store, memory, stack_pointer, exports, base, secret, touched_bytes: 0, restored: None })
     }
 
     pub fn begin(&mut self, job: Job, mailbox: Arc<Mailbox>) {
@@ -138,19 +140,24 @@ impl Machine {
         (snapshot.byte_len() <= max_bytes).then_some(snapshot)
     }
 
-    pub async fn restore(&mut self, snapshot: &Snapshot) -> Result<(), Box<EventError>> {
+    pub async fn restore(&mut self, snapshot: Arc<Snapshot>) -> Result<(), Box<EventError>> {
         let missing = snapshot.memory_bytes.saturating_sub(self.memory.data_size(&self.store));
         if missing > 0 {
             let pages = (missing / WASM_PAGE) as u64;
             self.memory.grow_async(&mut self.store, pages).await.map_err(engine_failed)?;
         }
-        snapshot.restore(self.memory.data_mut(&mut self.store));
+        self.restored.insert(snapshot).restore(self.memory.data_mut(&mut self.store));
         Ok(())
     }
 
     pub fn reset(&mut self) -> Result<(), Box<EventError>> {
-        let restored = cards::reset(self.memory.data_mut(&mut self.store), &self.base)
-            .map_err(|_| engine_failed("it wrote outside its heap"))?;
+        let memory = self.memory.data_mut(&mut self.store);
+        let mut restored =
+            cards::reset(memory, &self.base).map_err(|_| engine_failed("it wrote outside its heap"))?;
+        if let Some(snapshot) = self.restored.take() {
+            snapshot.undo(memory, &self.base);
+            restored += snapshot.byte_len();
+        }
         self.touched_bytes = self.touched_bytes.max(restored);
         let top = Val::I32((CARD_TABLE_BYTES + STACK_BYTES) as i32);
         self.stack_pointer.set(&mut self.store, top).map_err(engine_failed)

@@ -36,6 +36,11 @@ impl<'a> Reply<'a> {
         self.tape[..4].copy_from_slice(&(self.most_held as u32).to_le_bytes());
     }
 
+    pub fn undefined(&mut self) {
+        self.tape.push(Tag::Undefined as u8);
+        self.replace(0);
+    }
+
     pub fn int(&mut self, value: i32) {
         self.counted(Tag::Int, value as usize);
         self.replace(0);
