@@ -5,6 +5,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::{Message, Millis, Name, NodeId};
 
+use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
 use crate::stats::WaitMeter;
@@ -30,6 +31,8 @@ pub struct Context {
     pub now: Millis,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub codes: Codes,
+    /// The cells of closed spaces, to be dropped between other work.
+    pub litter: Vec<Chunk>,
     pub stats: Stats,
     pub waits: WaitMeter,
     /// The allowance for events that multiply has been used up to this time.
@@ -42,6 +45,7 @@ impl Context {
             now: 0,
             caller: Caller::new(config.boot, config.lane),
             codes: Codes::new(config.memory_budget / 4),
+            litter: Vec::new(),
             stats: Stats::default(),
             waits: WaitMeter::default(),
             growth_paid_until: 0,

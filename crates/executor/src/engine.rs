@@ -36,7 +36,7 @@ impl<R: Runner> Engine<R> {
     /// The run may have grown since it started, so others may have to go for it.
     /// `None` if it is cheaper to start it again.
     pub fn keep_blocked(&mut self, run: R::Paused, work_done: u64) -> Option<RunKey> {
-        if work_done < SHORT_RUN && self.paused.len() >= FEW_RUNS {
+        if work_done < SHORT_RUN && (self.paused.len() >= FEW_RUNS || self.runner.is_cheap_to_repeat(&run)) {
             return None;
         }
         self.make_room();

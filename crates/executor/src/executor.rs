@@ -1,6 +1,6 @@
 //! One thread's spaces: hands them their messages, timers and turns, and holds them to one budget.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -26,12 +26,26 @@ struct Slot {
     to_flush: bool,
 }
 
+/// A space that is woken has mostly left the processor's caches. This fetches its lines side by side, where
+/// its code would wait for one after another.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch(slot: &Slot) {
+    #[cfg(target_arch = "x86_64")]
+    for line in (0..size_of::<Slot>()).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: it is only a hint, which every x86-64 processor has.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(slot).cast::<i8>().wrapping_add(line)) };
+    }
+}
+
 /// The spaces of one executor thread.
 pub struct Executor<R: Runner> {
     cx: Context,
     engine: Engine<R>,
     ids: HashMap<Name, SpaceId>,
-    slots: BTreeMap<SpaceId, Box<Slot>>,
+    slots: HashMap<SpaceId, Box<Slot>>,
+    /// The keys of `slots`, in the order in which eviction goes round.
+    round: BTreeSet<SpaceId>,
     next_id: SpaceId,
     /// Spaces that may have work, in the order of their turns.
     line: Line,
@@ -51,7 +65,8 @@ impl<R: Runner> Executor<R> {
             cx: Context::new(config),
             engine: Engine::new(runner),
             ids: HashMap::default(),
-            slots: BTreeMap::new(),
+            slots: HashMap::default(),
+            round: BTreeSet::new(),
             next_id: 0,
             line: Line::default(),
             to_flush: Vec::new(),
@@ -123,7 +138,7 @@ impl<R: Runner> Executor<R> {
     /// Does one bounded step for the space whose turn it is. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.now = now.mono;
-        let Some(turn) = self.line.next() else { return false };
+        let Some(turn) = self.line.next() else { return self.cx.litter.pop().is_some() };
         let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
             let before = self.engine.runner.time_spent();
@@ -140,6 +155,7 @@ impl<R: Runner> Executor<R> {
     /// Batches loads and deliveries, and gives the messages to send.
     pub fn flush(&mut self, now: Now) -> impl Iterator<Item = (NodeId, Message)> + '_ {
         self.cx.now = now.mono;
+        self.cx.litter.pop();
         self.evict();
         for id in std::mem::take(&mut self.to_flush) {
             let Some(slot) = self.slots.get_mut(&id) else { continue };
@@ -172,7 +188,9 @@ impl<R: Runner> Executor<R> {
             return None;
         }
         if let Some(&id) = self.ids.get(name) {
-            let held = self.slots[&id].space.epoch();
+            let slot = &*self.slots[&id];
+            prefetch(slot);
+            let held = slot.space.epoch();
             if epoch <= held {
                 return (epoch == held).then_some(id);
             }
@@ -195,6 +213,7 @@ impl<R: Runner> Executor<R> {
             to_flush: false,
         };
         self.ids.insert(name, id);
+        self.round.insert(id);
         self.slots.insert(id, Box::new(slot));
         id
     }
@@ -202,6 +221,7 @@ impl<R: Runner> Executor<R> {
     fn close(&mut self, id: SpaceId) {
         let slot = self.slots.remove(&id).expect("only an open space is closed");
         self.ids.remove(slot.space.name());
+        self.round.remove(&id);
         self.has_orphans = true;
         if let Some(at) = slot.timer {
             self.timers.remove(&(at, id));
@@ -221,6 +241,7 @@ impl<R: Runner> Executor<R> {
     /// Tells a space something, and gives it a turn.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
+        prefetch(slot);
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_line, true) {
             self.line.join(id, slot.appetite);
@@ -265,12 +286,13 @@ impl<R: Runner> Executor<R> {
             if excess == 0 || self.slots.is_empty() {
                 return;
             }
-            let Some((&id, slot)) = self.slots.range_mut(self.hand..).next() else {
+            let Some(&id) = self.round.range(self.hand..).next() else {
                 self.hand = 0;
                 continue;
             };
             // Freeing a little more than needed keeps a full cache from being swept at every flush.
             let wanted = excess + self.cx.config.memory_budget / 256;
+            let slot = self.slots.get_mut(&id).expect("the round holds open spaces");
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
             self.account(id);

@@ -11,7 +11,7 @@ use crate::event::{Event, LogLine, Outcome};
 use crate::outbox::Effect;
 use crate::program::Code;
 use crate::wave::DerivedValue;
-use crate::{DocId, Json, Name, Text};
+use crate::{CodeHash, DocId, Json, Name, Text};
 
 /// What to run, and where.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +82,16 @@ pub trait Runner {
     fn time_spent(&self) -> Duration {
         Duration::ZERO
     }
+    /// Whether a blocked run has done so little that starting it again costs less than keeping it.
+    fn is_cheap_to_repeat(&self, _run: &Self::Paused) -> bool {
+        false
+    }
+
+    /// Code that this or another of the process's runners has lately run.
+    fn known_code(&self, _hash: &CodeHash) -> Option<Arc<Code>> {
+        None
+    }
+
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Self::Paused>;
     fn resume(&mut self, paused: Self::Paused, host: &mut dyn Host) -> Step<Self::Paused>;
 }

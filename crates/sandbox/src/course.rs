@@ -8,17 +8,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tidewell_model::program::Code;
 use tidewell_model::{CodeHash, EventError};
 
-use crate::calls::{Ending, Job};
+use crate::calls::{Ending, Job, Task};
 use crate::machine::{Export, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
 
 /// The sources that were used lately, ready to run.
 pub struct Modules {
-    cache: Cache<CodeHash, Prepared, ByBytes>,
+    cache: Cache<CodeHash, Module, ByBytes>,
     /// A larger snapshot would push many others out.
     max_snapshot_bytes: usize,
+}
+
+#[derive(Clone)]
+struct Module {
+    code: Arc<Code>,
+    prepared: Prepared,
 }
 
 #[derive(Clone)]
@@ -31,12 +38,14 @@ enum Prepared {
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<CodeHash, Prepared> for ByBytes {
-    fn weight(&self, _: &CodeHash, prepared: &Prepared) -> u64 {
-        match prepared {
-            Prepared::Evaluated(snapshot) => snapshot.byte_len() as u64,
-            Prepared::Bytecode(bytecode) => bytecode.len() as u64,
-        }
+impl Weighter<CodeHash, Module> for ByBytes {
+    fn weight(&self, _: &CodeHash, module: &Module) -> u64 {
+        let prepared = match &module.prepared {
+            Prepared::Evaluated(snapshot) => snapshot.byte_len(),
+            Prepared::Bytecode(bytecode) => bytecode.len(),
+        };
+        let Code { source, javascript, source_map, .. } = &*module.code;
+        (prepared + source.len() + javascript.len() + source_map.len()) as u64
     }
 }
 
@@ -48,6 +57,10 @@ impl Modules {
         let options = options.build().expect("all options are given");
         let cache = Cache::with_options(options, ByBytes, Default::default(), Default::default());
         Self { cache, max_snapshot_bytes: bytes / SHARDS / 2 }
+    }
+
+    pub fn code(&self, hash: &CodeHash) -> Option<Arc<Code>> {
+        self.cache.get(hash).map(|module| module.code)
     }
 }
 
@@ -61,17 +74,19 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
 
 async fn load(machine: &mut Machine, modules: &Modules) -> Result<(), Box<EventError>> {
     let hash = machine.run().job.code.hash;
-    let (bytecode, is_new) = match modules.cache.get(&hash) {
+    let (bytecode, is_new) = match modules.cache.get(&hash).map(|module| module.prepared) {
         Some(Prepared::Evaluated(snapshot)) => return machine.restore(snapshot).await,
         Some(Prepared::Bytecode(bytecode)) => (bytecode, false),
         None => (compile(machine).await?, true),
     };
     machine.run().input = bytecode.clone();
     machine.call(Export::Load).await?;
-    if is_new {
+    // The code of a source that is being described has no manifest yet, so it must not be handed out.
+    if is_new && !matches!(machine.run().job.task, Task::Describe) {
         let snapshot = machine.run().is_untouched.then(|| machine.snapshot(modules.max_snapshot_bytes));
         let evaluated = snapshot.flatten().map(|snapshot| Prepared::Evaluated(Arc::new(snapshot)));
-        modules.cache.insert(hash, evaluated.unwrap_or(Prepared::Bytecode(bytecode)));
+        let prepared = evaluated.unwrap_or(Prepared::Bytecode(bytecode));
+        modules.cache.insert(hash, Module { code: machine.run().job.code.clone(), prepared });
     }
     Ok(())
 }

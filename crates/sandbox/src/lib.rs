@@ -39,7 +39,7 @@ pub struct Config {
     pub secret: [u8; 32],
     /// How many runners will be in use. They share `paused_bytes` equally.
     pub threads: usize,
-    /// The memory for evaluated modules. A small one takes about 16 KB.
+    /// The memory for evaluated modules. A small one takes about 10 KB, with its code.
     pub code_cache_bytes: usize,
     /// No run starts while those that are paused hold more memory than this.
     pub paused_bytes: usize,

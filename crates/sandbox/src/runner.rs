@@ -8,7 +8,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tidewell_model::CodeHash;
 use tidewell_model::limits::RUN_CPU_MS;
+use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
 
 use crate::calls::{Ending, Job, exceeded};
@@ -20,6 +22,11 @@ use crate::{Shared, course, ticker};
 const SLICE: Duration = Duration::from_millis(2);
 /// A thread's CPU clock may run on while its whole virtual machine is stopped.
 const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
+/// A blocked run that is kept makes the next run use another machine, which the processor's caches do not
+/// hold. That costs about as much as this.
+const CHEAP_RUN: Duration = Duration::from_micros(100);
+/// Reading the thread's CPU clock is a system call, so a step may go by a reading of this age.
+const MAX_READING_AGE: Duration = Duration::from_millis(1);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
 pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
@@ -31,6 +38,8 @@ pub struct SandboxRunner {
     pool: Arc<Pool>,
     flag: Arc<ticker::Flag>,
     time_spent: Duration,
+    /// When the thread's CPU clock was last read, and what it showed.
+    cpu_reading: Option<(Instant, Duration)>,
     paused_bytes: Arc<AtomicUsize>,
     /// The run whose turn it is to be large, and when it last ran. Its memory is not in `paused_bytes`,
     /// so that it keeps no small run from starting. It gives up its turn when it blocks.
@@ -77,6 +86,7 @@ impl SandboxRunner {
             shared,
             flag,
             time_spent: Duration::ZERO,
+            cpu_reading: None,
             paused_bytes: Arc::default(),
             large: None,
         }
@@ -107,6 +117,12 @@ impl SandboxRunner {
         !is_taken
     }
 
+    /// The thread's CPU time, now or a little earlier.
+    fn recent_cpu_time(&mut self, now: Instant) -> Duration {
+        self.cpu_reading.take_if(|(at, _)| now - *at > MAX_READING_AGE);
+        self.cpu_reading.get_or_insert_with(|| (now, thread_cpu_time())).1
+    }
+
     fn claim_for(&self, run: &Paused) -> Claim {
         let letters = run.mailbox.lock();
         let own = if letters.size == Size::MayGrow { 0 } else { letters.grown_bytes + letters.held_bytes };
@@ -127,6 +143,14 @@ impl Runner for SandboxRunner {
         self.time_spent
     }
 
+    fn is_cheap_to_repeat(&self, run: &Paused) -> bool {
+        run.cpu_used < CHEAP_RUN
+    }
+
+    fn known_code(&self, hash: &CodeHash) -> Option<Arc<Code>> {
+        self.shared.modules.code(hash)
+    }
+
     fn start(&mut self, spec: RunSpec<'_>, host: &mut dyn Host) -> Step<Paused> {
         self.start_job(Job::of(spec), host)
     }
@@ -136,9 +160,11 @@ impl Runner for SandboxRunner {
             run.claim = Some(self.claim_for(&run));
             return Step::Preempted(run);
         }
-        let (began, cpu_before) = (Instant::now(), thread_cpu_time());
-        let halt = self.shared.ticker.during(&self.flag, || run.advance(host));
-        self.time_spent += began.elapsed();
+        let began = Instant::now();
+        let cpu_before = self.recent_cpu_time(began);
+        let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
+        let took = began.elapsed();
+        self.time_spent += took;
         let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked => {
@@ -147,7 +173,10 @@ impl Runner for SandboxRunner {
             }
             Halt::Preempted => Step::Preempted,
         };
-        run.cpu_used += thread_cpu_time().saturating_sub(cpu_before).min(MAX_CHARGE_PER_SLICE);
+        // Both are upper bounds, and the first is close unless the thread was off its core.
+        let cpu_took =
+            if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
+        run.cpu_used += cpu_took.min(MAX_CHARGE_PER_SLICE);
         if run.cpu_used > Duration::from_millis(RUN_CPU_MS) {
             return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
         }
@@ -157,9 +186,9 @@ impl Runner for SandboxRunner {
 }
 
 impl Paused {
-    fn advance(&mut self, host: &mut dyn Host) -> Halt {
+    fn advance(&mut self, host: &mut dyn Host, slice_end: Instant) -> Halt {
         let mut letters = self.mailbox.lock();
-        letters.slice_end = Some(Instant::now() + SLICE);
+        letters.slice_end = Some(slice_end);
         if letters.deliver(host).is_err() {
             return Halt::Blocked;
         }

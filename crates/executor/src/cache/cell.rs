@@ -1,12 +1,12 @@
 //! What a space knows about one id.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewell_model::event::LogLine;
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Seq};
 
+use super::readers::Readers;
 use crate::size::Size;
 
 /// A cell's place in its cache. Whoever keeps one pins the cell, or reads it as a [`Reader`].
@@ -47,7 +47,7 @@ pub struct Cell {
     pub(super) pins: u32,
     /// Used since eviction last came by.
     pub recent: bool,
-    pub(super) readers: BTreeSet<Reader>,
+    pub(super) readers: Readers,
     /// Present if a program defines a derived value with this id.
     pub node: Option<Box<Node>>,
     pub ledger: Ledger,
@@ -63,7 +63,7 @@ impl Cell {
             writers: 0,
             pins: 0,
             recent: true,
-            readers: BTreeSet::new(),
+            readers: Readers::default(),
             node: None,
             ledger: Ledger::default(),
         }
@@ -91,11 +91,11 @@ impl Cell {
     }
 
     pub fn readers(&self) -> impl Iterator<Item = Reader> + '_ {
-        self.readers.iter().copied()
+        self.readers.iter()
     }
 
     pub fn is_read_by_a_node(&self) -> bool {
-        matches!(self.readers.first(), Some(Reader::Node(_)))
+        matches!(self.readers().next(), Some(Reader::Node(_)))
     }
 
     pub(super) fn is_listed(&self) -> bool {

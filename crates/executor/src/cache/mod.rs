@@ -6,7 +6,9 @@
 //! document's load pins it; while a range is loading, every change gets a cell that eviction spares.
 
 mod cell;
+mod cells;
 mod range_readers;
+mod readers;
 pub mod span;
 
 use std::collections::BTreeMap;
@@ -14,13 +16,15 @@ use std::ops::{Index, IndexMut};
 
 use tidewell_model::load::Page;
 use tidewell_model::wave::IdRange;
-use tidewell_model::{DocId, HashMap, Json, Seq};
+use tidewell_model::{DocId, Json, Seq};
 
 pub use cell::{Cell, CellIx, Edge, JobId, Ledger, Node, Reader, Status, StoredNode, Value};
+use cells::Cells;
+pub use cells::Chunk;
 use range_readers::RangeReaders;
 use span::{Span, SpanSet, just_above};
 
-const CELL_BYTES: usize = size_of::<Cell>() + 96;
+const CELL_BYTES: usize = size_of::<Cell>() + 48;
 const EDGE_BYTES: usize = 96;
 const SPAN_BYTES: usize = 128;
 /// Empty spans hold no cell whose eviction would remove them, so their number has its own bound.
@@ -28,9 +32,7 @@ const SPANS_KEPT: usize = 1024;
 
 #[derive(Default)]
 pub struct Cache {
-    cells: Vec<Option<Cell>>,
-    free: Vec<CellIx>,
-    by_id: HashMap<DocId, CellIx>,
+    cells: Cells,
     /// The documents that a run would see, in order. Built for the first listing.
     listed: Option<BTreeMap<DocId, CellIx>>,
     /// Where every stored document has a known cell, so that any other id is absent.
@@ -46,13 +48,13 @@ impl Index<CellIx> for Cache {
     type Output = Cell;
 
     fn index(&self, ix: CellIx) -> &Cell {
-        self.cells[ix.0 as usize].as_ref().expect("a cell in use is not evicted")
+        self.cells.get(ix).expect("a cell in use is not evicted")
     }
 }
 
 impl IndexMut<CellIx> for Cache {
     fn index_mut(&mut self, ix: CellIx) -> &mut Cell {
-        self.cells[ix.0 as usize].as_mut().expect("a cell in use is not evicted")
+        self.cells.get_mut(ix).expect("a cell in use is not evicted")
     }
 }
 
@@ -62,21 +64,18 @@ impl Cache {
     }
 
     pub fn find(&self, id: &str) -> Option<CellIx> {
-        self.by_id.get(id).copied()
+        self.cells.find(id)
     }
 
     pub fn intern(&mut self, id: &DocId) -> CellIx {
-        if let Some(ix) = self.find(id) {
-            return ix;
-        }
-        let ix = self.free.pop().unwrap_or_else(|| {
-            self.cells.push(None);
-            CellIx(self.cells.len() as u32 - 1)
-        });
-        self.cells[ix.0 as usize] = Some(Cell::new(id.clone()));
-        self.by_id.insert(id.clone(), ix);
-        self.bytes += CELL_BYTES + id.len();
-        ix
+        self.find(id).unwrap_or_else(|| {
+            self.bytes += CELL_BYTES + id.len();
+            self.cells.add(id)
+        })
+    }
+
+    pub fn into_chunks(self) -> impl Iterator<Item = Chunk> {
+        self.cells.into_chunks()
     }
 
     /// The cell that a committed change to `id` must be written to, if any.
@@ -87,7 +86,7 @@ impl Cache {
 
     /// The node at a place that may since have been freed.
     pub fn node(&mut self, ix: CellIx) -> Option<&mut Node> {
-        self.cells[ix.0 as usize].as_mut()?.node.as_deref_mut()
+        self.cells.get_mut(ix)?.node.as_deref_mut()
     }
 
     pub fn pin(&mut self, ix: CellIx) {
@@ -110,7 +109,7 @@ impl Cache {
 
     pub fn unlink(&mut self, edge: &Edge, reader: Reader) {
         let existed = match edge {
-            Edge::Cell(ix) => self[*ix].readers.remove(&reader),
+            Edge::Cell(ix) => self[*ix].readers.remove(reader),
             Edge::Range(range) => self.range_readers.remove(range, reader),
         };
         self.bytes -= if existed { EDGE_BYTES } else { 0 };
@@ -173,9 +172,8 @@ impl Cache {
     /// The part of `span`, from its start or its end, that can be listed without a load.
     pub fn listable_part(&mut self, span: &Span, reverse: bool) -> Span {
         self.listed.get_or_insert_with(|| {
-            let cells =
-                self.cells.iter().zip(0..).filter_map(|(cell, at)| Some((cell.as_ref()?, CellIx(at))));
-            cells.filter(|(cell, _)| cell.is_listed()).map(|(cell, ix)| (cell.id.clone(), ix)).collect()
+            let listed = self.cells.iter().filter(|(_, cell)| cell.is_listed());
+            listed.map(|(ix, cell)| (cell.id.clone(), ix)).collect()
         });
         self.complete.covered_part(span, reverse)
     }
@@ -189,7 +187,7 @@ impl Cache {
     /// jobs are listing. True if the hand came to the end.
     pub fn evict(&mut self, wanted: usize, visits: &mut usize, held: &SpanSet) -> bool {
         let before = self.bytes;
-        while self.hand < self.cells.len() {
+        while self.hand < self.cells.places() {
             if *visits == 0 || before - self.bytes >= wanted {
                 return false;
             }
@@ -206,7 +204,7 @@ impl Cache {
 
     fn visit(&mut self, ix: CellIx, held: &SpanSet) {
         let oldest_range_load = self.range_loads.first_key_value().map_or(Seq::MAX, |(seq, _)| *seq);
-        let Some(cell) = &mut self.cells[ix.0 as usize] else { return };
+        let Some(cell) = self.cells.get_mut(ix) else { return };
         let in_use = cell.pins > 0 || cell.pending.is_some() || cell.version > oldest_range_load;
         if in_use || std::mem::take(&mut cell.recent) {
             return;
@@ -219,17 +217,14 @@ impl Cache {
         }
         self.edit(ix, |cell| cell.stored = None);
         let cell = &self[ix];
-        if cell.readers.is_empty() && cell.node.is_none() && !cell.ledger.listed {
-            let id = cell.id.clone();
-            self.by_id.remove(&id);
-            self.bytes -= CELL_BYTES + id.len();
-            self.cells[ix.0 as usize] = None;
-            self.free.push(ix);
+        if cell.readers().next().is_none() && cell.node.is_none() && !cell.ledger.listed {
+            self.bytes -= CELL_BYTES + cell.id.len();
+            self.cells.remove(ix);
         }
     }
 
     fn edit(&mut self, ix: CellIx, edit: impl FnOnce(&mut Cell)) {
-        let cell = self.cells[ix.0 as usize].as_mut().expect("a cell in use is not evicted");
+        let cell = self.cells.get_mut(ix).expect("a cell in use is not evicted");
         let was_listed = cell.is_listed();
         self.bytes -= cell.value_bytes();
         edit(cell);

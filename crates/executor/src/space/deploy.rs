@@ -1,7 +1,6 @@
 //! Programs come, change and go, and their derived values follow.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use tidewell_model::program::Program;
 use tidewell_model::wave::IdRange;
@@ -33,12 +32,19 @@ impl Space {
 
     /// Takes the programs of a space that is opening, whose graph may predate them.
     pub(super) fn restore_programs(&mut self, programs: impl Iterator<Item = (Name, Program)>) {
-        let mut names: BTreeSet<_> = self.graph.members.values().map(|ix| self.names_of(*ix).0).collect();
+        let (mut named, mut all_exist) = (0, true);
+        self.programs.reserve(programs.size_hint().1.unwrap_or(0));
         for (name, program) in programs {
-            self.install(name.clone(), Some(program));
-            names.insert(name);
+            let exists = |derived| self.graph.members.contains_key(&DocId::derived(&name, derived));
+            all_exist &= program.manifest.derived.iter().all(exists);
+            named += program.manifest.derived.len();
+            self.install(name, Some(program));
         }
-        names.iter().for_each(|name| self.match_nodes_to(name, false));
+        if !all_exist || named != self.graph.members.len() {
+            let in_graph = self.graph.members.values().map(|ix| self.names_of(*ix).0);
+            let names: BTreeSet<_> = in_graph.chain(self.programs.keys().cloned()).collect();
+            names.iter().for_each(|name| self.match_nodes_to(name, false));
+        }
     }
 
     /// Gives a program the nodes that its manifest names, and no others.
@@ -57,13 +63,13 @@ impl Space {
         missing.iter().for_each(|id| self.add_node(id));
     }
 
-    fn install(&mut self, name: Name, program: Option<Program>) -> Option<Arc<Program>> {
+    fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
         self.program_bytes += program.size();
         let old = match program {
-            Some(program) => self.programs.insert(name, Arc::new(program)),
+            Some(program) => self.programs.insert(name, program),
             None => self.programs.remove(&name),
         };
-        self.program_bytes -= old.as_deref().map_or(0, Program::size);
+        self.program_bytes -= old.size();
         old
     }
 }

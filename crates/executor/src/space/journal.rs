@@ -101,6 +101,9 @@ impl Space {
         self.queue.on_finished(&event.program, job.has_waited.then_some(cx.now));
         self.journal.open_bytes += size;
         self.journal.effects += handled.effects.len() as u64;
+        if job.has_waited {
+            self.follow_up(cx, &event.program);
+        }
         self.journal.open.push(Run { event, footprint, writes, handled, losses: job.losses, size });
         self.wake_all(job.waiters);
     }

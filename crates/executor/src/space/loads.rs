@@ -16,7 +16,8 @@ use crate::context::{Context, Purpose};
 use crate::loader::{Asked, Batch, Priority, Waiter, Want};
 use crate::size::Size;
 
-const BATCH_LOADS: usize = 256;
+/// A store's reader answers no other space while it reads a batch.
+const BATCH_LOADS: usize = 64;
 /// What a space may have in flight however full the caps are.
 const LOADS_OF_ANY_SPACE: usize = 8;
 const BACKLOG_PAGE: u32 = 2048;
@@ -32,7 +33,7 @@ impl Space {
     pub(super) fn send_loads(&mut self, cx: &mut Context) {
         let cap = cx.config.loads_in_flight / if cx.is_short_of_memory() { 16 } else { 1 };
         let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
-        let limit = (self.loader.in_flight + free).min(cap - cap / 4).max(LOADS_OF_ANY_SPACE);
+        let limit = (self.loader.in_flight + free).min(cap / 4).max(LOADS_OF_ANY_SPACE);
         // Retries go apart, since the store holds a batch that has only slow loads, and they may take
         // only half the room, so that they leave some for loads that will be quick.
         while self.send_batch(cx, limit, false) {}

@@ -37,7 +37,6 @@ mod wait;
 mod wave;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use tidewell_model::caller::FOREVER;
 use tidewell_model::program::Program;
@@ -101,7 +100,7 @@ pub struct Space {
     releasing: bool,
 
     cache: Cache,
-    programs: HashMap<Name, Arc<Program>>,
+    programs: HashMap<Name, Program>,
     program_bytes: usize,
     graph: graph::Graph,
     queue: Queue,
@@ -268,6 +267,7 @@ impl Space {
     pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
         self.refuse_queries(cx);
         self.dropped_runs.extend(self.jobs.values().filter_map(|job| job.paused));
+        cx.litter.extend(self.cache.into_chunks());
         self.dropped_runs
     }
 

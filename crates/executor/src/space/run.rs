@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
-use tidewell_model::{EventError, EventErrorCode, Name, mark};
+use tidewell_model::{CodeHash, EventError, EventErrorCode, Name, mark};
 
 use super::Space;
 use super::job::Task;
@@ -140,14 +140,14 @@ impl Space {
         if owner == id {
             (attempt.writes, attempt.write_count) = Default::default();
         }
-        let program = match self.program_for(&name, &target) {
-            Ok(program) => program,
+        let (hash, config) = match self.program_for(&name, &target) {
+            Ok(program) => (program.code, program.config.clone()),
             Err(error) => {
                 self.finish(cx, id, failed(error));
                 return Progress::Little;
             }
         };
-        let Some(code) = self.prepare(cx, id, &program) else { return Progress::Little };
+        let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
         // Most runs end within one slice and need no room, so long ones must not keep them from trying.
         let has_room = engine.make_room();
         if !has_room && self.jobs[&id].slices > 0 {
@@ -162,7 +162,7 @@ impl Space {
             Target::Derived(name) => Entry::Derived(name),
         };
         let space = self.name.clone();
-        let spec = RunSpec { space: &space, program: &name, config: &program.config, code: &code, entry };
+        let spec = RunSpec { space: &space, program: &name, config: &config, code: &code, entry };
         let mut view = self.view(owner);
         let step = engine.runner.start(spec, &mut view);
         let lacks = view.lacks;
@@ -195,27 +195,35 @@ impl Space {
         Progress::Preempted
     }
 
-    fn program_for(&self, name: &Name, target: &Target) -> Result<Arc<Program>, EventError> {
+    fn program_for(&self, name: &Name, target: &Target) -> Result<&Program, EventError> {
         let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
         let program =
             self.programs.get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
-        let Target::Handler(event) = target else { return Ok(program.clone()) };
+        let Target::Handler(event) = target else { return Ok(program) };
         let exists = match event.source {
             Source::Change => program.manifest.triggers.contains(&event.stream),
             _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
         };
         let no_stream = || missing(format!("the program {name:?} has no handler for {:?}", event.stream));
-        exists.then(|| program.clone()).ok_or_else(no_stream)
+        exists.then_some(program).ok_or_else(no_stream)
     }
 
     /// The job's code, unless it must first wait for that or for the value that it is to replace.
-    fn prepare(&mut self, cx: &mut Context, id: JobId, program: &Program) -> Option<Arc<Code>> {
+    fn prepare(
+        &mut self,
+        cx: &mut Context,
+        runner: &impl Runner,
+        id: JobId,
+        hash: CodeHash,
+    ) -> Option<Arc<Code>> {
         let job = self.jobs.get_mut(&id).expect("the job has not ended");
         let mut loads = Vec::new();
-        job.code =
-            job.code.take().filter(|code| code.hash == program.code).or_else(|| cx.codes.get(&program.code));
+        job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.codes.get(&hash));
         if job.code.is_none() {
-            loads.push(Want::Code(program.code));
+            job.code = runner.known_code(&hash).inspect(|code| cx.codes.insert(code.clone()));
+        }
+        if job.code.is_none() {
+            loads.push(Want::Code(hash));
         }
         // Only a known old value can show that its readers need not run.
         if let Task::Derive(ix) = job.task

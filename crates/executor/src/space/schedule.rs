@@ -4,8 +4,8 @@
 //! Then the space *closes*: it brings derived values and queries up to date, once for all those runs,
 //! and cuts the wave. Handlers get at least as long as the last closing took, so neither starves.
 
-use tidewell_model::Millis;
 use tidewell_model::run::Runner;
+use tidewell_model::{Millis, Name};
 
 use super::job::{Losses, Task};
 use super::{Space, arrival};
@@ -142,6 +142,16 @@ impl Space {
 
     fn may_take_on_more(&self, cx: &Context) -> bool {
         self.jobs.len() < JOBS_WHEN_SHORT_OF_MEMORY || !cx.is_short_of_memory()
+    }
+
+    /// A program that has waited for loads gets its next turn at once, while what it loaded is still cached.
+    pub(super) fn follow_up(&mut self, cx: &mut Context, program: &Name) {
+        // Direct writes are held until no run is ready.
+        if self.growth.rests_until.is_none() && !self.contention.wants_or_holds_turn() {
+            let (next, waiting) = (self.queue.next_of(program, arrival(cx)), self.ready_writers.len());
+            self.start_handler(cx, next, Losses::default());
+            self.ready_writers.rotate_right(self.ready_writers.len() - waiting);
+        }
     }
 
     pub(super) fn start_handler(&mut self, cx: &mut Context, next: Option<Next>, losses: Losses) {

@@ -50,6 +50,10 @@ impl Contention {
         matches!(self.turn, Turn::Held(_))
     }
 
+    pub fn wants_or_holds_turn(&self) -> bool {
+        self.turn != Turn::Unwanted
+    }
+
     pub fn next_timer(&self) -> Option<Millis> {
         self.shields.first().map(|(at, _)| *at)
     }

@@ -6,7 +6,7 @@ use tidewell_model::{ErrorCode, EventErrorCode, Message};
 
 use crate::language::{Op, get, id, increment, list, set};
 use crate::user::SPACE;
-use crate::world::{World, loads_in};
+use crate::world::{Setup, World, loads_in};
 
 /// A derived value that took a default for a loading document would pass it on as settled.
 #[test]
@@ -152,5 +152,22 @@ fn a_parked_program_with_a_long_queue_holds_up_no_other_and_stays_in_the_store()
     assert_eq!(world.waits().programs[0].1, r#"the load of the document "slow/doc""#);
     world.settle();
     assert_eq!(world.value("count"), 30_000);
+    world.finish();
+}
+
+#[test]
+fn a_program_that_has_loaded_its_documents_runs_its_next_event_before_they_are_evicted() {
+    let mut world = World::new(Setup { steps_per_ms: 2, ..Setup::default() });
+    let programs: Vec<_> = (0..50).map(|n| format!("p{n}")).collect();
+    programs.iter().for_each(|program| world.deploy(program, Vec::new()));
+    world.run("p0", Vec::new());
+    world.fault("docs/", LoadFault::Flaky(200));
+    for program in programs.iter().chain(&programs) {
+        world.post(program, vec![get(&format!("docs/{program}"))]);
+    }
+    world.run_for(150);
+    world.take_started();
+    world.run_until("a second event starts", |world| !world.take_started().is_empty());
+    assert!(world.total(|stats| stats.runs) < 10);
     world.finish();
 }

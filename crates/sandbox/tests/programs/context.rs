@@ -3,6 +3,7 @@
 use tidewell_model::EventErrorCode::{self, *};
 use tidewell_model::event::{LogLevel, ReplyTo, Source};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
+use tidewell_model::run::Runner;
 use tidewell_model::{DocId, EventError};
 
 use crate::support::*;
@@ -244,4 +245,29 @@ fn structured_clone_copies_deeply_and_keeps_cycles() {
         const b = structuredClone(a); a.list.push(2); a.m.get(1).clear();
         return [b.self === b, b.at.getTime(), [...b.m.get(1)], b.list]";
     assert_eq!(Space::new().result(body), "[true,5,[2],[1]]");
+}
+
+#[test]
+fn the_constants_of_ctx_are_stable_and_cannot_be_replaced() {
+    let mut space = Space::new();
+    assert_eq!(space.result("return ctx.config === ctx.config && { ...ctx }.space === ctx.space;"), "true");
+    assert_eq!(space.result("ctx.set('all', ctx); return ctx.get('all').program === ctx.program;"), "true");
+    assert_eq!(space.error("ctx.config = 1;").code, HandlerThrew);
+}
+
+#[test]
+fn only_a_sections_own_functions_are_handlers() {
+    let (mut space, code) = (Space::new(), compile("export default { on: { ['__proto__']: () => 7 } };"));
+    space.event.stream = "__proto__".into();
+    assert_eq!(space.handle(&code).outcome, Ok(json("7")));
+    space.event.stream = "toString".into();
+    assert_eq!(space.handle(&code).outcome.unwrap_err().code, NoHandler);
+}
+
+#[test]
+fn code_that_one_runner_has_run_is_known_to_the_others_with_its_manifest() {
+    let (code, other) = (program("return 'known to all';"), SANDBOX.runner());
+    assert_eq!(other.known_code(&code.hash), None);
+    Space::new().handle(&code);
+    assert_eq!(other.known_code(&code.hash), Some(code));
 }
