@@ -65,38 +65,3 @@ impl PartialOrd for Key {
         Some(self.cmp(other))
     }
 }
-
-/// Borrowed bytes in their own order, most of which compare without a call or a further read of memory.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SortKey<'a> {
-    /// The first bytes, padded with zeros.
-    words: [u64; 3],
-    /// How many of them are not padding.
-    filled: u8,
-    rest: Option<&'a [u8]>,
-}
-
-impl<'a> SortKey<'a> {
-    pub fn of(bytes: &'a [u8]) -> Self {
-        let words = [0, 8, 16].map(|at| head_of(bytes.get(at..).unwrap_or_default()));
-        let (start, rest) = bytes.split_at(bytes.len().min(size_of_val(&words)));
-        SortKey { words, filled: start.len() as u8, rest: Some(rest).filter(|rest| !rest.is_empty()) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn keys_are_ordered_as_their_bytes(start in vec(0..2u8, 0..30), ends in [vec(0..2u8, 0..9), vec(0..2u8, 0..9)]) {
-            let [a, b] = ends.map(|end| [&start[..], &end].concat());
-            prop_assert_eq!(SortKey::of(&a).cmp(&SortKey::of(&b)), a.cmp(&b));
-            prop_assert_eq!(Key::new(&a).cmp(&Key::new(&b)), a.cmp(&b));
-        }
-    }
-}

@@ -5,10 +5,8 @@
 //! hash, and the list of its space. A scan sorts the end of that list, which is kept short by moving its keys
 //! into a tree now and then.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hint::black_box;
-use std::iter::{successors, zip};
+use std::iter::successors;
 use std::num::NonZeroU32;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
@@ -20,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::EngineWrite;
 use crate::command::TABLES;
-use crate::key::{Key, SortKey, directed, head_of};
+use crate::key::{Key, directed, head_of};
 
 /// The most that a scan has to sort in one space.
 const MAX_UNSORTED: usize = 256;
@@ -211,28 +209,20 @@ impl Buffer {
         });
         let spaces =
             self.spaces.iter().flat_map(|spaces| spaces.heads.iter().map(|head| &spaces.by_head[head]));
-        let rows = spaces.flat_map(|space| self.newest_in_order(space)).map(|version| {
-            match (self.key(version), self.value(version)) {
+        let rows = spaces.flat_map(|space| {
+            // Short loops let the processor fetch many rows at once, where a sort would wait for each.
+            let versions: Vec<Version> = self.at(&space.versions).rev().copied().collect();
+            let mut rows: Vec<_> = versions.into_iter().map(|it| (Key::new(self.key(&it)), it)).collect();
+            // The sort is stable, so each key's newest version stays first.
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+            rows.dedup_by(|a, b| a.0 == b.0);
+            rows.into_iter().map(|(_, version)| match (self.key(&version), self.value(&version)) {
                 (key, Some(value)) => EngineWrite::Put { table: version.table, key, value },
                 (key, None) => EngineWrite::Delete { table: version.table, key },
-            }
+            })
         });
         let records = self.records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
         ranges.chain(rows).chain(records)
-    }
-
-    /// Each key's last version.
-    fn newest_in_order(&self, space: &SpaceKeys) -> impl Iterator<Item = &Version> {
-        // Short loops let the processor fetch many rows at once, where a sort would wait for each.
-        let keys: Vec<_> = self.at(&space.versions).map(|version| self.key(version)).collect();
-        black_box(keys.iter().fold(0, |any, key| any | key.last().unwrap_or(&0)));
-        let shared = keys.iter().fold(keys[0].len(), |len, key| shared_len(&keys[0][..len], key));
-        let mut rows: Vec<_> = zip(&keys, &space.versions)
-            .map(|(key, &at)| (SortKey::of(&key[shared..]), Reverse(at)))
-            .collect();
-        rows.sort_unstable();
-        rows.dedup_by_key(|(key, _)| *key);
-        rows.into_iter().map(|(_, Reverse(at))| &self.versions[at as usize])
     }
 
     fn append(&mut self, table: Table, key: &[u8], value: Option<&[u8]>, written: BatchNumber) {
@@ -312,11 +302,6 @@ impl Buffer {
         let value = &self.text[version.start + version.key_len as usize..][..version.value_len as usize];
         (!version.is_deletion).then_some(value)
     }
-}
-
-/// The length of the start that both have.
-fn shared_len(start: &[u8], key: &[u8]) -> usize {
-    if key.starts_with(start) { start.len() } else { zip(start, key).take_while(|(a, b)| a == b).count() }
 }
 
 #[cfg(test)]
