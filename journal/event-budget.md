@@ -97,6 +97,41 @@ leaders hold back new work before the buffers are full.
 **Expiry** with `--retention 8s`, at 10,000 a second on the shared machine, took 2.3% of the profile, on the
 store's thread.
 
+## The stores' share, a second time
+
+`tidewell --doc-scale 0.02` at 20,000 a second, for 20 s just after loading, on 12 cores of the shared machine that
+nothing else was pinned to. One run each, in µs an event for all three copies. The handlers' code was the same in the
+first three, so their column shows the noise. Compaction comes round about twice a minute, so its figure depends
+on what the window caught. [The full-size run](full-size.md) has figures over ten minutes.
+
+| Code | Store | of it, RocksDB | Write-back | Compaction | KB written | Handlers |
+|---|---|---|---|---|---|---|
+| `817f0e0` | 93 | 20 | 24 | 103 | 47 | 122 |
+| Rows written straight into the entry; new files' filters in one piece | 81 | 13 | 28 | 92 | 41 | 133 |
+| First level compacted at 16 files; write-back sorts by one word | 83 | 16 | 25 | 77 | 33 | 127 |
+| It sorts by three words; other parts of the system changed too | 86 | | 25 | 38 | 29 | 132 |
+
+| Change | Why | Outcome |
+|---|---|---|
+| An edit encodes into one vector, and a pending layer is the log entry itself with a hash index | Each of an event's 18 or so rows took two allocations and a place in a tree. | The store's thread without RocksDB went from 73 to 68 µs, in a run where other threads rose by 8%. |
+| An unpartitioned filter and index in each new file | An event asks RocksDB for about two rows that are not there: its key, and a mark or outbox counter. Finding each file's partition cost more than asking it. | 20 µs became 13. Twice as many files took 3 back. |
+| Compacting the first level at 16 files | See [the replays](full-size.md#compaction). | A quarter fewer bytes written. |
+| Sorting a buffer by one, then three, words from where a space's keys differ | Sorting was a fifth of write-back. | No change: the time moved to the first touch of each key. Taken out again. |
+| Dropping a used buffer's key lists on the write-back thread | Tens of thousands of frees at once on the store's thread. | Not measured alone. |
+| Keeping shards' sizes until RocksDB's files change | Each was measured in every file five times a second, idle or not. | Not measured alone. |
+
+What is left on the store's thread is mostly misses of the CPU's caches: copying entries into messages and buffers
+(8 µs), filters (7), and indexing the buffer (6).
+
+Reasoned about, and not built:
+
+- **Trims on waves.** They already wait 500 ms for company, which by estimate makes them a tenth of a store's calls,
+  and a quiet space has no wave to ride on.
+- **A filter in memory over all idempotency keys.** At 25,000 a second, 64 MiB are full in half an hour of a day's retention.
+- **A greatest key for each space**, above which a key is new. It serves only keys that rise, such as UUIDv7.
+- **Keys and outcomes in files of their own.** They are a tenth of the bytes in a new file and under a third of its rows;
+  rewritten documents are three fifths of the bytes. It needs a new stored format, and two files added as one.
+
 ## Wrong guesses
 
 - That a cheaper engine would be enough. It saved 25 µs of about 270 on B, and no other part is large.
@@ -114,5 +149,4 @@ None of this was built.
 - **Fewer rows.** A key, an outcome, a mark and an outbox counter are each compacted several times. Keeping
   keys and outcomes in files by age, dropped whole, would spare most of that, and the sweep.
 - **Fewer messages.** A wave's reply repeats its feed, and trims could ride on waves: about a sixth of them.
-- **Fewer allocations** between decoding a request and the log entry, where each row is copied several times.
 - Fat link-time optimisation and profile-guided builds were not tried.

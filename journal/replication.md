@@ -25,7 +25,7 @@ takes entries and messages straight from its state machine, and runs its own tim
 
 **One layer of pending writes for each entry.** A single map of pending writes would be searched three times
 for each row: to write it, to encode it, and to drop it when applied. With layers a row costs one insertion
-into a small map, and applying drops the layer whole. Reads pay for every layer, so after 16 entries in flight
+into a small index of the entry, and applying drops the layer whole. Reads pay for every layer, so after 16 entries in flight
 further flushes merge. That also makes batches grow when the disk or the network is slow.
 
 **A commit confirms leadership.** A held item needs proof that no other leader had started. Any entry appended
