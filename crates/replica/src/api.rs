@@ -52,6 +52,11 @@ impl Config {
         }
     }
 
+    /// How long messages may wait for a follower that the quorum does not need.
+    pub(crate) fn spare_delay_ms(&self) -> Millis {
+        self.heartbeat_ms / 5
+    }
+
     /// A transfer between two copies that makes no progress for this long is given up.
     pub(crate) fn stall_ms(&self) -> Millis {
         5 * self.election_ms
@@ -116,7 +121,7 @@ pub struct GroupStatus {
 pub struct CopyStatus {
     pub node: NodeId,
     pub voter: bool,
-    /// Recovered, undamaged, answering, and close behind the leader.
+    /// Recovered, undamaged, answering, and close behind the leader now or a moment ago.
     pub caught_up: bool,
     /// How long its node has not been heard from. A copy that stays silent wants replacing.
     pub silent_ms: Millis,

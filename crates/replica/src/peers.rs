@@ -9,6 +9,9 @@ use crate::wire::{self, Message};
 
 /// An envelope of this size takes no more messages.
 const FULL_ENVELOPE_BYTES: usize = 2 << 20;
+/// One of this size has had company enough.
+const WORTHWHILE_BYTES: usize = 32 << 10;
+const AT_ONCE: Millis = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {
@@ -25,11 +28,28 @@ struct Peer {
     sent_since_beat: bool,
 }
 
+struct Envelope {
+    bytes: Vec<u8>,
+    due: Millis,
+}
+
+impl Envelope {
+    fn new(boot: BootId) -> Self {
+        let mut bytes = Vec::with_capacity(256);
+        wire::start_envelope(boot, &mut bytes);
+        Self { bytes, due: Millis::MAX }
+    }
+
+    fn is_due(&self, now: Millis) -> bool {
+        self.due <= now || self.bytes.len() >= WORTHWHILE_BYTES
+    }
+}
+
 /// Tracks the nodes that share a group with this one, and no others.
 pub(crate) struct Peers {
     boot: BootId,
     peers: BTreeMap<NodeId, Peer>,
-    open: BTreeMap<NodeId, Vec<u8>>,
+    open: BTreeMap<NodeId, Envelope>,
     full: Vec<(NodeId, Bytes)>,
     /// In the order of the log batches that they wait for.
     deferred: VecDeque<(u64, NodeId, ShardId, Message)>,
@@ -90,19 +110,25 @@ impl Peers {
     pub fn beat(&mut self) {
         for (&node, peer) in &mut self.peers {
             if !std::mem::take(&mut peer.sent_since_beat) {
-                envelope(&mut self.open, self.boot, node);
+                self.open.entry(node).or_insert_with(|| Envelope::new(self.boot)).due = AT_ONCE;
             }
         }
     }
 
     pub fn send(&mut self, to: NodeId, group: ShardId, message: &Message) {
+        self.send_by(AT_ONCE, to, group, message);
+    }
+
+    /// The message waits until `due`, or leaves with an earlier one for that node. Their order is kept.
+    pub fn send_by(&mut self, due: Millis, to: NodeId, group: ShardId, message: &Message) {
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.sent_since_beat = true;
         }
-        let envelope = envelope(&mut self.open, self.boot, to);
-        wire::encode(group, message, envelope);
-        if envelope.len() >= FULL_ENVELOPE_BYTES {
-            self.full.extend(self.open.remove(&to).map(|envelope| (to, envelope.into())));
+        let envelope = self.open.entry(to).or_insert_with(|| Envelope::new(self.boot));
+        envelope.due = envelope.due.min(due);
+        wire::encode(group, message, &mut envelope.bytes);
+        if envelope.bytes.len() >= FULL_ENVELOPE_BYTES {
+            self.full.extend(self.open.remove(&to).map(|envelope| (to, envelope.bytes.into())));
         }
     }
 
@@ -117,21 +143,14 @@ impl Peers {
         }
     }
 
-    pub fn has_envelopes(&self) -> bool {
-        !self.open.is_empty() || !self.full.is_empty()
+    pub fn has_envelopes(&self, now: Millis) -> bool {
+        !self.full.is_empty() || self.open.values().any(|envelope| envelope.is_due(now))
     }
 
-    pub fn take_envelopes(&mut self) -> Vec<(NodeId, Bytes)> {
+    pub fn take_envelopes(&mut self, now: Millis) -> Vec<(NodeId, Bytes)> {
         let mut envelopes = std::mem::take(&mut self.full);
-        envelopes.extend(std::mem::take(&mut self.open).into_iter().map(|(to, bytes)| (to, bytes.into())));
+        let due = self.open.extract_if(.., |_, envelope| envelope.is_due(now));
+        envelopes.extend(due.map(|(to, envelope)| (to, envelope.bytes.into())));
         envelopes
     }
-}
-
-fn envelope(open: &mut BTreeMap<NodeId, Vec<u8>>, boot: BootId, to: NodeId) -> &mut Vec<u8> {
-    open.entry(to).or_insert_with(|| {
-        let mut envelope = Vec::with_capacity(256);
-        wire::start_envelope(boot, &mut envelope);
-        envelope
-    })
 }

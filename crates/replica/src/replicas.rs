@@ -184,7 +184,7 @@ impl<E: Engine, T> Replicas<E, T> {
         let Context { dirty, events, peers, engine, config, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
-            || peers.has_envelopes()
+            || peers.has_envelopes(*now)
             || self.sources.has_work()
             || engine.is_flush_due(config, *now)
     }
@@ -212,7 +212,7 @@ impl<E: Engine, T> Replicas<E, T> {
         }
         self.send_chunk();
         Ok(Output {
-            messages: self.context.peers.take_envelopes(),
+            messages: self.context.peers.take_envelopes(self.context.now),
             log: self.context.log.take_batch(),
             flush_engine,
             events: std::mem::take(&mut self.context.events),

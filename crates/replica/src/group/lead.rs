@@ -31,6 +31,8 @@ pub(super) struct Follower {
     pub reluctant: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
+    /// The last beat at which it did.
+    pub kept_up_at: Millis,
     /// A map of this generation or a later one is sure to name it.
     pub mapped_from: u64,
 }
@@ -78,6 +80,7 @@ impl<T> Leadership<T> {
                     damaged: false,
                     reluctant: false,
                     keeps_up: false,
+                    kept_up_at: 0,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
             }
@@ -252,7 +255,7 @@ impl<T> Group<T> {
         if let Some(follower) = self.leadership.as_mut().and_then(|leadership| leadership.follower_mut(node))
             && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(node))
         {
-            follower.keeps_up = false;
+            (follower.keeps_up, follower.kept_up_at) = (false, 0);
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
         }
     }
@@ -285,6 +288,9 @@ impl<T> Group<T> {
             follower.keeps_up = follower.round > 0
                 && matched >= due
                 && context.now - follower.heard < context.config.election_ms;
+            if follower.keeps_up {
+                follower.kept_up_at = context.now;
+            }
         }
         self.steer(context);
         self.beat_or_go_quiet(context);
@@ -339,7 +345,12 @@ impl<T> Group<T> {
                 node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
             let Some(progress) = self.raft.prs().get(raft_id(node)).filter(|_| is_wanted) else { continue };
             let commit = progress.matched.min(self.raft.raft_log.committed);
-            self.send_raft(context, node, RaftMessage::Heartbeat { commit, round, beat });
+            self.send_to_follower(
+                context,
+                node,
+                self.raft.term,
+                RaftMessage::Heartbeat { commit, round, beat },
+            );
             if beat == Beat::Periodic && progress.next_idx <= oldest.index {
                 self.send_raft(context, node, RaftMessage::Oldest(oldest));
             }

@@ -13,6 +13,7 @@ mod recover;
 mod reshape;
 mod respond;
 mod slow_disk;
+mod spare;
 mod witness;
 
 use std::collections::VecDeque;

@@ -61,13 +61,16 @@ impl<T> Group<T> {
             self.touch_log(context);
         }
         self.track_role(context);
-        for sent in self.raft.msgs.drain(..) {
+        for sent in std::mem::take(&mut self.raft.msgs) {
             let Some(message) = raft_codec::from_raft(&sent) else { continue };
-            let token = match message {
-                RaftMessage::Append(_) | RaftMessage::TakeOver => self.written.vote_token,
-                _ => self.written.last_token,
-            };
-            context.send_after(token, node_id(sent.to), self.id, Message::Raft { term: sent.term, message });
+            let (to, term) = (node_id(sent.to), sent.term);
+            match message {
+                RaftMessage::Append(_) => self.send_to_follower(context, to, term, message),
+                RaftMessage::TakeOver => self.send(context, to, Message::Raft { term, message }),
+                _ => {
+                    context.send_after(self.written.last_token, to, self.id, Message::Raft { term, message })
+                }
+            }
         }
     }
 
@@ -89,6 +92,10 @@ impl<T> Group<T> {
 
     pub(super) fn is_synced(&self, context: &Context<T>) -> bool {
         context.log.is_synced(self.written.last_token)
+    }
+
+    pub(super) fn is_vote_synced(&self, context: &Context<T>) -> bool {
+        context.log.is_synced(self.written.vote_token)
     }
 
     pub(super) fn write_state(&mut self, context: &mut Context<T>) {

@@ -5,7 +5,7 @@
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{NodeId, ShardId, SpaceHash, mark};
+use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use super::Group;
 use super::apply::SPLITS_KEPT;
@@ -179,16 +179,21 @@ impl<T> Group<T> {
         self.leadership.as_ref()?.follower(node)
     }
 
-    fn is_sound(&self, context: &Context<T>, node: NodeId) -> bool {
+    /// A follower may have lagged for less than `grace`.
+    fn is_sound(&self, context: &Context<T>, node: NodeId, grace: Millis) -> bool {
         match self.follower(node) {
-            Some(follower) => follower.keeps_up && !follower.damaged && !context.peers.is_silent(node),
+            Some(follower) => {
+                (follower.keeps_up || context.now - follower.kept_up_at < grace)
+                    && !follower.damaged
+                    && !context.peers.is_silent(node)
+            }
             None => node == context.me() && self.record.contents == Contents::Whole,
         }
     }
 
     fn successors(&self, context: &Context<T>) -> impl Iterator<Item = NodeId> {
         let is_staying = |voter: &NodeId| self.follower(*voter).is_some_and(|follower| !follower.reluctant);
-        self.record.layout.voters().filter(is_staying).filter(move |&voter| self.is_sound(context, voter))
+        self.record.layout.voters().filter(is_staying).filter(move |&voter| self.is_sound(context, voter, 0))
     }
 
     /// Whether this copy leads, and some other could.
@@ -200,7 +205,8 @@ impl<T> Group<T> {
         let status = |node| CopyStatus {
             node,
             voter: self.record.layout.is_voter(node),
-            caught_up: self.is_sound(context, node),
+            // Under load, some copy of a large cluster is always a beat behind.
+            caught_up: self.is_sound(context, node, context.config.election_ms),
             silent_ms: if context.peers.is_silent(node) {
                 context.now - context.peers.last_heard(node)
             } else {

@@ -12,6 +12,7 @@ mod recovery;
 mod revival;
 mod serving;
 mod slow_copies;
+mod spare;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

@@ -1,0 +1,46 @@
+//! Followers that a commit does not need.
+//!
+//! A quorum needs only the followers that are furthest ahead. What is sent to the others waits a moment for
+//! company, so several entries share one packet, one sync and one answer. To Raft that is a slow network. If
+//! a needed disk stalls, a spare follower gets the same entries a moment later, passes it and takes its place.
+
+use tidewell_model::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::lead::Follower;
+use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use crate::context::Context;
+use crate::wire::{Message, RaftMessage};
+
+impl<T> Group<T> {
+    /// Sends a leader's append or heartbeat.
+    pub(super) fn send_to_follower(
+        &self,
+        context: &mut Context<T>,
+        to: NodeId,
+        term: u64,
+        message: RaftMessage,
+    ) {
+        let message = Message::Raft { term, message };
+        if self.is_vote_synced(context) && self.is_spare(to) {
+            context.peers.send_by(context.now + context.config.spare_delay_ms(), to, self.id, &message);
+        } else {
+            self.send(context, to, message);
+        }
+    }
+
+    fn is_spare(&self, node: NodeId) -> bool {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| it.serving.is_some()) else {
+            return false;
+        };
+        // Groups break ties differently, so that no node is everybody's choice.
+        let rank = |it: &Follower| {
+            (self.matched(it.node), it.round, xxh3_64_with_seed(&it.node.0.to_le_bytes(), self.id))
+        };
+        let Some(own @ (matched, ..)) = leadership.follower(node).map(rank) else { return false };
+        let (layout, log) = (&self.record.layout, &self.raft.raft_log);
+        let ahead = leadership.followers.iter().filter(|it| layout.is_voter(it.node) && rank(it) > own);
+        let has_room = log.last_index() < matched + MAX_APPENDS_IN_FLIGHT as u64 / 2;
+        has_room && ahead.count() + usize::from(log.persisted >= matched) >= layout.quorum()
+    }
+}

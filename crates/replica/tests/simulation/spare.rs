@@ -1,0 +1,54 @@
+//! Followers that a commit does not need, and ones that lag for a moment.
+
+use tidewell_model::Millis;
+
+use crate::cluster::Cluster;
+use crate::serving::usual;
+
+fn time_a_write(cluster: &mut Cluster) -> Millis {
+    let before = cluster.history.released;
+    assert!(cluster.begin(0, 0, true));
+    cluster.await_that("the write", |cluster| cluster.history.released > before)
+}
+
+fn caught_up(cluster: &mut Cluster) -> usize {
+    cluster.core(0).copies(1).iter().filter(|copy| copy.caught_up).count()
+}
+
+#[test]
+fn one_follower_gets_several_entries_at_a_time() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let before = cluster.log_batches;
+    for _ in 0..100 {
+        assert!(cluster.begin(0, 0, true));
+        cluster.run(10);
+    }
+    let syncs = cluster.log_batches - before;
+    assert!(syncs < 260, "{syncs} syncs for 100 entries");
+    cluster.check();
+}
+
+#[test]
+fn whichever_disk_stalls_only_one_write_waits_for_the_spare_follower() {
+    for stalled in 0..3 {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        let usual_time = time_a_write(&mut cluster);
+        cluster.run(200);
+        cluster.nodes[stalled].disk_is_stuck = true;
+        assert!(time_a_write(&mut cluster) <= usual_time + 20);
+        assert!((0..5).all(|_| time_a_write(&mut cluster) <= usual_time), "with disk {stalled} stalled");
+    }
+}
+
+#[test]
+fn a_copy_counts_as_missing_only_once_it_has_lagged_for_a_second() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write(0);
+    cluster.run(300);
+    cluster.nodes[1].disk_is_stuck = true;
+    time_a_write(&mut cluster);
+    cluster.run(500);
+    assert_eq!(caught_up(&mut cluster), 3);
+    cluster.run(700);
+    assert_eq!(caught_up(&mut cluster), 2);
+}
