@@ -32,7 +32,7 @@ const GRANT_COST: u32 = 5;
 const DOUBT_COST: u32 = 100_000;
 /// A holder this busy hands leases to an executor that costs at most two thirds as much. Below it, a
 /// warm cache is worth more than an even spread.
-const SHEDDING_BUSY: u32 = 300;
+const SHEDDING_BUSY: u16 = 300;
 const SATURATED: u16 = 850;
 
 /// The start of an executor that holds a lease.
@@ -86,12 +86,16 @@ impl Peer {
 
     fn cost(&self, beat: Beat, now: Millis) -> u32 {
         let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
-        u32::from(beat.busy_permille)
-            + beat.queue_wait.min(MAX_WAIT_COST) as u32
+        pressure(beat)
             + self.grants.load(Relaxed) * GRANT_COST
             + if self.local { 0 } else { REMOTE_COST }
             + if doubtful { DOUBT_COST } else { 0 }
     }
+}
+
+/// A saturated executor can get no busier, but its queue grows.
+fn pressure(beat: Beat) -> u32 {
+    u32::from(beat.busy_permille) + beat.queue_wait.min(MAX_WAIT_COST) as u32
 }
 
 /// One for each store process, shared by the shards that it leads.
@@ -228,7 +232,7 @@ impl Executors {
     }
 
     fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {
-        let busy = Some(u32::from(beat.busy_permille)).filter(|&busy| busy >= SHEDDING_BUSY)?;
+        let busy = Some(pressure(beat)).filter(|_| beat.busy_permille >= SHEDDING_BUSY)?;
         let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
         Some(Crowding {
             excess: (500 * (busy - cost) / busy).into(),
