@@ -18,9 +18,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
 use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
 
-use crate::shedder::Shedder;
 use crate::turns::Turns;
 use crate::{Backend, FIRST_LANE};
 
@@ -46,7 +44,6 @@ pub struct Calls {
     backend: Arc<dyn Backend>,
     lanes: Vec<Lane>,
     reads: Turns,
-    shedder: Shedder,
 }
 
 impl Calls {
@@ -54,7 +51,7 @@ impl Calls {
         let count = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES);
         let lane = |lane| Lane { caller: Mutex::new(Caller::new(boot, lane)), busy: Notify::new() };
         let lanes = (FIRST_LANE..).take(count).map(lane).collect();
-        Self { backend, lanes, reads: Turns::new(READS_OF_A_SPACE), shedder: Shedder::default() }
+        Self { backend, lanes, reads: Turns::new(READS_OF_A_SPACE) }
     }
 
     /// When a request that starts now is given up.
@@ -109,12 +106,7 @@ impl Calls {
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         let (waiter, answer) = oneshot::channel();
         let lane = &self.lanes[thread_number() % self.lanes.len()];
-        if let Call::Space(space, Request::Post { .. } | Request::Commit(_)) = &call
-            && !self.shedder.admits(space.space_hash(), || self.backend.now().mono)
-        {
-            let message = "the node gets more requests than it can handle, and the most for this space";
-            let _ = waiter.send(Err(ApiError::new(ErrorCode::Overloaded, message)));
-        } else if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
+        if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
             lane.busy.notify_one();
         }
         async { answer.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
@@ -152,11 +144,8 @@ impl Calls {
     async fn tick_until_idle(&self, lane: &Lane) {
         loop {
             for _ in 0..SWEEP_TICKS {
-                let due = Instant::now() + TICK;
-                tokio::time::sleep_until(due).await;
-                let pending = self.drive(lane, Caller::tick);
-                self.shedder.on_timer(self.backend.now().mono, due.elapsed().as_millis() as Millis, pending);
-                if pending == 0 {
+                tokio::time::sleep(TICK).await;
+                if self.drive(lane, Caller::tick) == 0 {
                     return;
                 }
             }

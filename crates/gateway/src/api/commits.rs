@@ -71,10 +71,11 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
 
 async fn send(scope: &Scope<'_>, expect: Vec<(DocId, Expect)>, writes: Writes) -> Result<Seq, ApiError> {
     let (user, key) = (scope.claims.user_name().clone(), scope.idempotency_key()?);
-    match scope.ask(Request::Commit(Commit { expect, writes, user, key })).await? {
-        Response::Committed(seq) => Ok(seq),
-        _ => Err(wrong_response()),
-    }
+    let seat = scope.admit()?;
+    let response = scope.ask(Request::Commit(Commit { expect, writes, user, key })).await?;
+    let Response::Committed(seq) = response else { return Err(wrong_response()) };
+    scope.finish(seat);
+    Ok(seq)
 }
 
 fn parse(text: &[u8]) -> Result<(Vec<(DocId, Expect)>, Writes), ApiError> {

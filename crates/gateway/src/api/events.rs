@@ -35,6 +35,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let key = scope.idempotency_key()?;
     let payload = read_payload(body).await?;
 
+    let seat = scope.admit()?;
     let until = wait.map(|wait| Instant::now() + wait);
     let user = scope.claims.user_name().clone();
     let request = Request::Post { program, stream, payload, user, key, wait: wait.map_or(0, slice_of) };
@@ -44,6 +45,9 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
         None => status.finished = None,
         Some(until) if status.finished.is_none() => status = Box::pin(wait_for(scope, status, until)).await,
         Some(_) => {}
+    }
+    if until.is_none() || status.finished.is_some() {
+        scope.finish(seat);
     }
     let code = match &status.finished {
         None => StatusCode::ACCEPTED,

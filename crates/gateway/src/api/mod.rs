@@ -37,6 +37,7 @@ use crate::http::{
     JSON, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply, query_params,
     reply_of,
 };
+use crate::shedder::Seat;
 use crate::{Gateway, socket};
 pub use reads::ShownDoc;
 use route::{Route, SpaceRoute};
@@ -56,6 +57,15 @@ struct Scope<'a> {
 impl Scope<'_> {
     fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         self.gateway.calls.ask(&self.space, request)
+    }
+
+    /// For new work, which is refused while the cluster is overloaded.
+    fn admit(&self) -> Result<Seat<'_>, ApiError> {
+        self.gateway.shedder.admit(self.space.space_hash(), self.gateway.backend.now().mono)
+    }
+
+    fn finish(&self, seat: Seat<'_>) {
+        seat.finish(self.gateway.backend.now().mono);
     }
 
     async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
