@@ -24,7 +24,7 @@ The kernel's read and write cost as much as all of our code, so the next gain is
 
 ## Waiting for an outcome
 
-A call that the store holds for a client's whole wait cannot be told from one sent to a dead leader. So a wait is a post held for at most 500 ms, followed by questions about the event of the same length. Most events finish within the first. Once the event is known to be accepted, the worst answer is 202, never 503.
+A call that the store holds for a client's whole wait cannot be told from one sent to a dead leader. So a wait is a post held for at most 500 ms, followed by questions about the event that are held for 2 s ([at first 500 ms too](failover.md#more-work-when-behind)). Most events finish within the first. Once the event is known to be accepted, the worst answer is 202, never 503.
 
 Reasoned about and not built: inventing an idempotency key for a post that has none, so that the node could always resend it. It would store a key row for each such event and show handlers a key that the poster never gave, and the client's own retry would still be unsafe.
 

@@ -138,7 +138,7 @@ async fn a_wait_posts_once_and_then_asks_in_slices() {
     assert_has(&reply, &["200 OK", r#"{"id":"s~4","seq":4,"status":"done","result":9,"commitSeq":5}"#]);
     let kinds = rig.received().into_iter().map(|(_, message)| match message {
         Message::Call { request: Request::Post { wait: 500, .. }, .. } => "post",
-        Message::Call { request: Request::Event { wait: 500, .. }, .. } => "event",
+        Message::Call { request: Request::Event { wait: 2_000, .. }, .. } => "event",
         other => panic!("{other:?}"),
     });
     assert_eq!(kinds.collect::<Vec<_>>(), ["post", "event", "event", "event"]);

@@ -1,6 +1,7 @@
 //! Posting events and asking after them.
 //!
-//! A wait is cut into slices, so that a leader that has died is noticed as fast as without one.
+//! A wait is cut into slices, so that a leader that has fallen silent is noticed. The first is short, to learn
+//! soon that the event is accepted. Later ones are longer, since a backlog makes thousands of them.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -17,7 +18,8 @@ use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{Reply, Upload, bad_request, decode, json_reply, parse_param, query_params};
 
-const SLICE: Duration = Duration::from_millis(500);
+const FIRST_SLICE: Duration = Duration::from_millis(500);
+const LATER_SLICE: Duration = Duration::from_secs(2);
 const MAX_WAIT_S: f64 = 3600.0;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -38,7 +40,8 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let seat = scope.admit()?;
     let until = wait.map(|wait| Instant::now() + wait);
     let user = scope.claims.user_name().clone();
-    let request = Request::Post { program, stream, payload, user, key, wait: wait.map_or(0, slice_of) };
+    let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
+    let request = Request::Post { program, stream, payload, user, key, wait };
     let mut status = event_status(scope.ask(request).await?)?;
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
@@ -78,7 +81,7 @@ async fn read_payload(body: &mut Upload<'_>) -> Result<Json, ApiError> {
 /// better answer than any error on the way.
 async fn wait_for(scope: &Scope<'_>, mut status: EventStatus, until: Instant) -> EventStatus {
     while status.finished.is_none() && Instant::now() < until {
-        let wait = slice_of(until - Instant::now());
+        let wait = millis(LATER_SLICE.min(until - Instant::now()));
         let request = Request::Event { id: status.id.clone(), only_for: only_for(scope), wait };
         match timeout_at(until, scope.ask(request)).await.map(|answer| answer.and_then(event_status)) {
             Ok(Ok(newer)) => status = newer,
@@ -102,8 +105,8 @@ fn parse_wait(wait: Option<Cow<'_, str>>) -> Result<Option<Duration>, ApiError> 
     }
 }
 
-fn slice_of(left: Duration) -> Millis {
-    left.min(SLICE).as_micros().div_ceil(1000) as Millis
+fn millis(slice: Duration) -> Millis {
+    slice.as_micros().div_ceil(1000) as Millis
 }
 
 pub fn event_status(response: Response) -> Result<EventStatus, ApiError> {
