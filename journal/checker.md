@@ -122,7 +122,7 @@ No promise was broken in 120,546 runs, and every answer was right.
 
 The slow disk cost the most time: the median wait rose to 2 to 5 s while it lasted, though two good copies were
 at hand. We guess that this is because a leader answers only after its own sync, and nothing moves leadership
-away from a slow disk. That was not looked into.
+away from a slow disk. It has [since been changed](replication.md#decisions).
 
 The first attempt showed nothing: the clients had refused their command line, and the faults fell on an idle
 cluster.
@@ -151,7 +151,7 @@ Ingesting files was suspected and cleared. Its known flaw needs unlogged memtabl
 all tables and records, and RocksDB syncs it, its folder and the manifest before the next begins. That was read in
 RocksDB's source; only `kill -9` tests it.
 
-Left open, and listed in the guarantees: the control group has no generation in the map to guard it against revival.
+The control group had no generation in the map to guard it against revival. That has [since been closed](former-members.md).
 
 With the fixes, the simulator's seeds 0 to 2,599 and the replica's 0 to 5,299 passed. Two runs of `chaos` then went side
 by side for six minutes each, in release builds, with all faults and the `tidewell` benchmark at 500 events/s. Neither

@@ -48,6 +48,20 @@ snapshot once without sending it.
 be gone without a word. So a copy remembers that it started with nothing, and a majority of those waits for
 the operator. Two *old* disks cannot be detected.
 
+## A copy that only lags
+
+One path for everything had a price: a follower that merely fell behind the leader's oldest entry also waited for every
+voter, so two healthy copies could stall behind a dead one. It has forgotten nothing, and now goes on without the rest
+after four rounds of probes, from any log that ends in its leader's term or later.
+
+| Option | |
+|---|---|
+| Only the current leader's answer will do | The first idea, not built. With one voter dead, the leader has no quorum while its follower is out of Raft, and steps down. One interrupted snapshot would then have stalled the group again. |
+| Any better log will do | Not built. A log that ends in an earlier term may replace entries that the leader has counted, and its next heartbeat would commit the wrong ones. |
+| The first fit answer will do | Not built. That may be a follower's, and then nobody asks the leader to keep its log. |
+
+Giving the shortcut to restarted copies too fails 18 of 600 seeds and seven scripted tests.
+
 ## Splits
 
 The upper half starts on each copy that applies the split. It may skip recovery only if the split lies beyond
@@ -72,8 +86,7 @@ equal copies and no stray rows.
 
 The second is a flaw in the fault model as first stated. "One bad disk at a time" assumes that a disk gets
 over being bad, and a node cannot recover a group that it does not know it was in. So a node has recovered only
-once it also has a current map. The simulator hands out a perfectly current one; a real one lags a change by
-a report to the control group. The control group has no route in the map, and so lacks this defence.
+once it also has a current map. That first defence had holes of its own: see [former members](former-members.md).
 
 Two more failures, in 20,000 seeds, were the test's. It stopped adding a third copy once no row was unreadable,
 although a copy in a group of two was still marked damaged. It now waits for both.

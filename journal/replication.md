@@ -32,9 +32,16 @@ further flushes merge. That also makes batches grow when the disk or the network
 after the hold gives that proof by committing, so a flush with a write sends nothing extra. A flush with only
 reads sends one round of heartbeats. A lease would save that round trip, but rests on clocks.
 
-**Appends leave before the leader's sync; its own apply waits for it.** The engine is then never ahead of the
-log, which keeps restarts simple. In exchange a leader's slow disk slows its group. One that is stuck for
-1.8 s while the followers commit steps down.
+**Any two syncs commit, the leader's or not.** At first a leader applied only what it had synced itself, so that the engine
+was never ahead of the log. On separate machines, one disk held to 30 operations a second then raised the median wait to
+2 to 5 s. Restarts had to cope with an engine ahead of its log anyway, since a damaged end of the log is cut off. So a
+leader now applies what its followers have committed, up to 64 MiB ahead of its disk; only a new layout waits. That run was not repeated. In simulated time, a
+leader whose disk is stuck answers within 50 ms.
+
+It still reads from that disk, so it also hands over, after ten heartbeats at which its sync was a whole beat behind the
+commit. Each beat at which the followers were as slow takes three off that count. Without that credit, three equally slow disks
+(syncs of up to 1.5 s) changed leader four times in two simulated minutes; with it, the test allows once. The slow node
+then declines leadership for 30 s, or the planner would hand it straight back.
 
 **Idle groups go quiet.** Followers stop expecting heartbeats first, then the leader stops sending them. A
 nine-byte envelope between each pair of nodes stands in for them all. A node's silence, a new boot id or any

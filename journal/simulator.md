@@ -104,7 +104,7 @@ wrong answer or lost data. A seed replays only at its own commit. The run of 100
 |---|---|---|
 | 117504 | A follower agreed to go quiet and was wiped. The leader heard of the new start before it had itself gone quiet, so there was nothing to wake, and it then went quiet on the old consent. The empty copy counted as caught up, so the simulator wiped another. | Fixed: `a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled`. Its first two forms, with one group, passed without the fix: only another, busy group makes the new start known soon enough. |
 | 121192 | A leader met a read error, and then wrote a key that its shard did not own and panicked. | It fits "Stop serving a shard whose split cannot be read", which was found by reading. Not replayed with that fix. |
-| 104496 | The leader died while a follower lagged behind the new leader's oldest entry, in the upper half of a fresh split. That follower went into recovery, which waits for every voter, so two healthy copies served nothing until the dead one returned. | **Open.** A running copy that only lags has forgotten nothing, so the leader's answer alone should do. Not built. |
+| 104496 | The leader died while a follower lagged behind the new leader's oldest entry, in the upper half of a fresh split. That follower went into recovery, which waits for every voter, so two healthy copies served nothing until the dead one returned. | Fixed: [a copy that only lags](recovery.md#a-copy-that-only-lags) no longer waits. Scripted tests show it; the seed was not replayed. |
 | 102678, 105212, 112401, 113775, 115937 | One space with a 16 KiB cache or 4 KiB waves handled 10 to 18 events a second, against 20 to 50 offered. It was still working off its backlog, or refusing the probe, after 120 s. | **Open.** The spaces moved steadily, so the deadline looks wrong, and should be renewed while the backlog reaches new lows. But under memory pressure the executor also seems to keep only one event of each page that it fetches, which is slower than it need be. |
 
 Of seeds 122,500 to 124,999 at 0441ac2, one failed: 123824. Of seeds 200,000 to 204,999 at 9eca91c, two did: 200906
