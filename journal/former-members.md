@@ -48,7 +48,8 @@ Each move waits for one report and for the map to come back, so a leader reports
 while the control group is down serves, but is not ready. A demoted voter is promoted again without the map, unless its group has
 changed leader meanwhile and the map is behind.
 
-FLEET
+Fifty simulated machines settled 13.3 s after their start, in one run. [An earlier run](placement.md#growing-fast) took 10.2 s, but
+other changes lie between the two.
 
 ## Does the testing catch it?
 
@@ -60,6 +61,6 @@ next disk is harmed as soon as the last node itself says that it has caught up. 
 | Recovery ignores the map's generation | 0 of 600 storms | 2 |
 | A learner is promoted without the map | 0 of 600 storms | 1 |
 | A store is ready without the copies that its map gives it | 25 of 600 storms | 2 |
-| The map lacks the control group's generation | MUT of the whole cluster's simulator | |
+| The control group's recovery ignores the map, as it did | 9 of 100 in the whole cluster's simulator | |
 
 Random faults seldom line up five steps, so the simulator has a fault, the reunion, that plays them in order.

@@ -16,11 +16,12 @@ before it. Both are now dropped on opening, and the core also starts a log afres
 |---|---|---|
 | Damage in the log is cut off or reported as corruption. | raft-engine tries to cut a damaged last record off *any* file, and has opened the older ones read-only. Every start then failed with an I/O error. | Corruption: the store starts empty. |
 | The same. | A file that ends early, between two records, leaves a gap, and the replay panics at every start. | The same. |
+| The same. | If no gap results, nothing notices. Entries that the lost record had replaced then return in the middle of the log. | Every record repeats where its groups' entries were replaced, and a start checks those places. |
 | A panic is a fit end for a failed sync. | It panics in `sync`, and again when the files are closed. Its other I/O errors print the call without the cause. | An error that names the cause. The files are never touched again. |
 | All waiting batches fit in one record. | One of 2 GiB is refused. A few dozen groups behind a stuck disk could gather that. | A record ends after 64 MiB. Each is synced, because a start verifies the entries of a file's last record only. |
 | raft-rs reads no entry that we have applied. | Before it campaigns, it reads all after *its* applied index, which may not pass the synced one, and panics if they are cut. This came with applying before the sync. | The log is not cut beyond that index. |
 
-The first three have tests. The last two were only read.
+The first four have tests. The last two failures were only read, not brought about.
 
 ## What held
 
@@ -32,8 +33,5 @@ The first three have tests. The last two were only read.
 
 ## Left as it is
 
-- RocksDB's count of background errors never falls. If it recovers from one by itself, we no longer hold files back for
-  compaction until the next start. That costs time only.
-- If an older log file loses whole records from its end and no gap results, nothing notices. Mostly that is an older disk. If the
-  lost record had replaced entries, the replaced ones would return in the middle of the log. A cut must fall exactly between two
-  records for that, and numbering the records would close it.
+RocksDB's count of background errors never falls. If it recovers from one by itself, we no longer hold files back for
+compaction until the next start. That costs time only.

@@ -1,6 +1,7 @@
 //! The log on disk behaves like one in memory, across restarts and the reuse of its files.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -152,4 +153,37 @@ fn files_are_freed_past_idle_groups_and_replaced_entries_stay_dead() {
     write(&log, vec![(2, LogWrite::Append(entries(7..9, 2, 9)))]);
     drop(log);
     assert_eq!(open(folder.path()).entries(2, 7, 9, usize::MAX).unwrap(), entries(7..9, 2, 9));
+}
+
+#[test]
+fn replaced_entries_do_not_return_when_the_record_that_replaced_them_is_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let state = || (1, LogWrite::State("state".into()));
+    write(&open(folder.path()), vec![state(), (1, LogWrite::Append(entries(1..7, 1, 9)))]);
+    let first_file =
+        File::options().write(true).open(folder.path().join("log/0000000000000001.raftlog")).unwrap();
+    let length = first_file.metadata().unwrap().len();
+
+    let log = open(folder.path());
+    write(&log, vec![(1, LogWrite::Append(entries(5..7, 2, 16 << 20)))]);
+    write(&log, vec![state(), (1, LogWrite::Append(entries(7..8, 2, 9)))]);
+    drop(log);
+    first_file.set_len(length).unwrap();
+    assert_eq!(open(folder.path()).groups().unwrap()[0].last_index, None);
+}
+
+#[test]
+fn a_backlog_of_more_than_one_record_is_written_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let batch = |index| LogBatch {
+        token: index,
+        writes: vec![
+            (1, LogWrite::State("state".into())),
+            (1, LogWrite::Append(entries(index..index + 1, 1, 24 << 20))),
+        ],
+    };
+    open(folder.path()).write(&Vec::from_iter((1..5).map(batch))).unwrap();
+    let log = open(folder.path());
+    assert_eq!(log.groups().unwrap()[0].last_index, Some(4));
+    assert!(log.entries(1, 1, 5, usize::MAX).unwrap() == entries(1..5, 1, 24 << 20));
 }

@@ -3,6 +3,7 @@
 //! Batches are joined into checksummed records, and each record is synced before the next is written. So a
 //! crash leaves a prefix of whole batches. After a failed write or sync, nothing more is written.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -13,15 +14,16 @@ use raft_engine::{Command, Config, Error, MessageExt, ReadableSize, RecoveryMode
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
+use super::outline::Outline;
 use super::worker::Worker;
 use super::{DataFolder, OpenError, panics};
+use crate::layout::Position;
 use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 /// A record of this size takes no further batch. raft-engine refuses one of 2 GiB.
 const FULL_RECORD_BYTES: usize = 64 << 20;
 const STATE_KEY: &[u8] = b"s";
-/// The index of the last entry appended. See [`Files::drop_revived_entries`].
-const LAST_KEY: &[u8] = b"l";
+const OUTLINE_KEY: &[u8] = b"l";
 
 /// raft-engine caches the last record read in each thread by its position alone, so one thread must not
 /// read from two logs.
@@ -132,15 +134,27 @@ impl Log for DiskLog {
 }
 
 impl Files {
-    fn append(&self, batches: &[LogBatch]) -> raft_engine::Result<()> {
-        let mut record = raft_engine::LogBatch::default();
-        for batch in batches {
-            if record.approximate_size() >= FULL_RECORD_BYTES {
-                self.engine.write(&mut std::mem::take(&mut record), true)?;
+    fn append(&self, mut batches: &[LogBatch]) -> raft_engine::Result<()> {
+        while !batches.is_empty() {
+            let (mut record, mut outlines) = (raft_engine::LogBatch::default(), BTreeMap::new());
+            while record.approximate_size() < FULL_RECORD_BYTES
+                && let Some(batch) = batches.split_off_first()
+            {
+                for &(group, ref write) in &batch.writes {
+                    outlines.entry(group).or_insert_with(|| self.outline(group)).note(write);
+                    encode(&mut record, group, write)?;
+                }
             }
-            batch.writes.iter().try_for_each(|(group, write)| encode(&mut record, *group, write))?;
+            for (group, outline) in outlines.into_iter().filter(|(_, outline)| outline.last > 0) {
+                record.put(group, OUTLINE_KEY.to_vec(), outline.encode())?;
+            }
+            self.engine.write(&mut record, true)?;
         }
-        self.engine.write(&mut record, true).map(drop)
+        Ok(())
+    }
+
+    fn outline(&self, group: ShardId) -> Outline {
+        Outline::decode(&self.engine.get(group, OUTLINE_KEY).unwrap_or_default())
     }
 
     /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
@@ -172,15 +186,17 @@ impl Files {
         Err(self.failure.get_or_init(|| WriteError(format!("log: {cause}"))).clone())
     }
 
-    /// raft-engine replays the entries that purging moved apart from the rest, and joins the two by index.
-    /// If some were replaced by fewer entries, and those were all cut since, the surplus comes back to life.
-    /// So do all of them once the file with their cut is deleted, however many later entries the cut took too.
+    /// A group whose entries do not fit its outline loses them all, and recovers as from an older disk.
     fn drop_revived_entries(&self) -> raft_engine::Result<()> {
         let mut record = raft_engine::LogBatch::default();
         for group in self.engine.raft_groups() {
-            let appended = self.engine.get(group, LAST_KEY).and_then(|bytes| bytes.try_into().ok());
             let Some(last) = self.engine.last_index(group) else { continue };
-            if appended.is_some_and(|appended| u64::from_le_bytes(appended) != last) {
+            let is_there = |at: &Position| {
+                let entry = self.engine.get_entry::<Entries>(group, at.index);
+                entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.term == at.term))
+            };
+            let outline = self.outline(group);
+            if outline.last != last || !outline.replacements.iter().all(is_there) {
                 record.add_command(group, Command::Compact { index: last + 1 });
             }
         }
@@ -198,9 +214,6 @@ fn encode(record: &mut raft_engine::LogBatch, group: ShardId, write: &LogWrite) 
                 ..eraftpb::Entry::default()
             });
             record.add_entries::<Entries>(group, &stored.collect::<Vec<_>>())?;
-            if let Some(last) = entries.last() {
-                record.put(group, LAST_KEY.to_vec(), last.index.to_le_bytes().to_vec())?;
-            }
         }
         LogWrite::State(state) => record.put(group, STATE_KEY.to_vec(), state.to_vec())?,
         LogWrite::CutBefore(index) => record.add_command(group, Command::Compact { index: *index }),

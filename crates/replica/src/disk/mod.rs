@@ -10,6 +10,7 @@ mod engine;
 mod folder;
 mod layers;
 mod log;
+mod outline;
 mod panics;
 mod rocks;
 mod tuning;
