@@ -70,7 +70,12 @@ impl<T> Mailbox<T> {
         self.take_sorted(batch, &mut Vec::new(), Instant::now(), patience);
     }
 
-    /// The same, but the items that are not urgent go into `gathered`, and stay where they are until `due`.
+    /// Never waits, and leaves the items that gather.
+    pub fn take_urgent(&self, batch: &mut Vec<T>) {
+        std::mem::swap(&mut self.contents.lock().urgent, batch);
+    }
+
+    /// Like `take`, but the items that are not urgent go into `gathered`, and stay where they are until `due`.
     pub fn take_sorted(&self, urgent: &mut Vec<T>, gathered: &mut Vec<T>, due: Instant, patience: Duration) {
         let mut now = Instant::now();
         let deadline = now + patience;

@@ -49,6 +49,7 @@ impl Store {
             self.now.mono += 10;
             self.host.set_time(self.now);
             let work = self.host.flush().unwrap();
+            self.host.end_round();
             sent.extend(work.messages);
             for batch in work.log {
                 let token = batch.token;

@@ -223,7 +223,7 @@ impl Duty for SimStore {
             self.finish(work)?;
         }
         let work = self.host.flush()?;
-        let tick_at = now + work.patience.max(TICK).as_millis() as Millis;
+        let tick_at = now + self.host.end_round().max(TICK).as_millis() as Millis;
         self.start(work);
         if self.readings_at.is_some_and(|at| at <= now) {
             self.readings_at = Some(now + READINGS_INTERVAL);

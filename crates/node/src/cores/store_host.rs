@@ -157,10 +157,15 @@ impl<E: Engine> StoreHost<E> {
             }
         }
         self.start_reads();
-        let is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
-        self.work.patience = if is_behind { Duration::ZERO } else { self.rest().max(TICK) };
         self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
+    }
+
+    /// Follows a flush. A round takes only so much new work, however many batches it has. Returns how long
+    /// the next may wait for an input.
+    pub fn end_round(&mut self) -> Duration {
+        let is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
+        if is_behind { Duration::ZERO } else { self.rest().max(TICK) }
     }
 
     pub fn readings(&self) -> StoreReadings {

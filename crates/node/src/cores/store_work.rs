@@ -1,7 +1,5 @@
 //! What a store process's core asks of its driver, and tells about itself.
 
-use std::time::Duration;
-
 use tidewell_control::Activity;
 use tidewell_model::message::ReadJob;
 use tidewell_model::{Message, NodeId};
@@ -19,8 +17,6 @@ pub struct Work<Snapshot> {
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
-    /// How long the next batch may wait for an input.
-    pub patience: Duration,
 }
 
 impl<Snapshot> Default for Work<Snapshot> {
@@ -31,7 +27,6 @@ impl<Snapshot> Default for Work<Snapshot> {
             flush_engine: false,
             reads: Vec::new(),
             requests: Vec::new(),
-            patience: Duration::ZERO,
         }
     }
 }

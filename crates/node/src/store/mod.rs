@@ -29,6 +29,8 @@ use crate::mailbox::Mailbox;
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 
+/// About half a millisecond's work.
+const CALLS_PER_SLICE: usize = 32;
 const READINGS_INTERVAL: Millis = 200;
 /// The core publishes readings several times a second, unless it is stuck.
 const STUCK_AFTER: Millis = 5_000;
@@ -148,13 +150,8 @@ impl Driver {
             if !calls.is_empty() {
                 rounds.begin(Instant::now(), calls.len());
             }
-            // Other nodes wait for what follows from these, so it leaves before the calls are looked at.
-            if !urgent.is_empty() || calls.is_empty() {
-                patience = self.step(&mut urgent)?;
-            }
-            if !calls.is_empty() {
-                patience = self.step(&mut calls)?;
-            }
+            self.work_through(&mut urgent, &mut calls)?;
+            patience = self.host.end_round();
             let now = self.clock.now();
             if self.has_map && now.mono >= readings_at {
                 readings_at = now.mono + READINGS_INTERVAL;
@@ -164,11 +161,23 @@ impl Driver {
         }
     }
 
-    /// Returns how long the next step may wait for an input.
-    fn step(&mut self, inputs: &mut Vec<Input>) -> Result<Duration, WriteError> {
-        self.host.set_time(self.clock.now());
-        inputs.drain(..).try_for_each(|input| self.take_in(input))?;
-        self.carry_out_work()
+    /// A commit visits a store's thread four times, and should queue behind calls only once. So urgent inputs
+    /// are handled, and what follows from them is sent, before the calls and between slices of them.
+    fn work_through(&mut self, urgent: &mut Vec<Input>, calls: &mut Vec<Input>) -> Result<(), WriteError> {
+        let mut calls = calls.drain(..);
+        loop {
+            let had_urgent = !urgent.is_empty();
+            self.host.set_time(self.clock.now());
+            urgent.drain(..).try_for_each(|input| self.take_in(input))?;
+            if had_urgent && calls.len() > 0 {
+                self.carry_out_work()?;
+            }
+            calls.by_ref().take(CALLS_PER_SLICE).try_for_each(|input| self.take_in(input))?;
+            if calls.len() == 0 {
+                return self.carry_out_work();
+            }
+            self.inbox.mailbox.take_urgent(urgent);
+        }
     }
 
     fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
@@ -189,7 +198,7 @@ impl Driver {
         Ok(())
     }
 
-    fn carry_out_work(&mut self) -> Result<Duration, WriteError> {
+    fn carry_out_work(&mut self) -> Result<(), WriteError> {
         let work = self.host.flush()?;
         work.log.into_iter().for_each(|batch| self.log_queue.put(batch));
         self.switchboard.send_all(work.messages);
@@ -201,6 +210,6 @@ impl Driver {
                 inbox.mailbox.put(result.map_or_else(Input::WriteFailed, |()| Input::EngineFlushed));
             });
         }
-        Ok(work.patience)
+        Ok(())
     }
 }
