@@ -23,6 +23,7 @@ use crate::{Engine, EngineWrite, WriteError};
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
+const FILL_WITHOUT_RESTS: f64 = 0.8;
 
 pub struct DiskEngine {
     layers: Arc<Layers>,
@@ -80,6 +81,12 @@ impl DiskEngine {
         Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 
+    /// A buffer should be in RocksDB well before the next is full. `fill` is how far that one has got.
+    fn pace_write_back(&self, fill: f64) {
+        let has_backlog = self.layers.buffers.len() >= Budget::BUFFERS;
+        self.rocks.write_back.set(if has_backlog { 1.0 } else { fill / FILL_WITHOUT_RESTS });
+    }
+
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
     fn retire_buffers(&mut self) -> Result<(), WriteError> {
         while self.failure.is_none()
@@ -124,9 +131,10 @@ impl Engine for DiskEngine {
         self.last_batch += 1;
         let mut contents = self.layers.buffers[0].write();
         contents.write(batch, self.last_batch);
-        let full = contents.bytes() > self.buffer_bytes;
+        let fill = contents.bytes() as f64 / self.buffer_bytes as f64;
         drop(contents);
-        if full {
+        self.pace_write_back(fill);
+        if fill > 1.0 {
             self.start_buffer();
         }
         Ok(())

@@ -9,6 +9,7 @@ mod buffer;
 mod engine;
 mod folder;
 mod layers;
+mod leisure;
 mod log;
 mod outline;
 mod panics;

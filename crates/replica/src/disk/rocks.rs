@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -15,10 +15,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties};
+use rustix::fs::{Advice, fadvise};
 use smallvec::SmallVec;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
+use super::leisure::{Leisure, Stints};
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
 use crate::command::{TABLES, table_number};
@@ -26,6 +28,7 @@ use crate::{EngineWrite, WriteError};
 
 const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
+const READ_BACK_BYTES: usize = 256 << 10;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
 type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
@@ -55,6 +58,9 @@ fn bounded(mut options: ReadOptions, start: &[u8], end: &[u8]) -> ReadOptions {
 pub struct Rocks {
     db: DB,
     folder: Arc<DataFolder>,
+    compaction: Leisure,
+    /// For [`Rocks::write`], whose caller knows how much time there is.
+    pub write_back: Leisure,
     was_crowded: AtomicBool,
     /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
     /// with the number of the set of files that they hold for.
@@ -63,10 +69,14 @@ pub struct Rocks {
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
-        let db = DB::open(&tuning::database(budget, fresh), folder.state_path());
+        let (mut options, compaction) = (tuning::database(budget, fresh), Leisure::default());
+        options.set_compaction_filter_factory(compaction.clone());
+        let db = DB::open(&options, folder.state_path());
         let rocks = Rocks {
             db: db.map_err(open_error)?,
             folder: folder.clone(),
+            compaction,
+            write_back: Leisure::default(),
             was_crowded: true.into(),
             sizes: Mutex::default(),
         };
@@ -87,15 +97,25 @@ impl Rocks {
         if fs::exists(&path).map_err(io_error)? {
             fs::remove_file(&path).map_err(io_error)?;
         }
-        write_file(&path, writes).map_err(|error| self.write_error(error))?;
+        let mut stints = self.write_back.start_work();
+        write_file(&path, writes, &mut stints).map_err(|error| self.write_error(error))?;
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
-        read_into_page_cache(&path).map_err(io_error)?;
+        read_into_page_cache(&path, &mut stints).map_err(io_error)?;
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))?;
         self.check_crowding();
+        self.pace_compaction();
         Ok(())
+    }
+
+    fn pace_compaction(&self) {
+        let (full, urgent) = (tuning::FULL_FIRST_LEVEL_FILES, tuning::URGENT_FIRST_LEVEL_FILES);
+        let excess = self.count(&properties::num_files_at_level(0)).saturating_sub(full);
+        let debt = self.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES);
+        let by_debt = debt as f64 / tuning::URGENT_DEBT_BYTES as f64;
+        self.compaction.set(by_debt.max(excess as f64 / (urgent - full) as f64));
     }
 
     /// RocksDB holds back only the writes that go to its memtables.
@@ -188,20 +208,30 @@ impl Rocks {
     }
 }
 
-/// Between two files, the kernel does this without copying.
-fn read_into_page_cache(path: &Path) -> io::Result<u64> {
-    io::copy(&mut File::open(path)?, &mut File::options().write(true).open("/dev/null")?)
+/// Left to itself, the kernel reads ahead by megabytes, and the log's syncs wait behind them.
+fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
+    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
+    fadvise(&file, 0, None, Advice::Random)?;
+    while let bytes @ 1.. = file.read(&mut piece)? {
+        stints.count(bytes);
+    }
+    Ok(())
 }
 
 fn is_empty_range(write: &EngineWrite<'_>) -> bool {
     matches!(*write, EngineWrite::DeleteRange { start, end: Some(end), .. } if end <= start)
 }
 
-fn write_file<'a>(path: &Path, writes: impl Iterator<Item = EngineWrite<'a>>) -> Result<(), rocksdb::Error> {
+fn write_file<'a>(
+    path: &Path,
+    writes: impl Iterator<Item = EngineWrite<'a>>,
+    stints: &mut Stints,
+) -> Result<(), rocksdb::Error> {
     let options = tuning::new_file();
     let mut file = SstFileWriter::create(&options);
     file.open(path)?;
     for write in writes {
+        stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
         match write {
             EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
             EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),

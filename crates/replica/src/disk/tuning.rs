@@ -22,6 +22,12 @@ impl Budget {
     }
 }
 
+/// Compaction starts at this many files in the first level...
+pub const FULL_FIRST_LEVEL_FILES: u64 = 16;
+/// ...and no longer rests at this many.
+pub const URGENT_FIRST_LEVEL_FILES: u64 = 25;
+/// Nor when it has this much to rewrite, as in a bulk load, whose debt gathers in the lower levels.
+pub const URGENT_DEBT_BYTES: u64 = 6 << 30;
 /// A read may search every file of the first level, so at this many, leaders take no new work.
 pub const CROWDED_FIRST_LEVEL_FILES: u64 = 30;
 /// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
@@ -41,7 +47,7 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.set_block_based_table_factory(&blocks);
     options.set_max_background_jobs(4);
     // Each compaction of the first level rewrites all of the next, since every file spans all keys.
-    options.set_level_zero_file_num_compaction_trigger(16);
+    options.set_level_zero_file_num_compaction_trigger(FULL_FIRST_LEVEL_FILES as i32);
     options.set_max_bytes_for_level_base(768 * MIB as u64);
     // The first two levels are soon rewritten, so compressing them saves little.
     options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
