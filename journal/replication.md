@@ -32,16 +32,19 @@ further flushes merge. That also makes batches grow when the disk or the network
 after the hold gives that proof by committing, so a flush with a write sends nothing extra. A flush with only
 reads sends one round of heartbeats. A lease would save that round trip, but rests on clocks.
 
-**Any two syncs commit, the leader's or not.** At first a leader applied only what it had synced itself, so that the engine
-was never ahead of the log. On separate machines, one disk held to 30 operations a second then raised the median wait to
-2 to 5 s. Restarts had to cope with an engine ahead of its log anyway, since a damaged end of the log is cut off. So a
-leader now applies what its followers have committed, up to 64 MiB ahead of its disk; only a new layout waits. That run was not repeated. In simulated time, a
-leader whose disk is stuck answers within 50 ms.
+**Any two syncs commit, the leader's or not.** At first a leader applied only what it had synced itself, so that
+the engine was never ahead of the log. On separate machines, one disk held to 30 operations a second then raised
+the median wait to 2 to 5 s. Restarts had to cope with an engine ahead of its log anyway, since a damaged end of
+the log is cut off. So a leader now applies what its followers have committed, up to 64 MiB ahead of its disk;
+only a new layout waits. That run was not repeated. On one busy machine, in the dev profile, `strace` added 400
+ms to each sync of one store's log for 10 s, at 500 events a second. No second's median wait passed 29 ms, and
+the longest wait of the run was 125 ms.
 
-It still reads from that disk, so it also hands over, after ten heartbeats at which its sync was a whole beat behind the
-commit. Each beat at which the followers were as slow takes three off that count. Without that credit, three equally slow disks
-(syncs of up to 1.5 s) changed leader four times in two simulated minutes; with it, the test allows once. The slow node
-then declines leadership for 30 s, or the planner would hand it straight back.
+It still reads from that disk, so it also hands over, after ten heartbeats at which its sync was a whole beat
+behind the commit. Each beat at which the followers were as slow takes three off that count. Without that
+credit, three equally slow disks (syncs of up to 1.5 s) changed leader four times in two simulated minutes; with
+it, the test allows once. The slow node then declines leadership for 30 s, or the planner would hand it straight
+back.
 
 **Idle groups go quiet.** Followers stop expecting heartbeats first, then the leader stops sending them. A
 nine-byte envelope between each pair of nodes stands in for them all. A node's silence, a new boot id or any
