@@ -9,7 +9,7 @@ use tidewell_model::Text;
 
 use super::clients::{Clients, Effort};
 use super::dice::{LONGEST_DELAY_MS, ROOMS};
-use super::until;
+use super::{until, until_worked_off};
 use crate::check::history::{Entry, Failure, SeenDoc, Selection};
 use crate::check::script::{COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, program_name};
 use crate::client::SpaceStatus;
@@ -62,7 +62,10 @@ async fn is_drained(clients: &Clients) -> Result<bool> {
 }
 
 async fn drain(clients: &Clients) -> Result<()> {
-    let Err(error) = until("the spaces to drain", async || is_drained(clients).await).await else {
+    let drained = until_worked_off(&clients.client, &clients.spaces, "the spaces to drain", async || {
+        is_drained(clients).await
+    });
+    let Err(error) = drained.await else {
         return Ok(());
     };
     let statuses = clients.spaces.iter().zip(statuses(clients).await?);

@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 
 use super::{Cure, Injector};
-use crate::chaos::{Clients, Effort, until};
+use crate::chaos::{Clients, Effort, until_worked_off};
 use crate::check::history::Outcome;
 use crate::check::script::{End, Script, Step, cold_cell, program_name};
 
@@ -76,7 +76,8 @@ async fn handle_an_event(clients: &Clients, space: &str, out: usize) -> Result<(
     let tag = clients.new_tag();
     let script = Script { tag, steps: vec![Step::Get(cold_cell("a", Some(tag)))], end: End::Return };
     let (program, wait) = (program_name("a", 0), Duration::from_secs(1));
-    let handled = until("an event to be handled", async || {
+    let spaces = [space.into()];
+    let handled = until_worked_off(&clients.client, &spaces, "an event to be handled", async || {
         let answer = clients.post(space, &program, &script, wait, Effort::RetryingAround(out)).await;
         Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
     });
