@@ -102,6 +102,30 @@ The last three were wrong guesses about what a fault under load brings about:
 **Load can hide a bug as well as show it.** Random runs cover the broad ground, and each narrow safety argument
 needs a test that is built to defeat it and has been seen to fail.
 
+## Requests and upgrades
+
+A script's step can call an outside server, which records each attempt with its key and the run's digest, fails as
+many attempts as the step says, and gives every other one a number of its own. So the checker can tell which attempt a
+reply came from, and that a withdrawn run made a request. Failing attempts at random was reasoned about and not built:
+the backoff doubles, and among millions of requests some would fail nine times and outlast every deadline.
+
+A run signs its config and the edition of its code as one number. An upgrade changes only the edition, and only in
+programs that have the old one, so the checker keeps a set of possible numbers for each program. A deploy or an upgrade
+that got no answer may come at any later time, which widens the set for good: after one, that room is judged more loosely.
+
+Each bug was switched on alone at commit a022025, and run from seed 0.
+
+| Bug | Seeds it took | Failed | Shown as |
+|---|---|---|---|
+| A retry has a new key | 1 | 20 of 20 | `UnstableId`; 152 times in 15 s of `chaos` |
+| A request is forgotten when the server hangs up | 1 | 18 of 20 | `RequestLost`, `WrongReply` |
+| A request that was retried twice is answered twice | 1 | 19 of 20 | `WrongReply` |
+| Attempts start before their commit | 37 | 1 of 37 | `PhantomRequest`, `UnstableId` |
+| An upgrade moves only the first program | 5 | 5 of 20 | `WrongRelease`; 374 times in 15 s of `chaos` |
+| Its change row names only the first program | 5 | 5 of 20 | One `WrongRelease`; four never drained |
+
+The first 2,500 seeds with requests also found [a real bug](simulator.md#what-requests-found).
+
 ## An hour, and separate machines
 
 Both runs were made at commit 87b3e4b, just after the baseline, so they predate placement,

@@ -105,8 +105,53 @@ wrong answer or lost data. A seed replays only at its own commit. The run of 100
 | 117504 | A follower agreed to go quiet and was wiped. The leader heard of the new start before it had itself gone quiet, so there was nothing to wake, and it then went quiet on the old consent. The empty copy counted as caught up, so the simulator wiped another. | Fixed: `a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled`. Its first two forms, with one group, passed without the fix: only another, busy group makes the new start known soon enough. |
 | 121192 | A leader met a read error, and then wrote a key that its shard did not own and panicked. | It fits "Stop serving a shard whose split cannot be read", which was found by reading. Not replayed with that fix. |
 | 104496 | The leader died while a follower lagged behind the new leader's oldest entry, in the upper half of a fresh split. That follower went into recovery, which waits for every voter, so two healthy copies served nothing until the dead one returned. | Fixed: [a copy that only lags](recovery.md#a-copy-that-only-lags) no longer waits. Scripted tests show it; the seed was not replayed. |
-| 102678, 105212, 112401, 113775, 115937 | One space with a 16 KiB cache or 4 KiB waves handled 10 to 18 events a second, against 20 to 50 offered. It was still working off its backlog, or refusing the probe, after 120 s. | **Open.** The spaces moved steadily, so the deadline looks wrong, and should be renewed while the backlog reaches new lows. But under memory pressure the executor also seems to keep only one event of each page that it fetches, which is slower than it need be. |
+| 102678, 105212, 112401, 113775, 115937 | One space with a 16 KiB cache or 4 KiB waves handled 10 to 18 events a second, against 20 to 50 offered. It was still working off its backlog, or refusing the probe, after 120 s. | See below. |
 
 Of seeds 122,500 to 124,999 at 0441ac2, one failed: 123824. Of seeds 200,000 to 204,999 at 9eca91c, two did: 200906
-and 204834. Each waited 120 s for an event to be handled while one store was paused or dead. They were not traced,
-and may be of either open kind.
+and 204834.
+
+## Missed deadlines under overload
+
+The guess was that those three were the stall of 104496, since each waited for an event while a store was out. It was
+wrong: all three went on committing, in a space that was offered more than it could handle. Counting the messages
+of 123824, 200906 and a later one, 2298, showed one waste in the system and two faults in the test.
+
+**The executor kept one event of each page** while memory was short, so 123824 fetched 11 pages a second to run 19
+events. It now keeps up to 16 KiB for a program and 128 KiB for a space, and fetches less far ahead:
+`a_backlog_is_fetched_by_the_page_even_when_memory_is_short`. That was not the cause, as 2298 failed with 256 MiB.
+
+**The probe of an outage hardly asked.** It was refused with 429 every time, while other clients' posts were taken.
+A strained space took posts for about a second in every ten. The probe tried the nodes in turn with growing patience, so it
+spent nearly all its time on the one that was out, and 45 to 89 of its attempts reached a leader in 120 s. It now
+leaves that node out. Pausing the other clients was reasoned about and not built: it would hide a stall that only
+lasts while there is load, like that of 560.
+
+**Some backlogs cannot be drained in two minutes.** With the worst limits forced on every seed (4 KiB waves, 16 KiB of
+memory, 50 requests a second, links of up to 40 ms, and syncs and reads of up to 100 ms), 2 of 200 seeds still failed.
+Both committed five or six full waves a second throughout, and had over a thousand events waiting that each caused more.
+Nor can every probe get in: in another such seed a space opened for a moment every 30 s, took about 140 posts from
+hundreds of waiting clients, and the probe was not among them. So the rule below is for both waits. An outage lasts until
+its probe has been handled, so a cluster that waits for the node's return fails under any deadline.
+
+| Option | Verdict |
+|---|---|
+| Do not draw those limits together | Not built. It simulates less, just where the executor is under the most strain. |
+| Each committed run buys time | Not built. A cluster that first works fast could then stand still for minutes and pass. |
+| Renew the deadline at each new low of the backlog | Not built. Events cause events, so a backlog that is being worked off need not fall. |
+| **Go past two minutes only if all but 30 s were steady work** | Chosen. What stands still fails when it did before. What it gives up: one space's stall can hide behind another's longer backlog. |
+
+## What requests found
+
+With `ctx.request` in the workload, 5 of the first 2,500 seeds panicked a store (1215, 1220, 1394, 2075, 2454). The last
+answer to a space's requests left it on the shard's agenda until the next tick. A split in between cleared the agendas
+by what the departing headers said, and this header had no request left. The tick then edited a space that had gone,
+took up its lease again, and wrote outside its range when it moved that. A split now removes the departing spaces from
+every agenda outright. Reading that code showed two more bugs. All three tests were seen to fail without the fix.
+
+| Bug | Test |
+|---|---|
+| The panic | `a_space_that_is_split_off_just_after_its_last_answer_is_left_alone` |
+| Attempts in flight kept their room after their space had left, and 256 stopped the shard's requests | `attempts_that_leave_with_a_split_take_no_room_from_the_spaces_that_stay` |
+| A retry that was timed by a fast wall clock waited for that time to come | `a_retry_does_not_wait_for_the_time_of_a_clock_that_was_wrong` |
+
+The first form of the first test passed without the fix: the write only comes once the holder has ignored its nudges.

@@ -4,8 +4,11 @@ use tidewell_lab::sim::{Batch, Passed, Summary, run_seed};
 
 /// Every seed that has ever failed. Any change to a core changes what a seed does, so each bug also has
 /// a test of its own, which `journal/simulator.md` names.
-const ONCE_FAILED: &[u64] =
-    &[76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 117_504, 121_192];
+const ONCE_FAILED: &[u64] = &[
+    76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
+    2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
+    204_834,
+];
 
 fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {
     let threads = std::thread::available_parallelism().unwrap().min(4.try_into().unwrap());
