@@ -131,12 +131,16 @@ impl Watcher {
         seen.updates += 1;
         let find = |id: &str| docs.iter().find(|doc| doc.id == id).map(|doc| doc.value.get());
         for (program, chains) in self.view.programs.iter().zip(&mut seen.chains) {
+            let last_count = |chains: &[(Chain, Instant)]| chains.last().map(|(chain, _)| chain.count);
+            let before = last_count(chains);
             let chain: Option<Chain> = find(&program.doc).map(serde_json::from_str).transpose()?;
-            if let Some(total) = &program.total {
-                let total = find(total).map(str::parse).transpose()?;
-                ensure!(total == chain.map(|chain| chain.count), "a total does not match its document");
-            }
             chains.extend(chain.map(|chain| (chain, now)));
+            if let Some(total) = &program.total {
+                // An executor that recomputes a total may write it again unchanged.
+                let (total, count) =
+                    (find(total).map(str::parse).transpose()?.or(before), last_count(chains));
+                ensure!(total == count, "{} counts {count:?}, but its total is {total:?}", program.doc);
+            }
         }
         Ok(())
     }
