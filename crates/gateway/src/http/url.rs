@@ -14,6 +14,9 @@ const MAX_PAGE: u32 = 10_000;
 
 /// Undoes percent-encoding.
 pub fn decode(text: &str) -> Result<Cow<'_, str>, ApiError> {
+    if !text.as_bytes().contains(&b'%') {
+        return Ok(text.into());
+    }
     let starts_with_hex = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
     // The library leaves a stray '%' as it is, which would give one id two spellings.
     let decoded = percent_encoding::percent_decode_str(text).decode_utf8().ok();
