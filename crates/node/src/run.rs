@@ -32,6 +32,8 @@ const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const BYTES_PER_CONNECTION: u64 = 16 << 10;
 const MIN_CONNECTIONS: u64 = 4_096;
 const HTTP_BACKLOG: u32 = 8_192;
+/// Half a megabyte of the kernel's memory.
+const FILES_IN_ADVANCE: u64 = 65_536;
 const MAP_FILE: &str = "map";
 
 /// The secret is the file's text without the white space around it, so an editor cannot change it.
@@ -50,7 +52,7 @@ pub fn read_secret(file: &Path) -> anyhow::Result<Vec<u8>> {
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
     abort_on_panic();
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    make_room_for_files().context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((options.cores() / 4).max(1))
         .thread_name("sockets")
@@ -59,6 +61,14 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let result = runtime.block_on(Node::new(options)?.serve());
     runtime.shutdown_background();
     result
+}
+
+/// Each time that a process with threads outgrows its table of files, the kernel stalls the thread that
+/// accepts connections, and all sockets that it serves. So the table is grown before there are threads.
+fn make_room_for_files() -> std::io::Result<()> {
+    let files = rlimit::increase_nofile_limit(u64::MAX)?.min(FILES_IN_ADVANCE);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files as i32 - 1)?;
+    Ok(())
 }
 
 struct Node {
