@@ -31,7 +31,7 @@ pub struct Context {
     pub now: Millis,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub codes: Codes,
-    /// The cells of closed spaces, to be dropped between other work.
+    /// The cells of large spaces that have closed, to be dropped between other work.
     pub litter: Vec<Chunk>,
     pub stats: Stats,
     pub waits: WaitMeter,

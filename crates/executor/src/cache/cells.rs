@@ -73,8 +73,9 @@ impl Cells {
         self.free.push(ix);
     }
 
-    pub fn into_chunks(self) -> impl Iterator<Item = Chunk> {
-        std::iter::once(self.first).chain(self.later)
+    /// Drops the first chunk, and gives the others. Each is quicker to drop than it was to fill.
+    pub fn into_litter(self) -> Vec<Chunk> {
+        self.later
     }
 
     fn hash(&self, id: &str) -> u32 {

@@ -74,8 +74,8 @@ impl Cache {
         })
     }
 
-    pub fn into_chunks(self) -> impl Iterator<Item = Chunk> {
-        self.cells.into_chunks()
+    pub fn into_litter(self) -> Vec<Chunk> {
+        self.cells.into_litter()
     }
 
     /// The cell that a committed change to `id` must be written to, if any.

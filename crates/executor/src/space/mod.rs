@@ -267,7 +267,7 @@ impl Space {
     pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
         self.refuse_queries(cx);
         self.dropped_runs.extend(self.jobs.values().filter_map(|job| job.paused));
-        cx.litter.extend(self.cache.into_chunks());
+        cx.litter.extend(self.cache.into_litter());
         self.dropped_runs
     }
 
