@@ -1,7 +1,7 @@
 //! Waiting for something that a backlog may hold up.
 //!
-//! It has two minutes, like all else. A backlog can be too large for that, and then it may take longer, but
-//! only if the backlog is being worked off all along. A cluster that stands still gets no more time.
+//! It has two minutes, like all else. Some simulated spaces are offered more than they can handle, and those may
+//! take longer, but only if the backlog is being worked off all along. A cluster that stands still gets no more time.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tidewell_model::Text;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dice::ROOMS;
-use super::{PATIENCE, POLL};
+use super::{PATIENCE, POLL, until};
 use crate::client::{Client, Limits};
 
 /// How often the spaces are looked at.
@@ -22,13 +22,24 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_IDLE: Duration = Duration::from_secs(30);
 const LONGEST: Duration = Duration::from_secs(900);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    Fixed,
+    /// It is put off by steady work on a backlog.
+    Extensible,
+}
+
 /// Waits for a condition that depends on the work in these spaces.
 pub async fn until_worked_off(
     client: &Client,
     spaces: &[Text],
+    deadline: Deadline,
     what: &str,
     mut holds: impl AsyncFnMut() -> Result<bool>,
 ) -> Result<()> {
+    if deadline == Deadline::Fixed {
+        return until(what, holds).await;
+    }
     let wait = async {
         while !holds().await? {
             sleep(POLL).await;

@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep};
 
-pub use self::backlog::until_worked_off;
+pub use self::backlog::{Deadline, until_worked_off};
 pub use self::clients::{Clients, Effort};
 pub use self::faults::{Damage, Fault, Kind, LoadMode, Round};
 pub use self::injected::{disturb_loads, end_load_faults, evict};

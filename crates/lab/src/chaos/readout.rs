@@ -9,7 +9,7 @@ use tidewell_model::Text;
 
 use super::clients::{Clients, Effort};
 use super::dice::{LONGEST_DELAY_MS, ROOMS};
-use super::{until, until_worked_off};
+use super::{Deadline, until, until_worked_off};
 use crate::check::history::{Entry, Failure, SeenDoc, Selection};
 use crate::check::script::{COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, program_name};
 use crate::client::SpaceStatus;
@@ -18,11 +18,11 @@ const ATTEMPTS: usize = 5;
 /// More than a room's documents.
 const PAGE: usize = 1_000;
 
-pub async fn read_out(clients: &Clients) -> Result<()> {
+pub async fn read_out(clients: &Clients, deadline: Deadline) -> Result<()> {
     for _ in 0..ATTEMPTS {
-        drain(clients).await?;
+        drain(clients, deadline).await?;
         for_each_space(clients, outlast_delays).await?;
-        drain(clients).await?;
+        drain(clients, deadline).await?;
         let before = for_each_space(clients, contents).await?;
         let receipts = for_each_space(clients, receipts).await?;
         // A request that a client gave up on may still have arrived meanwhile.
@@ -61,10 +61,11 @@ async fn is_drained(clients: &Clients) -> Result<bool> {
     Ok(first.iter().zip(&second).all(|(a, b)| is_empty(a) && is_empty(b) && a.seq == b.seq))
 }
 
-async fn drain(clients: &Clients) -> Result<()> {
-    let drained = until_worked_off(&clients.client, &clients.spaces, "the spaces to drain", async || {
-        is_drained(clients).await
-    });
+async fn drain(clients: &Clients, deadline: Deadline) -> Result<()> {
+    let drained =
+        until_worked_off(&clients.client, &clients.spaces, deadline, "the spaces to drain", async || {
+            is_drained(clients).await
+        });
     let Err(error) = drained.await else {
         return Ok(());
     };

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tidewell_model::Text;
 
+use super::Deadline;
 use super::clients::Clients;
 use super::readout::read_out;
 use super::recorder::Recorder;
@@ -53,8 +54,12 @@ impl Trial {
 
     /// Stops the clients, demands that everything drains, and returns the whole history.
     pub async fn finish(self) -> Result<Vec<Record>> {
+        self.finish_by(Deadline::Fixed).await
+    }
+
+    pub async fn finish_by(self, deadline: Deadline) -> Result<Vec<Record>> {
         self.workload.stop().await?;
-        read_out(&self.clients).await?;
+        read_out(&self.clients, deadline).await?;
         self.watchers.finish().await?;
         self.clients.recorder.history()
     }

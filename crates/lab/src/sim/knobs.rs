@@ -7,7 +7,10 @@ use tidewell_control::Policy;
 use tidewell_model::Millis;
 
 use super::faults::Kind;
+use crate::chaos::Deadline;
 
+/// Requests a second. The slowest simulated spaces handle about as many.
+const BUSY_SPACE_RATE: usize = 20;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
@@ -125,6 +128,12 @@ impl Knobs {
             placement: Policy::default(),
             ..Self::draw(rng)
         }
+    }
+
+    /// Only a space that gets many requests can fall minutes behind. Half of the spaces are awake at a time.
+    pub fn deadline(&self) -> Deadline {
+        let is_busy = self.rate as usize >= BUSY_SPACE_RATE * self.spaces.div_ceil(2);
+        if is_busy { Deadline::Extensible } else { Deadline::Fixed }
     }
 
     pub fn has(&self, fault: Kind) -> bool {

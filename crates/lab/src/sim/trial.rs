@@ -116,7 +116,7 @@ async fn simulate(seed: u64) -> Result<Passed> {
         injector.outrun_wrong_clocks();
     }
 
-    let mut verdict = check(&trial.finish().await?);
+    let mut verdict = check(&trial.finish_by(world.knobs.deadline()).await?);
     if world.knobs.has(Kind::ClockJump) {
         // A delay is measured on wall clocks, and is only as exact as they are.
         verdict.violations.remove(&Violation::EffectEarly);

@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 
 use super::{Cure, Injector};
-use crate::chaos::{Clients, Effort, until_worked_off};
+use crate::chaos::{Clients, Deadline, Effort, until_worked_off};
 use crate::check::history::Outcome;
 use crate::check::script::{End, Script, Step, cold_cell, program_name};
 
@@ -36,7 +36,9 @@ impl Injector {
         let name = self.machines[node].info.name.clone();
         tracing::info!(node = %name, ?outage);
         let cure = self.begin_outage(node, outage).await;
-        let served = try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space, node)));
+        let deadline = self.world.knobs.deadline();
+        let served =
+            try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space, node, deadline)));
         served.await.with_context(|| format!("while {name} was {outage:?}"))?;
         self.cure_later(cure);
         Ok(())
@@ -72,14 +74,15 @@ impl Injector {
 
 /// It spends no time on the node that is out. A space with more load than it can handle takes posts only
 /// now and then, and a client that seldom asks could miss all those moments.
-async fn handle_an_event(clients: &Clients, space: &str, out: usize) -> Result<()> {
+async fn handle_an_event(clients: &Clients, space: &str, out: usize, deadline: Deadline) -> Result<()> {
     let tag = clients.new_tag();
     let script = Script { tag, steps: vec![Step::Get(cold_cell("a", Some(tag)))], end: End::Return };
     let (program, wait) = (program_name("a", 0), Duration::from_secs(1));
     let spaces = [space.into()];
-    let handled = until_worked_off(&clients.client, &spaces, "an event to be handled", async || {
-        let answer = clients.post(space, &program, &script, wait, Effort::RetryingAround(out)).await;
-        Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
-    });
+    let handled =
+        until_worked_off(&clients.client, &spaces, deadline, "an event to be handled", async || {
+            let answer = clients.post(space, &program, &script, wait, Effort::RetryingAround(out)).await;
+            Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
+        });
     handled.await.with_context(|| format!("in {space}"))
 }
