@@ -194,7 +194,8 @@ fn work_that_found_no_executor_gets_the_first_that_answers() {
         assert_eq!((lease(world).0, world.shard.stats().stuck_spaces), (None, 1));
         world.beats = beats;
         world.pass(250);
-        assert_eq!((lease(world).1, world.shard.stats().stuck_spaces), (1, 0));
+        // Asking for the status would grant the lease too, so that comes last.
+        assert_eq!((world.shard.stats().stuck_spaces, lease(world).1), (0, 1));
     });
 }
 
