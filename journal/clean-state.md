@@ -59,3 +59,21 @@ benchmark's process holds 137 MiB, sources and maps included.
 Restoring a snapshot that is not in the CPU's cache is now the largest single cost of a tiny run, 16% in a
 profile. The engine's arenas and tables are laid out at build time to keep snapshots and marks together.
 We could not measure a gain from that: time was within the noise, and the process held 133 MiB before it.
+
+## Smaller snapshots
+
+Restoring and resetting were about a tenth of a handler thread's time under `tidewell`. A snapshot's blocks are scattered, so
+marking their cards made the reset copy up to 272 bytes for each changed word. The machine now remembers its snapshot and undoes its
+blocks one by one. The guest's own writes are marked as before, so the argument is unchanged. Blocks are 32 bytes in place of 64, and a
+module's functions are kept in plain objects instead of three `Map`s.
+
+| | Before, as above | After |
+|---|---|---|
+| Snapshot | 16 KB, for a 2 KB program | 5.2–6.9 KB, for `tidewell`'s three of 1–2 KB |
+| Small run: 1 source; 5,000; 5,000 on 8 threads (best rounds, µs) | 17; 19; 19 | 14; 19; 16 |
+| Tiny derived value, µs | 7 | 5.4 |
+
+The two columns were not taken in turn, and the second includes the guest's [other changes](event-budget.md#the-handlers-share).
+Restoring and resetting are still 7% of that thread.
+
+A deploy no longer leaves a snapshot behind. The cache now also hands out code, and at that moment the code has no manifest.

@@ -132,6 +132,39 @@ Reasoned about, and not built:
 - **Keys and outcomes in files of their own.** They are a tenth of the bytes in a new file and under a third of its rows;
   rewritten documents are three fifths of the bytes. It needs a new stored format, and two files added as one.
 
+## The handlers' share
+
+Under `tidewell` a client event is 2.6 runs, derived values included, and handler threads took 145 µs for it at 15,000 a second.
+The aim was 90, and 40 for `counter`. **Neither was reached.** These runs had cores of their own, on a machine whose other half was
+saturated, and two runs of one build differed by more than most changes are worth. So where it could be done, one executor of a
+cluster ran the old code and the other the new, at the same time.
+
+| | Old | New |
+|---|---|---|
+| `counter`, 25,000 a second, side by side: µs a client event | 80 | 55 |
+| `tidewell`, 20,000 a second, side by side: µs a run (the new executor had the busier spaces, which flatters it) | 56 | 39 |
+| `tidewell`, separate runs at 15,000 and 20,000: µs a client event | 145 | 110 |
+
+In the first two rows the new build still had the stack of freed blocks that is described below, and was not kept.
+
+The first profile was flat: the guest 28%, the scheduler with its collections 21%, the sandbox's host side 17%, the allocator 10%, copying 9%, the kernel 9%.
+In a loop, a handler and its derived value take 22 to 29 µs. The rest is touching things for the first time: one look-up in the table of
+compiled programs costs over a microsecond of each event.
+
+| Change | Outcome |
+|---|---|
+| [Smaller snapshots](clean-state.md#smaller-snapshots), undone by blocks | Kept. |
+| A run's course in C; `ctx.config` as a plain property; known keys found without making a string; a run's first values left for the reset to free | Kept. The interpreter's share had fallen from 8.9% to 5.3–6.9% with the first of these. |
+| Restarting a run that blocks early; code loaded once for a process, not once for each thread | Kept. |
+| Spaces in a hash table, and prefetched whole when woken; a cell's readers inline | Kept. Not told apart. |
+| The thread's CPU clock read at most once a millisecond for short runs | Kept. It was under 1%. |
+| A stack of freed blocks for each thread, in front of mimalloc | The allocator's share fell from 11.4% to 7.0%. Side by side, handlers took 7% less in `counter` and 1% more in `tidewell`, and other threads the same: the misses mostly moved to the blocks' first use. Not worth 120 lines of `unsafe`. |
+| Two handler threads in place of four | 3% more, side by side in `counter`. Not kept. |
+| Rounds at least 3 ms apart, for larger batches | 2,130 against 2,170 ms a second, which is noise. Not kept. |
+
+We had guessed that threads woke too often to keep their code in the processor's caches. That may hold at 5,000 a second, where a `counter` event
+with its load cost 200 µs, but not at 15,000. What is left would take fewer dependent look-ups between a space and its snapshot, or fetching them for a whole batch at once. Neither was built.
+
 ## Wrong guesses
 
 - That a cheaper engine would be enough. It saved 25 µs of about 270 on B, and no other part is large.

@@ -55,6 +55,9 @@ since come to keep more, which should narrow the gap.
 The first version only looked forwards, and a test that counted round trips showed 1,746 for a loop that went down
 through 2,000 ids. It now follows the direction of the last two misses. The figures above are from before that.
 
+The same cost is paid by the first paused run, since the next run must then use another machine. So a run that blocks within 100 µs
+is now always restarted, and an ordinary load keeps one machine warm. That change was measured only [together with others](cold-start.md).
+
 Reading ahead does nothing for ids that are scattered thinly, and cost them between nothing and a sixth more
 CPU time in two comparisons. `ctx.getMany` is the remedy there. Small documents among very large ones would have made each miss
 load megabytes, so a space whose guess comes back large stops guessing for a second.

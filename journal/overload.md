@@ -55,9 +55,32 @@ p99 in ms of `counter --scale 0.02 --rate 1000`, beside 16 spaces of each kind, 
 | By preemption | 172 | 12 | 26 | 30 | 229 | 16 | 29 | 25 | 131 | 264 |
 | Also by time | 49 | 12 | 20 | 27 | 24 | 14 | 23 | 18 | 35 | 1,987 |
 
-**Multiplying sends still cost their neighbours much.** They keep every store's thread busy with honest work. Waves
+**Multiplying sends still cost their neighbours much** after that. They keep every store's thread busy with honest work. Waves
 are now at most 512 runs, and a store takes large waves and deliveries one at a time between all else. That ended
-the refusals, and not the delay. The next thing to try is a rate limit on deliveries that are many hops deep.
+the refusals, and not the delay.
+
+## Events that multiply
+
+Refusing posts does nothing to a space that feeds itself. The difficulty is to slow it without trapping an honest
+space: any limit that a backlog switches on, and that is below the honest rate, keeps itself on after one hiccup.
+
+| Option | Verdict |
+|---|---|
+| A rate limit on deliveries that are many hops deep | Reasoned about. It caps honest pipelines. The benchmark's runaways are also posted to all the time, which should keep most hop counts low, so "many" would have to be about four. |
+| A small window of deep rows in flight | Reasoned about. It still fills all spare CPU, and neighbours wait for the whole window at every hop. |
+| A rate limit on any space with a standing backlog | Reasoned about. It is the trap above, for an inbox that is busy with other spaces' effects. |
+| **A charge for each event that a run adds** | Built. Only runs four or more hops from a client pay, only for what they cause beyond one event, and only while 256 events wait in their space. A thread's spaces share 1,000 a second, so more runaways do not get more. |
+
+`counter --rate 5000 --runaways fan-out` on nine cores, while the machine's other cores and its disk were busy:
+
+| | p99 alone, ms | Beside them | p50 beside them | Cores used, alone and beside them |
+|---|---|---|---|---|
+| Before | 13 | 861 | 114 | 5.4, 8.5 |
+| With the charge | 110; 21 | 55; 39 | 8.4; 5.9 | 5.9, 5.3; 5.3, 5.1 |
+
+The price: an honest tree of work that is deeper than four levels and crowds one space grows by only 1,000 events a second,
+even on an idle cluster. A program can also still multiply unslowed, by sending two events that each set one timer of a
+second. It then doubles once a second, up to the limits on its backlog. The 1,000 is a first guess.
 
 ## What the audit of bounds found
 

@@ -80,5 +80,4 @@ their limits before each burst, so this does not tell how it fares on enough cor
 At best the burst is bound by its one thread. A profile of a build without link-time optimisation gave a third of that thread to the
 guest, a fifth to the kernel (mostly clearing new pages), a sixth to the sandbox's host side and the rest to the scheduler and the
 allocator, with nothing else standing out. [Restarting short runs](miss-in-mid-run.md) took a quarter off. What would take more is a
-cheaper document in the guest, which the burst reads 300,000 times. For the neighbours, a smaller share of the loads in flight for one space is
-the next thing to try: it may have 3,072, which can occupy every reader of its store (reasoned, not built).
+cheaper document in the guest, which the burst reads 300,000 times. [Cold starts](cold-start.md) goes on from here.

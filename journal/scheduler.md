@@ -72,6 +72,19 @@ The plan was to drop the cache on a gap. That proved needless: only the holder's
 rows, so everything that it missed is still stored, and a load reply tells the fate of its one wave in
 flight. A repair is a feed made from those. Only a change row that no copy can read empties the cache.
 
+## Records that no copy can read
+
+A page of programs, edges or queued events that failed on the last copy used to be asked for again for ever, in silence.
+
+| Option | Verdict |
+|---|---|
+| Fail the space's events (*reasoned*) | Turns damage that a returning store may mend into lost work. |
+| Rebuild the edges by recomputing everything (*reasoned*) | The stored values of removed programs are found only through those edges, and would stay readable. |
+| Keep trying, and report each failed try to the leader | Chosen. The report names the events that are held up, so only their waiters are turned away. It lapses by itself, so a new leader or a mended disk needs no message. |
+
+Those waiters get `unavailable`, since `load_failed` on a post means that it was not accepted. Reading this code also showed
+that a space whose change rows failed at every look would reopen without end. A look after the snapshot's own seq now counts as empty.
+
 ## Backlog
 
 Loading a window of the space's queue (*reasoned*) lets one parked program fill the window. A queue for each
