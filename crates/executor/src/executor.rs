@@ -135,15 +135,20 @@ impl<R: Runner> Executor<R> {
         self.eviction_spent = false;
     }
 
-    /// Does one bounded step for the space whose turn it is. False if there was nothing to do.
+    /// Does a bounded amount of work for the space whose turn it is. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
         self.cx.now = now.mono;
         let Some(turn) = self.line.next() else { return self.cx.litter.pop().is_some() };
         let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
-            let before = self.engine.runner.time_spent();
-            slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
-            slot.appetite.record(self.engine.runner.time_spent() - before);
+            for step in 1.. {
+                let before = self.engine.runner.time_spent();
+                slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
+                slot.appetite.record(self.engine.runner.time_spent() - before);
+                if !slot.in_line || step >= slot.appetite.steps_in_a_turn(slot.space.arrears(now)) {
+                    break;
+                }
+            }
             if slot.in_line {
                 self.line.again(turn, slot.appetite, slot.space.has_long_run());
             }

@@ -4,9 +4,14 @@
 //! more, or whose turns have been slow, goes behind those, and one with a run that outlasts its time
 //! slices behind both. So an event waits for one slice, however many endless loops share its thread.
 //! Each class lets the next have a turn now and then, so none starves.
+//!
+//! With equal turns, a backlog after a failure would be left to the few busiest spaces, for many seconds.
+//! So a space that is far behind gets longer turns, as long as its runs are quick.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use tidewell_model::Millis;
 
 use crate::context::SpaceId;
 
@@ -21,6 +26,10 @@ const SLOW_TURN: Duration = Duration::from_micros(400);
 /// One turn alone, which the kernel may have interrupted, cannot make a space slow.
 const MAX_COUNTED: Duration = Duration::from_millis(1);
 
+/// An overloaded space is held to a shorter wait, so a flood gains nothing by it.
+const ARREARS_FOR_A_STEP: Millis = 250;
+const MAX_STEPS: u64 = 6;
+
 /// How long a space's runs have lately taken in one turn.
 #[derive(Clone, Copy, Default)]
 pub struct Appetite(Duration);
@@ -30,6 +39,10 @@ impl Appetite {
         if !runs_took.is_zero() {
             self.0 = (3 * self.0 + runs_took.min(MAX_COUNTED)) / 4;
         }
+    }
+
+    pub fn steps_in_a_turn(self, arrears: Millis) -> u64 {
+        if self.0 >= SLOW_TURN { 1 } else { (arrears / ARREARS_FOR_A_STEP).clamp(1, MAX_STEPS) }
     }
 }
 
@@ -105,6 +118,13 @@ mod tests {
             line.join(1, Appetite::default());
             assert_eq!([(); 2].map(|()| line.next().unwrap().space), [first, 1 - first]);
         }
+    }
+
+    #[test]
+    fn only_a_space_that_is_behind_and_quick_gets_longer_turns() {
+        let (quick, slow) = (Appetite(SLOW_TURN / 4), Appetite(SLOW_TURN));
+        assert_eq!([400, 1_000, 60_000].map(|arrears| quick.steps_in_a_turn(arrears)), [1, 4, MAX_STEPS]);
+        assert_eq!(slow.steps_in_a_turn(60_000), 1);
     }
 
     #[test]

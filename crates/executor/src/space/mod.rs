@@ -97,6 +97,8 @@ pub struct Space {
     lag: feed::Lag,
     ending: Option<Ending>,
     last_active: Millis,
+    /// Of the event that it last started, by the store's wall clock.
+    last_accepted_at: Option<Millis>,
     releasing: bool,
 
     cache: Cache,
@@ -139,6 +141,7 @@ impl Space {
             lag: Default::default(),
             ending: None,
             last_active: now,
+            last_accepted_at: None,
             releasing: false,
             cache: Default::default(),
             programs: Default::default(),

@@ -5,7 +5,7 @@
 //! and cuts the wave. Handlers get at least as long as the last closing took, so neither starves.
 
 use tidewell_model::run::Runner;
-use tidewell_model::{Millis, Name};
+use tidewell_model::{Millis, Name, Now};
 
 use super::job::{Losses, Task};
 use super::{Space, arrival};
@@ -60,6 +60,12 @@ impl Space {
         }
         cx.stats.withdrawn_runs += std::mem::take(&mut self.withdrawn_runs);
         progress != Progress::None && self.opening.is_none()
+    }
+
+    /// How long ago the event that it last started was accepted, unless it is busy with a long run.
+    pub fn arrears(&self, now: Now) -> Millis {
+        let accepted_at = self.last_accepted_at.filter(|_| self.preempted.is_empty());
+        accepted_at.map_or(0, |at| now.wall.saturating_sub(at))
     }
 
     /// Whether one of its runs has used up several time slices, or waits for room to.
@@ -158,6 +164,7 @@ impl Space {
         match next {
             Some(Next::Run(event, waited)) => {
                 cx.waits.record(waited);
+                self.last_accepted_at = Some(event.accepted_at);
                 let program = event.program.clone();
                 let job = self.spawn(Task::Handle(event), losses, false);
                 self.queue.on_started(&program, job);
