@@ -33,7 +33,7 @@ const DOUBT_COST: u32 = 100_000;
 /// A holder this busy hands leases to an executor that costs at most two thirds as much. Below it, a
 /// warm cache is worth more than an even spread.
 const SHEDDING_BUSY: u16 = 300;
-const SATURATED: u16 = 850;
+const SATURATED: u32 = 850;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -234,10 +234,7 @@ impl Executors {
     fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {
         let busy = Some(pressure(beat)).filter(|_| beat.busy_permille >= SHEDDING_BUSY)?;
         let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
-        Some(Crowding {
-            excess: (500 * (busy - cost) / busy).into(),
-            is_saturated: beat.busy_permille >= SATURATED,
-        })
+        Some(Crowding { excess: (500 * (busy - cost) / busy).into(), is_saturated: busy >= SATURATED })
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

@@ -238,8 +238,8 @@ impl Leases {
     }
 
     /// The busiest spaces go first, since each move costs a cold cache. But one that makes much of its
-    /// holder's load would only take the trouble along. It moves only off a saturated holder, and every
-    /// space waits twice as long each time.
+    /// holder's load would only take the trouble along. It moves only off a saturated holder, or once
+    /// after a failure, and every space waits twice as long each time.
     pub fn choose_to_shed(&mut self, holder: Lessee, now: Millis, crowding: Crowding) -> Vec<Name> {
         if now < self.next_shed {
             return Vec::new();
@@ -247,8 +247,8 @@ impl Leases {
         self.next_shed = now + SHED_EVERY;
         let total: u64 = self.held_by(holder).map(|(_, watch)| watch.load(now)).sum();
         let may_go = |watch: &Watch| {
-            let is_free = watch.is_displaced || watch.is_settled(now);
-            watch.busy && is_free && (crowding.is_saturated || 4 * watch.load(now) <= total)
+            let is_small = 4 * watch.load(now) <= total;
+            watch.busy && (watch.is_displaced || watch.is_settled(now) && (is_small || crowding.is_saturated))
         };
         let mut willing: Vec<_> = self.held_by(holder).filter(|(_, watch)| may_go(watch)).collect();
         willing.sort_by_key(|(_, watch)| Reverse(watch.load(now)));
