@@ -72,7 +72,7 @@ struct Limit {
     per_share: f32,
     /// Half of what a window finished without a limit.
     least_finished: u64,
-    /// Slow windows that finished fewer than that, since the last quick one.
+    /// Windows that finished fewer than that and none quickly, since the last quick window.
     futile_windows: u32,
     refused_at: Millis,
 }
@@ -139,7 +139,7 @@ impl State {
             let fall = FALL + (1.0 - FALL) * (2 * window.quick) as f32 / window.admitted as f32;
             limit.per_share = LEAST_LIMIT.max(fall * limit.per_share.min(busiest as f32));
         } else if limit.futile_windows < FUTILE_WINDOWS {
-            limit.futile_windows += 1;
+            limit.futile_windows += u32::from(window.quick == 0);
         } else {
             (self.limit, self.rests_until) = (None, now + REST);
         }
