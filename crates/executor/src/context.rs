@@ -29,6 +29,8 @@ pub enum Purpose {
 pub struct Context {
     pub config: Config,
     pub now: Millis,
+    /// The wall clock at the start of the present step.
+    pub wall: Millis,
     pub caller: Caller<(SpaceId, Purpose)>,
     pub codes: Codes,
     /// The cells of large spaces that have closed, to be dropped between other work.
@@ -43,6 +45,7 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             now: 0,
+            wall: 0,
             caller: Caller::new(config.boot, config.lane),
             codes: Codes::new(config.memory_budget / 4),
             litter: Vec::new(),

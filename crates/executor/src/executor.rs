@@ -137,7 +137,7 @@ impl<R: Runner> Executor<R> {
 
     /// Does a bounded amount of work for the space whose turn it is. False if there was nothing to do.
     pub fn work(&mut self, now: Now) -> bool {
-        self.cx.now = now.mono;
+        (self.cx.now, self.cx.wall) = (now.mono, now.wall);
         let Some(turn) = self.line.next() else { return self.cx.litter.pop().is_some() };
         let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
@@ -145,7 +145,7 @@ impl<R: Runner> Executor<R> {
                 let before = self.engine.runner.time_spent();
                 slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
                 slot.appetite.record(self.engine.runner.time_spent() - before);
-                if !slot.in_line || step >= slot.appetite.steps_in_a_turn(slot.space.arrears(now)) {
+                if !slot.in_line || step >= slot.appetite.steps_in_a_turn(slot.space.arrears()) {
                     break;
                 }
             }

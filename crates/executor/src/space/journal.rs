@@ -156,7 +156,7 @@ impl Space {
         }
         let withdrawn = self.take_dependents(touched);
         if !withdrawn.is_empty() {
-            self.contention.on_withdrawal(cx.now, self.queue.has_turns());
+            self.contention.on_withdrawal(cx.now, self.queue.has_turns(), self.arrears());
         }
         self.undo_writes(&withdrawn);
         self.rerun(cx, withdrawn);

@@ -97,8 +97,8 @@ pub struct Space {
     lag: feed::Lag,
     ending: Option<Ending>,
     last_active: Millis,
-    /// Of the event that it last started, by the store's wall clock.
-    last_accepted_at: Option<Millis>,
+    /// About the greatest age of the events that it has lately started.
+    arrears: Millis,
     releasing: bool,
 
     cache: Cache,
@@ -141,7 +141,7 @@ impl Space {
             lag: Default::default(),
             ending: None,
             last_active: now,
-            last_accepted_at: None,
+            arrears: 0,
             releasing: false,
             cache: Default::default(),
             programs: Default::default(),

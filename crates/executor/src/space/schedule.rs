@@ -5,7 +5,7 @@
 //! and cuts the wave. Handlers get at least as long as the last closing took, so neither starves.
 
 use tidewell_model::run::Runner;
-use tidewell_model::{Millis, Name, Now};
+use tidewell_model::{Millis, Name};
 
 use super::job::{Losses, Task};
 use super::{Space, arrival};
@@ -18,6 +18,8 @@ use crate::queue::Next;
 const LEAST_BATCH: Millis = 2;
 /// The same while direct writes are held, which is what each of them may have to wait.
 const LEAST_BATCH_IN_TURN: Millis = 25;
+/// A turn costs two round trips. Where those are slow, it fills its wave for as long as they take, up to this.
+const MOST_BATCH_IN_TURN: Millis = 100;
 /// After this, what is still out of date is marked stale and follows in a later wave.
 const MAX_CLOSING: Millis = 250;
 /// One turn on the thread, where a run costs eight times what bookkeeping does.
@@ -62,10 +64,9 @@ impl Space {
         progress != Progress::None && self.opening.is_none()
     }
 
-    /// How long ago the event that it last started was accepted, unless it is busy with a long run.
-    pub fn arrears(&self, now: Now) -> Millis {
-        let accepted_at = self.last_accepted_at.filter(|_| self.preempted.is_empty());
-        accepted_at.map_or(0, |at| now.wall.saturating_sub(at))
+    /// How far behind it is, if that is for want of turns: it has events to start, and no long run.
+    pub fn arrears(&self) -> Millis {
+        if self.queue.has_turns() && self.preempted.is_empty() { self.arrears } else { 0 }
     }
 
     /// Whether one of its runs has used up several time slices, or waits for room to.
@@ -112,7 +113,8 @@ impl Space {
         if self.waves.in_flight() || !self.turn_allows_wave() {
             self.pace.closing_since = None;
         } else if self.pace.closing_since.is_none() && self.has_wave_work(cx) {
-            let least = if self.contention.holds_turn() { LEAST_BATCH_IN_TURN } else { LEAST_BATCH };
+            let in_turn = (2 * self.contention.round_trip).clamp(LEAST_BATCH_IN_TURN, MOST_BATCH_IN_TURN);
+            let least = if self.contention.holds_turn() { in_turn } else { LEAST_BATCH };
             let least = least.max(self.pace.last_closing);
             if !self.can_run_handler(cx) || self.pace.batch_since.is_some_and(|since| cx.now >= since + least)
             {
@@ -127,6 +129,7 @@ impl Space {
         let last_closing = self.pace.closing_since.map_or(0, |since| cx.now - since);
         self.pace = Pace { last_closing, ..Pace::default() };
         self.cut_wave(cx);
+        self.contention.plan_next_wave(cx.now, self.arrears());
         Progress::Little
     }
 
@@ -164,7 +167,8 @@ impl Space {
         match next {
             Some(Next::Run(event, waited)) => {
                 cx.waits.record(waited);
-                self.last_accepted_at = Some(event.accepted_at);
+                // Programs take turns, and only some of them may be behind.
+                self.arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
                 let program = event.program.clone();
                 let job = self.spawn(Task::Handle(event), losses, false);
                 self.queue.on_started(&program, job);

@@ -9,6 +9,9 @@
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
 //! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
 //! that wave, so while it is in flight only one more run is risked, to see whether they still conflict.
+//!
+//! Once it is far behind, its waves are so large that nearly each would lose. It then takes a turn for every
+//! wave, and tries one without only once a second.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +26,8 @@ use crate::context::{Context, Purpose, backoff};
 
 const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
+const FAR_BEHIND: Millis = 250;
+const WARY_FOR: Millis = 1_000;
 const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
 
@@ -42,6 +47,10 @@ pub struct Contention {
     last_wave_had_turn: bool,
     refusals: u32,
     contended_until: Millis,
+    wary_until: Millis,
+    asked_at: Millis,
+    /// How long the last turn took to get.
+    pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
 }
 
@@ -69,11 +78,17 @@ impl Contention {
         }
     }
 
-    pub fn on_withdrawal(&mut self, now: Millis, has_backlog: bool) {
-        if has_backlog && now < self.contended_until {
+    pub fn on_withdrawal(&mut self, now: Millis, has_backlog: bool, arrears: Millis) {
+        if has_backlog && (now < self.contended_until || arrears >= FAR_BEHIND) {
             self.want_turn();
         }
-        self.contended_until = now + CONTENDED_FOR;
+        (self.contended_until, self.wary_until) = (now + CONTENDED_FOR, now + WARY_FOR);
+    }
+
+    pub fn plan_next_wave(&mut self, now: Millis, arrears: Millis) {
+        if arrears >= FAR_BEHIND && now < self.wary_until {
+            self.want_turn();
+        }
     }
 
     fn want_turn(&mut self) {
@@ -169,7 +184,7 @@ impl Space {
     pub(super) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
         if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
             mark!("a turn is asked for");
-            self.contention.turn = Turn::Asked;
+            (self.contention.turn, self.contention.asked_at) = (Turn::Asked, cx.now);
             cx.stats.turns_taken += 1;
             self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
         }
@@ -179,6 +194,7 @@ impl Space {
         self.contention.turn = Turn::Unwanted;
         if let Some(Response::Turn(seq)) = answer {
             self.contention.turn = Turn::Held(seq);
+            self.contention.round_trip = cx.now - self.contention.asked_at;
             self.expect(seq, cx.now);
         }
     }

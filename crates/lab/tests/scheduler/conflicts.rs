@@ -126,6 +126,31 @@ fn handlers_and_a_direct_writer_share_a_hot_document_and_neither_waits_long() {
     }
 }
 
+/// After a failover, every other wave of the busiest space was lost, and some programs fell seconds behind.
+#[test]
+fn a_space_that_is_far_behind_on_a_slow_network_loses_few_waves_to_a_direct_writer() {
+    let mut world = World::new(Setup { steps_per_ms: 2, max_delay: 40, ..Setup::default() });
+    (0..30).for_each(|program| world.deploy(&format!("p{program}"), Vec::new()));
+    for n in 0..12_000 {
+        let shared = (n % 2 == 0).then(|| get(&format!("shared/{}", n % 4)));
+        world.post(
+            &format!("p{}", n % 30),
+            Vec::from_iter(shared.into_iter().chain(increment(&format!("own/{}", n % 30)))),
+        );
+    }
+    let began = world.now;
+    world.run_until("all have committed", |world| {
+        if world.now.is_multiple_of(5) {
+            world.put(&format!("shared/{}", world.now / 5 % 16), 0);
+        }
+        world.history.outcomes.len() == 12_000
+    });
+    let (runs, took) = (world.take_started().len(), world.now - began);
+    println!("{runs} runs in {took} ms: {:?}", world.holder_stats());
+    assert!(runs < 16_500 && world.total(|stats| stats.conflicts) < 4);
+    world.finish();
+}
+
 /// A run takes a millisecond, so each withdrawn one is a committed one less.
 #[test]
 fn a_space_with_a_backlog_loses_few_runs_to_a_direct_writer() {
