@@ -95,6 +95,21 @@ in-memory engine scanning all its rows for each estimate of a shard's size; it n
 flat: allocation and copying a third, the runtime's timers a tenth, the programs a tenth. With placement, the
 audit and the final expiry, a seed takes about 0.6 s.
 
+A later attempt to make a seed several times cheaper failed. In a release build, the stores' cores and engine are about a
+third of the profile, the executors and their programs a quarter, and HTTP and the gateway a fifth. No function but the
+allocator (7%) and copying (6%) is above 3%. These are seeds 0 to 79, all builds side by side on otherwise idle cores, once:
+
+| Build | Seconds a seed |
+|---|---|
+| Before, in release without LTO | 0.41 |
+| With requests and upgrades, a copy of the clock, one timer for each loop, and the gateway polled only when it is woken | 0.38 |
+| The same with fat LTO, profile-guided optimisation and overflow checks | 0.31 |
+| At 581105c, with one more kind of fault, without LTO | 0.43, and 0.36 in a later run on five threads |
+
+The guided build was not kept: it needs a matching `llvm-profdata`, two builds of every dependency, and minutes on one core
+after each change. Skipping idle ticks, or passing messages without encoding them, was reasoned about and not built, since
+each would simulate less.
+
 ## The first 22,500 seeds of the long run
 
 Seeds 100,000 to 104,999 ran at commit 2630744, and 105,000 to 122,499 at 1e3b61f. Eight failed, none with a
