@@ -127,7 +127,7 @@ impl Connection {
     }
 
     async fn watch(&self, round_trip: Duration) -> Error {
-        if let Verdict::Idle = self.pulse.watch(round_trip).await {
+        if let Verdict::Idle = self.pulse.watch(round_trip, self.shared.started_at).await {
             self.close();
             tokio::time::sleep(CLOSE_TIMEOUT).await;
         }

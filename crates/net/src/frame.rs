@@ -37,6 +37,16 @@ impl Frames {
         self.bytes.is_empty()
     }
 
+    pub fn append(&mut self, mut later: Frames) {
+        if self.is_empty() {
+            *self = later;
+        } else if !later.is_empty() {
+            self.last_header = self.bytes.len() + later.last_header;
+            self.bytes.append(&mut later.bytes);
+            self.messages += later.messages;
+        }
+    }
+
     /// Adds the message that `write` appends. Returns false, and adds nothing, if it is over `max_bytes`.
     pub fn push(&mut self, max_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let end = self.bytes.len();

@@ -73,31 +73,40 @@ impl Peer {
     }
 
     pub fn send(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) {
-        if self.enqueue(shared, write) {
-            self.carrier().inspect(|carrier| carrier.wake_writer());
+        let is_first = self.enqueue(shared, 1, |queue| shared.encode(self.id, queue, write));
+        if is_first && let Some(carrier) = self.carrier() {
+            carrier.wake_writer();
         }
     }
 
-    pub fn carrier(&self) -> Option<Arc<Connection>> {
+    pub fn send_at_once(self: &Arc<Self>, shared: &Arc<Shared>, frames: Frames) {
+        self.enqueue(shared, frames.messages(), |queue| queue.append(frames));
+        if let Some(carrier) = self.carrier() {
+            carrier.write_now();
+        }
+    }
+
+    fn carrier(&self) -> Option<Arc<Connection>> {
         self.state.lock().carrier.as_ref()?.connection.upgrade()
     }
 
-    /// True if the queue was empty, so that the caller must see to waking the writer.
-    pub fn enqueue(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+    /// True if the queue was empty, so that nobody has woken the writer yet.
+    fn enqueue(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        messages: usize,
+        add: impl FnOnce(&mut Frames),
+    ) -> bool {
         let counters = &shared.counters;
         let mut state = self.state.lock();
         let queued = state.queue.bytes().len();
         let full = queued >= QUEUE_BYTES
             || (queued >= SHORT_QUEUE_BYTES && counters.queued_bytes.get() >= ALL_QUEUES_BYTES);
         if full {
-            counters.messages_dropped.add(1);
+            counters.messages_dropped.add(messages);
             return false;
         }
-        if !state.queue.push(shared.config.max_message_bytes, write) {
-            tracing::error!(peer = self.id, "dropped a message that is over the size limit");
-            counters.messages_dropped.add(1);
-            return false;
-        }
+        add(&mut state.queue);
         counters.queued_bytes.add(state.queue.bytes().len() - queued);
         self.dial_if_needed(shared, &mut state);
         queued == 0

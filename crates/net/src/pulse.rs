@@ -1,17 +1,19 @@
 //! Tells a live connection from an idle one and from a dead one.
 //!
-//! Whoever receives messages writes something back within a tick or two, an empty frame if it has nothing
+//! Whoever receives messages writes something back within three ticks, an empty frame if it has nothing
 //! to say. So a side that has written and then hears nothing for a second may give the connection up,
 //! where TCP would back off for minutes. Empty frames need no answer, so without messages there is neither
 //! traffic nor ticking. Silence is counted in ticks, so a node that was itself paused blames nobody.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 const TICK: Duration = Duration::from_millis(100);
+/// Longer than an idle cluster's pauses between messages, so that those serve as the answers.
+const TICKS_TO_ANSWER: u8 = 3;
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
@@ -23,6 +25,7 @@ pub struct Pulse {
     wake_watchdog: Notify,
     heard_this_tick: AtomicBool,
     owes_answer: AtomicBool,
+    ticks_in_debt: AtomicU8,
     awaits_answer: AtomicBool,
     writing: AtomicBool,
 }
@@ -51,29 +54,35 @@ impl Pulse {
 
     pub fn wrote_messages(&self) {
         self.writing.store(false, Relaxed);
-        self.owes_answer.store(false, Relaxed);
+        self.take_debt();
         self.awaits_answer.store(true, Relaxed);
     }
 
     /// Whether to write an empty frame now.
     pub fn take_debt(&self) -> bool {
+        self.ticks_in_debt.store(0, Relaxed);
         self.owes_answer.swap(false, Relaxed)
     }
 
-    /// Runs until the connection should end. `round_trip` makes allowance for a distant peer.
-    pub async fn watch(&self, round_trip: Duration) -> Verdict {
+    /// Runs until the connection should end. `round_trip` makes allowance for a distant peer. Ticks are
+    /// counted from `origin`, so that all connections of a node wake its threads together.
+    pub async fn watch(&self, round_trip: Duration, origin: Instant) -> Verdict {
         while timeout(IDLE_LIMIT, self.wake_watchdog.notified()).await.is_ok() {
             let mut silence = Duration::ZERO;
             loop {
-                sleep(TICK).await;
-                if self.owes_answer.load(Relaxed) {
+                let ticks_past = origin.elapsed().as_millis() / TICK.as_millis();
+                sleep_until(origin + Duration::from_millis(((ticks_past + 1) * TICK.as_millis()) as u64))
+                    .await;
+                let owes_answer = self.owes_answer.load(Relaxed);
+                if owes_answer && self.ticks_in_debt.fetch_add(1, Relaxed) >= TICKS_TO_ANSWER - 1 {
                     self.wake_writer.notify_one();
                 }
                 let heard = self.heard_this_tick.swap(false, Relaxed);
-                if !self.awaits_answer.load(Relaxed) && !self.writing.load(Relaxed) {
+                let is_waiting = self.awaits_answer.load(Relaxed) || self.writing.load(Relaxed);
+                if !is_waiting && !owes_answer {
                     break;
                 }
-                silence = if heard { Duration::ZERO } else { silence + TICK };
+                silence = if heard || !is_waiting { Duration::ZERO } else { silence + TICK };
                 if silence >= SILENCE_LIMIT + round_trip {
                     return Verdict::Silent;
                 }

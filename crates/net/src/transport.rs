@@ -8,12 +8,16 @@ use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use crate::frame::Frames;
 use crate::peer::Peer;
 use crate::tls::Tls;
 use crate::{Config, Counters, Error, Handler, MIN_SECRET_BYTES, PeerId, accept, connection, dial};
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// A batch hands over this much for one peer early, so that the bounds on the peer's queue hold.
+const BATCH_BYTES: usize = 1 << 20;
 
 /// Cheap to clone. It runs until [`Transport::shut_down`], or the end of its runtime.
 #[derive(Clone)]
@@ -25,6 +29,7 @@ pub struct Shared {
     pub handler: Arc<dyn Handler>,
     pub tls: Tls,
     pub counters: Counters,
+    pub started_at: Instant,
     bound: SocketAddr,
     peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
     runtime: Handle,
@@ -46,6 +51,7 @@ impl Transport {
             config,
             handler,
             counters: Counters::default(),
+            started_at: Instant::now(),
             bound,
             peers: RwLock::default(),
             runtime: Handle::current(),
@@ -64,7 +70,7 @@ impl Transport {
 
     /// For a thread that has many messages to send at the end of its round.
     pub fn batch(&self) -> Batch<'_> {
-        Batch { shared: &self.0, peers: HashMap::default() }
+        Batch { shared: &self.0, frames: HashMap::default() }
     }
 
     /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
@@ -101,26 +107,40 @@ impl Transport {
     }
 }
 
-/// Messages that leave when it is dropped, in one write to each peer, however busy the node is.
+/// Messages that leave when it is dropped, in one write to each peer, however busy the node is. They are
+/// encoded under no lock, so a thread that loses its core meanwhile holds up no other.
 pub struct Batch<'a> {
     shared: &'a Arc<Shared>,
-    peers: HashMap<PeerId, Arc<Peer>>,
+    frames: HashMap<PeerId, Frames>,
 }
 
 impl Batch<'_> {
     /// Otherwise like [`Transport::send`].
     pub fn send(&mut self, to: PeerId, write: impl FnOnce(&mut Vec<u8>)) {
-        self.peers.entry(to).or_insert_with(|| self.shared.peer(to)).enqueue(self.shared, write);
+        let frames = self.frames.entry(to).or_default();
+        self.shared.encode(to, frames, write);
+        if frames.bytes().len() >= BATCH_BYTES {
+            self.shared.peer(to).send_at_once(self.shared, std::mem::take(frames));
+        }
     }
 }
 
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
-        self.peers.values().filter_map(|peer| peer.carrier()).for_each(|carrier| carrier.write_now());
+        for (to, frames) in self.frames.drain() {
+            self.shared.peer(to).send_at_once(self.shared, frames);
+        }
     }
 }
 
 impl Shared {
+    pub fn encode(&self, to: PeerId, frames: &mut Frames, write: impl FnOnce(&mut Vec<u8>)) {
+        if !frames.push(self.config.max_message_bytes, write) {
+            tracing::error!(peer = to, "dropped a message that is over the size limit");
+            self.counters.messages_dropped.add(1);
+        }
+    }
+
     pub fn peer(&self, id: PeerId) -> Arc<Peer> {
         let known = self.peers.read().get(&id).cloned();
         known.unwrap_or_else(|| {

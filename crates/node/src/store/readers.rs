@@ -30,6 +30,7 @@ struct Queue {
     jobs: VecDeque<(Snapshot, ReadJob)>,
     /// A thread has been woken, and has yet to run.
     is_waking: bool,
+    sleepers: usize,
 }
 
 #[derive(Default)]
@@ -79,24 +80,29 @@ impl Readers {
         let mut queue = self.queue.lock();
         let room = QUEUE_SLOTS - queue.jobs.len();
         queue.jobs.extend(jobs.into_iter().take(room).map(|job| (snapshot.clone(), job)));
-        self.call_for_help(&mut queue);
+        self.call_for_help(queue);
     }
 
     fn next(&self) -> (Snapshot, ReadJob) {
         let mut queue = self.queue.lock();
         loop {
             if let Some(job) = queue.jobs.pop_front() {
-                self.call_for_help(&mut queue);
+                self.call_for_help(queue);
                 return job;
             }
+            queue.sleepers += 1;
             self.wanted.wait(&mut queue);
+            queue.sleepers -= 1;
             queue.is_waking = false;
         }
     }
 
-    fn call_for_help(&self, queue: &mut MutexGuard<'_, Queue>) {
-        if !queue.jobs.is_empty() && !queue.is_waking {
-            queue.is_waking = self.wanted.notify_one();
+    /// Unlocks first: the woken thread may take this one's core, and would then find the queue locked.
+    fn call_for_help(&self, mut queue: MutexGuard<'_, Queue>) {
+        if !queue.jobs.is_empty() && !queue.is_waking && queue.sleepers > 0 {
+            queue.is_waking = true;
+            drop(queue);
+            self.wanted.notify_one();
         }
     }
 }
