@@ -23,7 +23,7 @@ use crate::{Engine, EngineWrite, WriteError};
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
-const FILL_WITHOUT_RESTS: f64 = 0.8;
+const FILL_WITHOUT_RESTS: f64 = 0.9;
 
 pub struct DiskEngine {
     layers: Arc<Layers>,
@@ -81,7 +81,7 @@ impl DiskEngine {
         Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 
-    /// A buffer should be in RocksDB well before the next is full. `fill` is how far that one has got.
+    /// A buffer should be in RocksDB before the next is full. `fill` is how far that one has got.
     fn pace_write_back(&self, fill: f64) {
         let has_backlog = self.layers.buffers.len() >= Budget::BUFFERS;
         self.rocks.write_back.set(if has_backlog { 1.0 } else { fill / FILL_WITHOUT_RESTS });

@@ -13,7 +13,7 @@ use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 
 const STINT: Duration = Duration::from_millis(1);
-const LONGEST_REST: Duration = Duration::from_millis(3);
+const LONGEST_REST: Duration = Duration::from_millis(5);
 /// The clock is read once for this much work, in which a row counts for `ROW_BYTES` beside its value.
 const BYTES_PER_LOOK: usize = 32 << 10;
 const ROW_BYTES: usize = 256;

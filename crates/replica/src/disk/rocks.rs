@@ -15,7 +15,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties};
-use rustix::fs::{Advice, fadvise};
 use smallvec::SmallVec;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
@@ -28,7 +27,7 @@ use crate::{EngineWrite, WriteError};
 
 const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
-const READ_BACK_BYTES: usize = 256 << 10;
+const READ_BACK_BYTES: u64 = 1 << 20;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
 type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
@@ -208,12 +207,11 @@ impl Rocks {
     }
 }
 
-/// Left to itself, the kernel reads ahead by megabytes, and the log's syncs wait behind them.
+/// Between two files, the kernel does this without copying.
 fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
-    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
-    fadvise(&file, 0, None, Advice::Random)?;
-    while let bytes @ 1.. = file.read(&mut piece)? {
-        stints.count(bytes);
+    let (file, mut nowhere) = (File::open(path)?, File::options().write(true).open("/dev/null")?);
+    while let bytes @ 1.. = io::copy(&mut (&file).take(READ_BACK_BYTES), &mut nowhere)? {
+        stints.count(bytes as usize);
     }
     Ok(())
 }
