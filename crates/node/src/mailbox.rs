@@ -8,11 +8,13 @@ use parking_lot::{Condvar, Mutex};
 /// Beyond this, messages are dropped, as the network might have dropped them.
 const MAX_BYTES: usize = 128 << 20;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Now,
     /// Does not wake the thread before the time that it has named.
     WhenDue,
+    /// Never wakes the thread, and is taken with the urgent items.
+    NextTick,
 }
 
 struct Contents<T> {
@@ -53,11 +55,14 @@ impl<T> Mailbox<T> {
             return;
         }
         contents.bytes += bytes;
-        items.for_each(|(urgency, item)| match urgency {
-            Urgency::Now => contents.urgent.push(item),
-            Urgency::WhenDue => contents.gathering.push(item),
-        });
-        let wakes = contents.awaits_any || !contents.urgent.is_empty();
+        let mut wakes = false;
+        for (urgency, item) in items {
+            wakes |= urgency == Urgency::Now || (urgency == Urgency::WhenDue && contents.awaits_any);
+            match urgency {
+                Urgency::Now | Urgency::NextTick => contents.urgent.push(item),
+                Urgency::WhenDue => contents.gathering.push(item),
+            }
+        }
         drop(contents);
         if wakes {
             self.filled.notify_one();

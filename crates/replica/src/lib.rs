@@ -30,3 +30,4 @@ pub use engine::{Engine, EngineWrite};
 pub use leader::Leader;
 pub use log::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 pub use replicas::Replicas;
+pub use wire::is_sign_of_life;

@@ -224,6 +224,11 @@ pub(crate) fn start_envelope(boot: BootId, envelope: &mut Vec<u8>) {
     envelope.extend_from_slice(&boot.to_le_bytes());
 }
 
+/// Whether an envelope says only that its sender is alive.
+pub fn is_sign_of_life(envelope: &[u8]) -> bool {
+    envelope.len() == size_of_val(&VERSION) + size_of::<BootId>()
+}
+
 pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
     postcard::to_io(&(group, message), envelope).expect("encoding into memory");
 }

@@ -109,6 +109,7 @@ pub(crate) fn start(
         // Readers mostly wait for the disk.
         readers: Readers::start(2 * options.cores() + 2, switchboard, &inbox, clock)?,
         requester: Requester::new(options.allowed_hosts.clone()),
+        sync_gap: Duration::ZERO,
         has_map: false,
     };
     let log_inbox = inbox.clone();
@@ -117,16 +118,24 @@ pub(crate) fn start(
     Ok(inbox)
 }
 
-/// Everything that gathers during one fsync shares the next.
-fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Result<(), WriteError> {
-    let mut batches = Vec::new();
+struct LogJob {
+    batch: LogBatch,
+    /// The least time from the start of its sync to that of the next.
+    gap: Duration,
+}
+
+/// Everything that gathers during one fsync, and the gap after it, shares the next.
+fn write_log(log: &DiskLog, queue: &Mailbox<LogJob>, inbox: &StoreInbox) -> Result<(), WriteError> {
+    let (mut jobs, mut batches) = (Vec::new(), Vec::new());
     loop {
-        queue.take(&mut batches, Duration::from_secs(3_600));
-        if let Some(last) = batches.last() {
-            log.write(&batches)?;
-            inbox.mailbox.put(Input::LogSynced(last.token));
-            batches.clear();
-        }
+        queue.take(&mut jobs, Duration::from_secs(3_600));
+        let Some(last) = jobs.last() else { continue };
+        let (token, next_at) = (last.batch.token, Instant::now() + last.gap);
+        batches.extend(jobs.drain(..).map(|job| job.batch));
+        log.write(&batches)?;
+        inbox.mailbox.put(Input::LogSynced(token));
+        batches.clear();
+        std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
     }
 }
 
@@ -135,9 +144,10 @@ struct Driver {
     clock: Clock,
     inbox: Arc<StoreInbox>,
     switchboard: Arc<Switchboard>,
-    log_queue: Arc<Mailbox<LogBatch>>,
+    log_queue: Arc<Mailbox<LogJob>>,
     readers: Arc<Readers>,
     requester: Arc<Requester>,
+    sync_gap: Duration,
     has_map: bool,
 }
 
@@ -150,6 +160,7 @@ impl Driver {
             if !calls.is_empty() {
                 rounds.begin(Instant::now(), calls.len());
             }
+            self.sync_gap = rounds.gap_between_syncs(Instant::now());
             self.work_through(&mut urgent, &mut calls)?;
             patience = self.host.end_round();
             let now = self.clock.now();
@@ -200,7 +211,7 @@ impl Driver {
 
     fn carry_out_work(&mut self) -> Result<(), WriteError> {
         let work = self.host.flush()?;
-        work.log.into_iter().for_each(|batch| self.log_queue.put(batch));
+        work.log.into_iter().for_each(|batch| self.log_queue.put(LogJob { batch, gap: self.sync_gap }));
         self.switchboard.send_all(work.messages);
         work.reads.into_iter().for_each(|(snapshot, jobs)| self.readers.read(Arc::new(snapshot), jobs));
         work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));

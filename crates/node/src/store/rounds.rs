@@ -13,7 +13,7 @@ use crate::mailbox::Urgency;
 
 /// Each call a second adds this to the time between rounds: a millisecond at 10,000.
 const GAP_PER_CALL_PER_S: Duration = Duration::from_nanos(100);
-const MAX_GAP: Duration = Duration::from_micros(1_500);
+const MAX_GAP: Duration = Duration::from_millis(4);
 const WINDOW: Duration = Duration::from_millis(20);
 
 /// Loads are the only calls that wait for no other copy.
@@ -21,6 +21,8 @@ pub(super) fn urgency_of(message: &Message) -> Urgency {
     match message {
         Message::Call { request: Request::Load(_), .. } => Urgency::Now,
         Message::Call { .. } => Urgency::WhenDue,
+        Message::Replica(envelope) if tidewell_replica::is_sign_of_life(envelope) => Urgency::NextTick,
+        Message::Beat(_) => Urgency::NextTick,
         _ => Urgency::Now,
     }
 }
@@ -41,6 +43,11 @@ impl Rounds {
         self.began_at + self.gap
     }
 
+    /// A store follows other leaders' rounds too. Their entries share a sync if the log keeps this far apart.
+    pub fn gap_between_syncs(&self, now: Instant) -> Duration {
+        if now < self.began_at + WINDOW { self.gap } else { Duration::ZERO }
+    }
+
     pub fn begin(&mut self, now: Instant, calls: usize) {
         self.began_at = now;
         self.calls += calls;
@@ -56,6 +63,15 @@ impl Rounds {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn syncs_are_kept_apart_only_while_calls_come() {
+        let start = Instant::now();
+        let mut rounds = Rounds::new(start);
+        rounds.begin(start + WINDOW, 100_000);
+        assert_eq!(rounds.gap_between_syncs(start + WINDOW), MAX_GAP);
+        assert_eq!(rounds.gap_between_syncs(start + 2 * WINDOW), Duration::ZERO);
+    }
 
     #[test]
     fn calls_gather_for_longer_the_more_of_them_come() {
