@@ -143,7 +143,7 @@ cluster ran the old code and the other the new, at the same time.
 |---|---|---|
 | `counter`, 25,000 a second, side by side: µs a client event | 80 | 55 |
 | `tidewell`, 20,000 a second, side by side: µs a run (the new executor had the busier spaces, which flatters it) | 56 | 39 |
-| `tidewell`, separate runs at 15,000 and 20,000: µs a client event | 145 | 110 |
+| `tidewell`, separate runs at 15,000 and 20,000: µs a client event | 145 | 110, 120 |
 
 In the first two rows the new build still had the stack of freed blocks that is described below, and was not kept.
 
