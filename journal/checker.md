@@ -185,3 +185,30 @@ broke a promise, and every answer of the benchmark was right.
 |---|---|---|---|---|---|---|---|
 | 3 | 179113 | 52 | 10 | 85,706 | 32,442 | 41,384 | 26,956 |
 | 5 | 205195 | 51 | 9 | 84,448 | 32,061 | 39,974 | 29,801 |
+
+## A second review
+
+After the round of work on speed, each change to a fault test since the release was again held against what it replaced.
+
+| Change | Verdict |
+|---|---|
+| A drain, or the probe of an outage, may take 15 minutes while a backlog is worked off | **Too wide.** Real processes and idle seeds got it too, where one run a second would have passed. All nine seeds that had missed the deadline offered one space 20 requests a second or more, so only such seeds get it now. In those it is still looser than two minutes. |
+| The replica's storm judges recovery by the store's own readiness | Right, but **it harmed less**. In 300 storms a harm passed to another node's disk 1,663 times, where the old rule would have allowed 2,192 at the same moments. There are now 400 storms. |
+| The probe of an outage leaves out the node that is out | As strict: nothing is promised of that node, and the outage lasts until the probe is handled. It no longer notices that an overloaded space can keep one slow client out for minutes. |
+| Tests wait for whole shards after the proxies are put in | As strict. They had been outside the documented model, in which a restart and a second fault stop a shard. |
+| A leader with a stuck disk | Stricter: it must commit within 50 ms and be replaced within 1.5 s. A new test shows that its own unsynced entry does not count. |
+| A new leader no longer allows a holder a full timeout | The behaviour changed on purpose, and costs only time. The old test stays for a leader that was cut off. |
+| The benchmark's watchers judge the state, not each update | The test was wrong, since a total may be written again unchanged. A total that differs from its document still fails. |
+| Requests, upgrades, refused connections, the reunion, slow disks in the storm | New. |
+
+One claim was too strong. The checker was said to show that work drains with no client's help, but it asks for each space's
+status, and that grants a missing lease. The direct test of that grant also asked before it looked. It now looks first, and passes.
+
+Reading the changed commit path, recovery, mailboxes, sockets, log, eras and sandbox found no bug. Three throw-away scripts
+against real processes found none either:
+
+| Aimed at | What was done | Result |
+|---|---|---|
+| Snapshots that are restored without marks | 3,200 runs of 60 modules of four sizes, which dirtied their tables, grew their memory, waited for loads or threw | Every run began clean |
+| The limit on a space's size | A space of 4 MiB was filled and emptied again and again under 1,800 posts, half of them passed on as effects | 495 got 413. The other 1,305 ran once, 5 of them after a retry, and each effect and reply came once |
+| Lost wake-ups | 60 posts and delayed sends, after pauses of up to 0.9 s | No post took over 12 ms, and no send was over 22 ms late |
