@@ -26,7 +26,8 @@ use crate::context::{Context, Purpose, backoff};
 
 const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
-const FAR_BEHIND: Millis = 250;
+/// Less than the wait at which an overloaded space is held, or it would stay overloaded by its losses.
+const FAR_BEHIND: Millis = 100;
 const WARY_FOR: Millis = 1_000;
 const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
