@@ -16,11 +16,12 @@ So a lease lasts until the leader ends it, and the leader asks two separate ques
 
 | Question | Asked of | Every | Lease moves after |
 |---|---|---|---|
-| Does the process live? | Each executor, answered off the handler threads | 200 ms | 1 s of silence; at once for a new boot id or a drain |
+| Does the process live? | Each executor, answered off the handler threads | 200 ms | 1 s of silence; at once for a new boot id, a drain or a refused connection |
 | Does this space progress? | A space with work and no recent wave, answered by its own loop | 250 ms | 8 unanswered nudges |
 
 Nudges are counted, not timed, so a store that was itself paused blames nobody. Silence has to be timed, so
-a gap of over 400 ms between the store's own ticks starts the second again, and so does a change of leader.
+a gap of over 400 ms between the store's own ticks starts the second again, and so does a change of leader, if
+the new one has heard no executor for a second.
 
 A space that kills or hangs its executor would take down one after another. Each move without a committed
 wave doubles the patience for that space, up to 32 times.
@@ -54,6 +55,7 @@ shard's each second, and none that is younger than 30 s, since each move costs a
 moved only above 85%, so an executor that joined got no busy space until another was nearly saturated.
 A space with over a quarter of the work that a holder does for the shard still moves only above 85%, and each
 move doubles a space's wait, or one hot space would pass back and forth for ever.
+[Failing over](failover.md#giving-leases-back) tells why the busiest now go first, and sooner after a failure.
 
 Beats can arrive out of order. A late one from before a drain would hand work back to the executor that is
 leaving, and one from before a restart would move leases to a dead process. So a drain outlasts its last

@@ -30,7 +30,8 @@ never let go, and refused 13% of a load with a median of 40 ms. It is now 200 ms
 also reset it, and the backlog was 15,000 again three seconds later; a strained space now stays so through a move.
 
 Two stages come before acceptance and have rules of their own. A store's thread takes 128 new calls a shard in a
-round, and serves the rest a space at a time. A gateway whose timers run late gives all spaces one falling quota.
+round, and serves the rest a space at a time. A gateway whose timers ran late gave all spaces one falling quota,
+which [a limit on what is under way](failover.md#overload-that-no-space-causes) has since replaced.
 
 | Twice the peak | At peak | At twice that | p99 of the admitted |
 |---|---|---|---|

@@ -1,0 +1,133 @@
+# Failing over at peak load
+
+## The problem
+
+At 5,000 events a second, a killed machine or a paused executor cost 2.4 s. At 15,000 the same faults cost 5.5 s
+and 12.4 s, and a tenth of events were refused. One stage with no fault at all had collapsed to a median of 3.6 s.
+
+## Method
+
+`tidewell-lab bench tidewell` on 12 cores, with the generator on 4 more. Each second, a script read every node's
+`/metrics` and every thread's CPU time. The VM's other 16 cores ran builds and tests throughout, at load averages
+of 50 to 80, and shared its disk. **Each figure is one run**, and the same build varied by up to a factor of two. Other
+changes to the store and the executor came in between the runs. So the causes below rest on counts, not on times.
+Runs before "Giving leases back" had a twentieth of the documents, and the rest a fiftieth.
+
+## Noticing
+
+| Step | Before | Now |
+|---|---|---|
+| Electing, when a process has ended | 0.9–1.35 s of silence | At the first refused connection. Simulated, 200 seeds: a median of 180 ms against 1,010. |
+| Moving leases, when a process has ended | 1 s of silence | The same signal |
+| Moving leases, when leader and holder fall silent together | The election, and then 1 s more | Both at once, unless the new leader has heard no executor at all |
+| Calls that were sent to the old leader | Their own timeout, 0.7–1.2 s | Sent again as soon as any news names a new one |
+
+A broken connection is not the signal, since a busy node's links break too. A *refused* one is: the kernel accepts
+connections for a process that is slow or paused. No timeout was shortened, so a busy machine is suspected no
+sooner than before. If the signal is wrong, the other follower refuses its vote, and a lease move costs a cold
+cache. Half of the simulator's seeds give it for every broken link.
+
+The benchmark's `kill -9` gives this signal, and a machine that loses power does not. Before the signal existed, one
+run at 15,000 a second committed again in 2.5 s, with no refusal. So the 5.5 s was not the time to notice: that run had
+shared its disk with another benchmark.
+
+## The pause, second by second
+
+At 20,000 a second, four stores and two executors of two handler threads each. The pause begins in second 0.
+
+| Second | Completed | Pending | Leases granted | Busiest handler thread | Spaces of the survivor |
+|---|---|---|---|---|---|
+| −1 | 19,933 | 260 | 0 | 55% or less | 4,524 |
+| 0 | 7,172 | 8,619 | 1,291 | under 50% | 6,030 |
+| 1 | 15,943 | 12,913 | 2,485 | 97% | 8,372 |
+| 2 | 24,153 | 11,646 | 545 | 97% | 8,475 |
+| 4 | 25,931 | 1,479 | 28 | 96% | 8,475 |
+| 12 | 19,115 | 989 | 163 | 98% | 8,059 |
+
+We had guessed at leases that move back and forth, and at storms of retries and repairs. There were none: messages
+rose by a quarter, and opening 3,800 spaces took one second. The trouble was that **leases did not move back**. The resumed
+executor stood nearly idle beside a saturated one. Moved leases were too young to move for 30 s, and the rest went
+at one in fifty a second, in order of name.
+
+### Giving leases back
+
+A holder now sheds its busiest spaces first, until the load is even, and a lease that a failure moved may move once
+more at any age. Under Zipf, a few dozen spaces are half the load, so few caches go cold. Two first attempts fell short:
+
+- A saturated executor reads as 100% busy however far behind it is, and the other, opening new spaces, read as too
+  busy to help. The wait for a thread now counts too.
+- The heaviest spaces could leave only a holder whose threads were all saturated. In their place went up to 780 light
+  ones a second.
+
+Reasoned about and not built: leaving a silent holder its idle leases, which spares about a sixth of the moves, all
+of the lightest spaces; and waiting longer before a move, which suits a 2-second pause and no other fault.
+
+### The busiest space
+
+With the load even, the longest wait was still 3.5 to 6.7 s, and all long waits were in the few busiest spaces. The
+thread serves spaces in turn, so the backlog is left to them. A space whose events are over half a second old now
+gets up to six times as long a turn, if its runs are quick.
+
+That was not the main cause: the longest wait stayed at 4.3 s, with no thread saturated. The counters showed
+**withdrawn runs, up from 500 to 7,700 a second**. The busiest space takes 200 direct writes a second. Behind a backlog its waves
+are large, so nearly each that went without a [turn](hot-document.md) was lost, and it asked for a turn only after two losses within
+100 ms. A space that is far behind now takes a turn for every wave. In the scheduler's test, 12,000 events on a slow network:
+
+| | Runs | Waves refused | Drained in |
+|---|---|---|---|
+| Before | 18,515 | 13 | 3.2 s |
+| After | 15,373 | 0 | 2.5 s |
+
+## More work when behind
+
+| What | Cost | Now |
+|---|---|---|
+| Runs lost to direct writes | A fifth of all runs, under overload | As above |
+| A waiting client asked again every 500 ms | Two messages and a lookup each time | Once after 500 ms, then every 2 s |
+| Clients' connections all taken by slow requests | Even a refusal waits for seconds | See below |
+| Nudges to quiet spaces; calls repeated after 700 ms | Not told apart | Unchanged |
+
+The collapse without a fault was not seen again as such. It looked like a run in which the cluster completed only
+13,000 of 20,000 a second, probably because another benchmark was on its cores: 14,000 events stood pending and the
+generator had no free connection.
+
+## Overload that no space causes
+
+Stores [refuse a space](overload.md) whose own events wait. With the load spread over thousands of spaces, each still gets an
+event in, so 9,000 to 17,000 stayed pending and waits stood at 2 to 3 s. The gateway's own rule looked only at its timers.
+
+It now looks at how long requests take, and limits how many each space has under way. `counter --scale 0.4` on two cores,
+offered 16,000 a second:
+
+| Rule | Completed | Median of the admitted | Generator |
+|---|---|---|---|
+| Late timers, and a quota on the rate | 8,489/s | 0.5–3.1 s | Out of connections |
+| Waits held at 100 ms | 5,522/s | 90–130 ms | Kept up |
+
+Short queues make small batches: at 100 ms nearly every event had a wave of its own. The limit now aims at 200 ms,
+like the stores.
+
+A limit cannot shorten waits that are long without any queue, as on a slow disk. In the unit test, a floor at half the
+earlier throughput left such a cluster refusing 60% for good. The limit is now lifted for a minute once it has halved
+throughput and no request is quick.
+
+## Memory
+
+Growth of 21 MiB/s was caches filling. With the default 1 GiB, 25 s into a load of 40,000 a second, the fuller nodes
+had levelled off at 1,210 to 1,420 MiB. With `--memory 256MiB`, under overload for 100 s with 3,200 clients on each node:
+
+| MiB | Our allocator and the sandbox | RocksDB's allocator | The binary | All | Budget |
+|---|---|---|---|---|---|
+| A store | 376 | 158 | 28 | 566 | 256 |
+| An executor | 413 | | 64 | 482 | 256 |
+
+So the excess is 200 to 400 MiB at either budget. About 64 MiB of it are connections. Four fifths of our allocator's memory
+was in huge pages, which it frees only whole; we did not divide the rest. Each node still gained about 1 MiB/s after the executors' caches
+were full, and 0.4 MiB/s by the end of 190 s. **That run was too short to show a level.**
+
+## A crash found on the way
+
+One restart of a kept folder ended in "memtable 0 has a hole", the panic that earlier runs had met without keeping its
+message. The log moves an idle group's entries aside to free old files. If the group later appends more and cuts them all,
+and that file is freed too, a restart revives the moved entries, and the next append leaves a gap. The check for
+revived entries looked only for too many, not for too few.
