@@ -40,3 +40,57 @@ These were settled by reasoning.
 | `read:` with an empty prefix | Invalid token | An empty variable in a signer's template would grant the whole space. |
 | Rights in a token | An array, or a string with commas | With the string alone, a user named `x,deploy` in a prefix would gain a right. |
 | The signing key | Derived from the cluster's secret | An application's server would otherwise hold what lets a node join. |
+
+## Where a post's time goes in a cluster
+
+Alone, a post costs 15 µs. In a cluster the socket threads took 57 µs of each `counter` event, so they were profiled
+with whole stacks: 996 samples, at 12,000 events a second with `--scale 0.05`, on shared cores.
+
+| Part | Share of the socket threads |
+|---|---|
+| The kernel's write of the reply. Over half of it is the client's side of the loopback. | 21% |
+| hyper, with the kernel's read of the request | 16% |
+| Our own: route, token, JSON, the call, the reply | 18% |
+| Links between nodes: TLS, system calls, decoding | 32% |
+| Sleeping and waking | 6% |
+
+The suspects were tokens, JSON, timers and allocations. Checking the payload takes 1.8%, making the reply 1.6%, and
+tokens, timers and metrics under 1% each. Nothing of ours is above 2% but starting the call, at 4.4%.
+
+In `tidewell` much of the threads' time does not grow with the load. They took 142 µs an event at 15,000 a second and
+100 at 25,000, which makes 37 µs for each further event. The rest is paid for waking and for writes to peers.
+
+One change was made: a part of a path without a `%` is not decoded. It is too small to measure. These were only
+reasoned about, with their ceilings from the profile:
+
+| Option | At most | Why not |
+|---|---|---|
+| Free the request's head before waiting | 2% | A post would need a path of its own past routing and CORS. |
+| `send` in place of `writev` | 2% | hyper would copy large replies into a buffer that it keeps, or we would wrap every socket. |
+| `half_close`, so that hyper allocates no new read buffer for each request | 2% | A client that leaves during an hour's wait would not be noticed. |
+| Sleep half a millisecond before polling | 10% | An event passes through these threads a dozen times, and at the peak they seldom sleep. |
+
+## What we assumed of tokio-websockets and hyper
+
+Held against the sources of tokio-websockets 0.13.3 and of the HTTP/1 server in hyper 1.13.1.
+
+| We assumed | The source | Now |
+|---|---|---|
+| A message over the limit closes with 1009. | Only a single frame does. One in pieces is just an error, and our close then said 1000, "normal". | We send 1009 ourselves. |
+| Every byte read belongs to a message, whose end frees its charge. | Pings and pongs end none. Clients that only watch and ping would in time have used up the memory for bodies. | A control frame gives its own bytes back. |
+| A message's memory is freed with it. | If it is dropped before the next read, the read buffer takes it over for good. Forty idle connections that had each sent one bad 8 MiB message held 367 MiB. | It is kept until after that read: 18 MiB. |
+
+The first two have tests. In hyper nothing differed: the timeout for a head also runs while a connection is idle, the
+buffer's limit bounds the head, and a client that leaves drops its request, unless it has sent further bytes already.
+
+## Two tests that failed now and then
+
+- **A name that was not there.** A watch's test failed in 2 of 48 runs, because a space's status gave its executor as
+  `node:f8a1…`. The leader had leased the space to an executor that the asked node's map did not have yet. The ports and
+  the lease had been suspected. The node now asks the control group for a name that it lacks, and 60 of 60 runs passed.
+- **A second fault that nobody meant.** Putting proxies between the nodes restarts them all, and five tests went on at
+  once. If one then paused a store before another had caught up, the shard stopped, as [it must](recovery.md). They now
+  wait until the cluster is whole.
+
+The first one's logs also showed two changes of leader in a new cluster's first second. The planner had taken a store
+that had not yet reported its groups for idle.

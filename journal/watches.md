@@ -57,7 +57,7 @@ Each was put in and taken out again. Watchers then got about 130 updates a seed.
 The last is so rare that the simulated watchers were given wider selections afterwards. A test against real processes
 found the one real bug: a space that was watched before any executor had answered a probe never got a holder.
 
-## Cost
+## Cost, at first
 
 Release build, three stores and two executors, `bench tidewell --scale 0.2`, every watcher with a selection of its
 own. The machine's 32 cores had a load average of about 100, so latency means little and CPU time is rough.
@@ -77,3 +77,50 @@ own. The machine's 32 cores had a load average of about 100, so latency means li
 - Posts were missed only in runs with watchers, two of five. Whether the machine or the watchers caused it is open.
   When waves take longer than 20 ms, selections fall back to reads, which add to a slow executor's work: at 5,000
   events a second one node made 760 such reads while it sent 9,200 changes.
+
+## Cost at 60,000 watchers
+
+`bench tidewell --doc-scale 0.05 --dir DIR --watchers 60000`, on 3,000 WebSockets, with 12 cores for the servers and 4 for
+the generator. Nothing else ran on those cores, but the other 16 were overloaded and the disk was shared. So a p99 says
+more about the moment than about the code, and only the distance between the two kinds of wait means much.
+Each line is one run of 7 to 10 s; at the commits marked †, runs at one rate followed one another directly.
+
+| Code | Offered | Watchers | For each used core | Commit p50, p99, ms | Update p50, p99, ms |
+|---|---|---|---|---|---|
+| `817f0e0` | 10,000 | 60,000 | 1,394 | 11.0, 39 | 11.3, 40 |
+| | 15,000 | none | 1,740 | 27.2, 178 | |
+| | 15,000 | 60,000 | 1,863 | 20.9, 127 | 21.7, 131 |
+| | 25,000 | none | 2,346 | 69, 1,430 | |
+| | 25,000 | 60,000 | 2,295 | 121, 5% missed | 120, 595 |
+| `ee24f9a` | 15,000 | none | 1,913 | 11.3, 36 | |
+| | 15,000 | 60,000 | 1,747 | 20.6, 92 | 21.7, 95 |
+| `6536420` † | 15,000 | none | 1,751 | 19.7, 71 | |
+| | 15,000 | 60,000 | 1,640 | 21.1, 59 | 22.1, 64 |
+| | 20,000 | none | 2,160 | 21.2, 63 | |
+| | 20,000 | 60,000 | 1,814 | 163, 7% missed | 161, 859 |
+| `abf9ceb` † | 25,000 | none | 2,332 | 204, 5% missed | |
+| | 25,000 | 60,000 | 1,928 | 238, 23% missed | 195, 1,061 |
+
+Where no post was missed, an update came within 6 ms of the post's own answer, at p50 and at p99. Watchers took 6% of the
+throughput for each core at 15,000 a second, and 16 to 17% where they saturated the cluster. **The limit of 100 ms was met
+up to 15,000 a second, in two runs of three there, and missed above that**, where no run kept the commits' limit even
+without watchers. Nothing was changed for speed, since no one suspect is large:
+
+| Suspect | Found |
+|---|---|
+| Matching, rendering and fan-out | 0.8% of a profile's samples, at 20,000 events a second. |
+| One write to a socket for each update | There are 0.75 updates for an event. The socket threads took 165 µs an event against 142, of about 500 in all. |
+| Reads after 20 ms without a settled push | One for 2.4% of events at 10,000 a second, and for 5 to 6% in overload. Waiting longer while reads are slow might halve that, and was not built. |
+| The generator | 0.1 to 0.5 cores more. |
+
+The renewals, and the work of keeping derived values current, were not told apart.
+
+### Through a failure
+
+With `--fault machine` at 10,000 a second, a store and an executor died under all those watchers. Every update was
+right, the slowest took 2.5 s, and commits resumed in 1.6 s.
+
+The first such run had ended with "a total does not match its document". The total was right: it had come again with
+the same value and a new version. Only inboxes' totals did, whose runs a direct write can withdraw. An executor that never
+loaded the stored total cannot tell that it has changed back, and writes it. The benchmark had demanded that a total come only
+with its document, and failed four small runs of four. It now compares the two as the watcher knows them, and passed four of four.
