@@ -11,7 +11,7 @@ and 12.4 s, and a tenth of events were refused. One stage with no fault at all h
 `/metrics` and every thread's CPU time. The VM's other 16 cores ran builds and tests throughout, at load averages
 of 50 to 80, and shared its disk. **Each figure is one run**, and the same build varied by up to a factor of two. Other
 changes to the store and the executor came in between the runs. So the causes below rest on counts, not on times.
-Runs before "Giving leases back" had a twentieth of the documents, and the rest a fiftieth.
+Runs before "Giving leases back" had a twentieth of the documents, and the rest a fiftieth or a hundredth.
 
 ## Noticing
 
@@ -28,7 +28,7 @@ sooner than before. If the signal is wrong, the other follower refuses its vote,
 cache. Half of the simulator's seeds give it for every broken link.
 
 The benchmark's `kill -9` gives this signal, and a machine that loses power does not. Before the signal existed, one
-run at 15,000 a second committed again in 2.5 s, with no refusal. So the 5.5 s was not the time to notice: that run had
+run at 15,000 a second committed again in 2.5 s, with no refusal. So most of the 5.5 s was not the time to notice. That run had
 shared its disk with another benchmark.
 
 ## The pause, second by second
@@ -45,7 +45,7 @@ At 20,000 a second, four stores and two executors of two handler threads each. T
 | 12 | 19,115 | 989 | 163 | 98% | 8,059 |
 
 We had guessed at leases that move back and forth, and at storms of retries and repairs. There were none: messages
-rose by a quarter, and opening 3,800 spaces took one second. The trouble was that **leases did not move back**. The resumed
+rose by under a third, and opening 3,800 spaces took one second. The trouble was that **leases did not move back**. The resumed
 executor stood nearly idle beside a saturated one. Moved leases were too young to move for 30 s, and the rest went
 at one in fifty a second, in order of name.
 
@@ -78,6 +78,28 @@ are large, so nearly each that went without a [turn](hot-document.md) was lost, 
 | Before | 18,515 | 13 | 3.2 s |
 | After | 15,373 | 0 | 2.5 s |
 
+## Results
+
+All at 20,000 a second. The pauses are on three stores and two executors. Every answer was right.
+
+| Fault | Version | Median before the fault | Commits again | p99 normal | Longest wait | Refused |
+|---|---|---|---|---|---|---|
+| Pause | Leases go back | 15–22 ms | 3.0 s | 10 s | 6.7 s | 12,525 |
+| Pause | The same | 16–20 ms | 2.7 s | 9 s | 3.5 s | 0 |
+| Pause | Longer turns | 16–18 ms | 2.6 s | 7 s | 4.3 s | 3,014 |
+| Pause | A turn for every wave | 100–140 ms | 3.5 s | never | 5.1 s | 40,288 |
+| Pause | The same, from 100 ms behind | 38–82 ms | 2.9 s | 10 s | 5.3 s | 1,237 |
+| Machine | A turn for every wave | 65–133 ms | 1.9 s | never | 3.1 s | 35,084 |
+
+**The longest wait of 3 s in a pause was never met.** In the last three runs the cluster was at or past its capacity before
+the fault, with compaction on two or three cores most of the time; the fourth and sixth were already refusing. We did not find out whether
+the host or another change caused that. So the turn for every wave is shown only by counts: withdrawn runs peaked at 4,000 and
+5,000 a second.
+
+Two things remain. Compaction took three to four cores in most recoveries, and the slow seconds after the backlog had
+drained were those. And a dead store's leaderships go to whoever campaigns first: one survivor's thread then ran at 80 to 90%,
+and no leadership moved to another until the copies had been repaired, 36 s later.
+
 ## More work when behind
 
 | What | Cost | Now |
@@ -105,7 +127,12 @@ offered 16,000 a second:
 | Waits held at 100 ms | 5,522/s | 90–130 ms | Kept up |
 
 Short queues make small batches: at 100 ms nearly every event had a wave of its own. The limit now aims at 200 ms,
-like the stores.
+like the stores. Offered 8,000 and then 16,000, the two cores completed 8,750 and 8,340 a second, or 95%, with medians
+of 170 to 310 ms and connections to spare. Both stages saturate them, and the first was still draining its warm-up.
+Offered 6,000 and then 12,000, they completed 6,527 and 9,415.
+
+On 12 cores, `tidewell` offered 45,000 completed 30,700, 33,700 and 35,000 a second, and 23,100 on the slow occasion below.
+Those runs had no warm-up, so the limit came on only near their end, and the generator ran out of connections.
 
 A limit cannot shorten waits that are long without any queue, as on a slow disk. In the unit test, a floor at half the
 earlier throughput left such a cluster refusing 60% for good. The limit is now lifted for a minute once it has halved
@@ -114,15 +141,15 @@ throughput and no request is quick.
 ## Memory
 
 Growth of 21 MiB/s was caches filling. With the default 1 GiB, 25 s into a load of 40,000 a second, the fuller nodes
-had levelled off at 1,210 to 1,420 MiB. With `--memory 256MiB`, under overload for 100 s with 3,200 clients on each node:
+had levelled off at 1,120 to 1,420 MiB. With `--memory 256MiB`, under overload for 100 s with 3,200 clients on each node:
 
 | MiB | Our allocator and the sandbox | RocksDB's allocator | The binary | All | Budget |
 |---|---|---|---|---|---|
 | A store | 376 | 158 | 28 | 566 | 256 |
 | An executor | 413 | | 64 | 482 | 256 |
 
-So the excess is 200 to 400 MiB at either budget. About 64 MiB of it are connections. Four fifths of our allocator's memory
-was in huge pages, which it frees only whole; we did not divide the rest. Each node still gained about 1 MiB/s after the executors' caches
+So the excess is 100 to 400 MiB at either budget. We estimate connections at 64 MiB of it. Four fifths of our allocator's memory
+was in huge pages; we did not divide it further. Each node still gained about 1 MiB/s after the executors' caches
 were full, and 0.4 MiB/s by the end of 190 s. **That run was too short to show a level.**
 
 ## A crash found on the way
