@@ -175,7 +175,7 @@ with its load cost 200 µs, but not at 15,000. What is left would take fewer dep
 
 None of this was built.
 
-- **Find the tail.** Even at 20,000 a second on the shared machine, seconds with a p99 of 35 ms alternate with
+- **Find the tail** ([since done](tail-latency.md)). Even at 20,000 a second on the shared machine, seconds with a p99 of 35 ms alternate with
   seconds of over 100. Suspects, untested: the log's syncs behind the engine's files on the one disk that
   all three stores share, and first touches of memory, which are slow in these VMs. Clearing new pages for
   compaction's output was 9% of one `tidewell` profile.

@@ -20,7 +20,7 @@ key and test guesses, so secrets under 16 bytes are refused. The ring provider h
 buffer was empty. The writer takes all that is there. Batches so grow with load, and a lone message waits
 for nothing.
 
-**Answers instead of heartbeats.** A node that receives messages writes something back within 200 ms, and a
+**Answers instead of heartbeats.** A node that receives messages writes something back within 300 ms, and a
 node that wrote and hears nothing for a second resets the connection. Heartbeats would cost CPU for each idle
 peer. `TCP_USER_TIMEOUT` is Linux's alone, and sees nothing behind a proxy or from a frozen process. Silence
 is counted in ticks, not read from a clock, so a node that was paused does not blame its peers. Connecting
