@@ -143,7 +143,7 @@ lasts while there is load, like that of 560.
 
 **Some backlogs cannot be drained in two minutes.** With the worst limits forced on every seed (4 KiB waves, 16 KiB of
 memory, 50 requests a second, links of up to 40 ms, and syncs and reads of up to 100 ms), 2 of 200 seeds still failed.
-Both committed five or six full waves a second throughout, and had over a thousand events waiting that each caused more.
+Both committed five or six full waves a second throughout, and had about a thousand events waiting that each caused more.
 Nor can every probe get in: in another such seed a space opened for a moment every 30 s, took about 140 posts from
 hundreds of waiting clients, and the probe was not among them. So the rule below is for both waits. An outage lasts until
 its probe has been handled, so a cluster that waits for the node's return fails under any deadline.
@@ -154,6 +154,9 @@ its probe has been handled, so a cluster that waits for the node's return fails 
 | Each committed run buys time | Not built. A cluster that first works fast could then stand still for minutes and pass. |
 | Renew the deadline at each new low of the backlog | Not built. Events cause events, so a backlog that is being worked off need not fall. |
 | **Go past two minutes only if all but 30 s were steady work** | Chosen. What stands still fails when it did before. What it gives up: one space's stall can hide behind another's longer backlog. |
+
+With these changes, 10,150 seeds passed over eight successive builds up to 8c246ab, and so did 620 with some or all of the worst
+limits forced. None failed. At the earlier rate, about four would have.
 
 ## What requests found
 
