@@ -10,6 +10,7 @@ use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq};
 
 use crate::cache::{CellIx, JobId};
 use crate::context::backoff;
+use crate::size::room_for;
 
 const FIRST_RETRY: Millis = 10;
 const MAX_RETRY: Millis = 500;
@@ -141,6 +142,15 @@ impl Loader {
 
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty() || self.next_retry_at().is_some()
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.queue.capacity().max(self.pending.len()) * size_of::<(Want, Want, Pending)>()
+    }
+
+    pub fn shrink(&mut self) {
+        self.pending.shrink_to(room_for(self.pending.len()));
+        self.queue.shrink_to(room_for(self.queue.len()));
     }
 
     pub fn is_empty(&self) -> bool {

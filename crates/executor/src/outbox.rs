@@ -13,7 +13,7 @@ use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::context::backoff;
 use crate::loader::Want;
-use crate::size::{MIB, Size};
+use crate::size::{MIB, Size, room_for};
 
 const TARGET_BYTES: usize = MIB;
 const SPACE_BYTES: usize = 8 * MIB;
@@ -95,7 +95,16 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn bytes(&self) -> usize {
-        self.row_bytes + self.targets.len() * size_of::<(Name, Target)>()
+        self.row_bytes
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.line.capacity().max(self.targets.len()) * size_of::<(Name, Name, Target)>()
+    }
+
+    pub fn shrink(&mut self) {
+        self.targets.shrink_to(room_for(self.targets.len()));
+        self.line.shrink_to(room_for(self.line.len()));
     }
 
     pub fn is_empty(&self) -> bool {

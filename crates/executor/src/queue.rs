@@ -13,7 +13,7 @@ use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::cache::JobId;
 use crate::loader::Want;
-use crate::size::{KIB, MIB, Size};
+use crate::size::{KIB, MIB, Size, room_for};
 
 const LINE_BYTES: usize = MIB;
 const SPACE_BYTES: usize = 16 * MIB;
@@ -85,6 +85,15 @@ pub struct Arrival {
 impl Queue {
     pub fn bytes(&self) -> usize {
         self.event_bytes + self.queued * size_of::<Queued>() + self.tail.as_ref().map_or(0, |tail| tail.bytes)
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.turns.capacity().max(self.lines.len()) * size_of::<(Name, Name, Line)>()
+    }
+
+    pub fn shrink(&mut self) {
+        self.lines.shrink_to(room_for(self.lines.len()));
+        self.turns.shrink_to(room_for(self.turns.len()));
     }
 
     pub fn is_empty(&self) -> bool {

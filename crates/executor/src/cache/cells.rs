@@ -2,6 +2,9 @@
 //!
 //! A space may have hundreds of thousands, and shares its thread with others. So they are never all moved,
 //! hashed or dropped in one step: they lie in chunks, and the index keeps each one's hash.
+//!
+//! Its share of the cache may later fall to almost nothing, while a few cells anywhere among its places stay
+//! in use. So a place is only a pointer, and a removed cell's memory is free for any other space.
 
 use std::hash::BuildHasher;
 
@@ -12,8 +15,9 @@ use tidewell_model::DocId;
 use super::{Cell, CellIx};
 
 const CHUNK: usize = 1024;
+const FREE_PLACE_BYTES: usize = size_of::<Option<Box<Cell>>>() + size_of::<CellIx>();
 
-pub type Chunk = Vec<Option<Cell>>;
+pub type Chunk = Vec<Option<Box<Cell>>>;
 
 #[derive(Default)]
 pub struct Cells {
@@ -36,13 +40,18 @@ impl Cells {
         self.later.len() * CHUNK + self.later.last().unwrap_or(&self.first).len()
     }
 
+    pub fn spare_bytes(&self) -> usize {
+        self.free.len() * FREE_PLACE_BYTES
+    }
+
     pub fn get(&self, ix: CellIx) -> Option<&Cell> {
         let at = ix.0 as usize;
-        if at < CHUNK { &self.first[at] } else { &self.later[at / CHUNK - 1][at % CHUNK] }.as_ref()
+        let chunk = if at < CHUNK { &self.first } else { self.later.get(at / CHUNK - 1)? };
+        chunk.get(at % CHUNK)?.as_deref()
     }
 
     pub fn get_mut(&mut self, ix: CellIx) -> Option<&mut Cell> {
-        self.place(ix).as_mut()
+        self.place(ix)?.as_deref_mut()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (CellIx, &Cell)> {
@@ -60,17 +69,32 @@ impl Cells {
     /// For an id that has no cell.
     pub fn add(&mut self, id: &DocId) -> CellIx {
         let ix = self.free.pop().unwrap_or_else(|| self.new_place());
-        *self.place(ix) = Some(Cell::new(id.clone()));
+        *self.place(ix).expect("a free place exists") = Some(Box::new(Cell::new(id.clone())));
         let hash = self.hash(id);
         self.by_id.insert_unique(widened(hash), (hash, ix), |&(hash, _)| widened(hash));
         ix
     }
 
     pub fn remove(&mut self, ix: CellIx) {
-        let cell = self.place(ix).take().expect("a cell is removed once");
+        let cell = self.place(ix).and_then(Option::take).expect("a cell is removed once");
         let entry = self.by_id.find_entry(widened(self.hash(&cell.id)), |&(_, other)| other == ix);
         entry.expect("every cell is in the index").remove();
         self.free.push(ix);
+    }
+
+    /// If most places are free, gives up those at the end, and has the lowest of the rest used first.
+    pub fn shrink(&mut self) {
+        if self.free.len() <= self.by_id.len() {
+            return;
+        }
+        while self.later.pop_if(|chunk| chunk.iter().all(Option::is_none)).is_some() {}
+        if self.later.is_empty() {
+            while self.first.pop_if(|place| place.is_none()).is_some() {}
+            self.first.shrink_to_fit();
+        }
+        let places = (0..self.places() as u32).rev().map(CellIx);
+        self.free = places.filter(|ix| self.get(*ix).is_none()).collect();
+        self.by_id.shrink_to_fit(|&(hash, _)| widened(hash));
     }
 
     /// Drops the first chunk, and gives the others. Each is quicker to drop than it was to fill.
@@ -82,9 +106,10 @@ impl Cells {
         self.hasher.hash_one(id) as u32
     }
 
-    fn place(&mut self, ix: CellIx) -> &mut Option<Cell> {
+    fn place(&mut self, ix: CellIx) -> Option<&mut Option<Box<Cell>>> {
         let at = ix.0 as usize;
-        if at < CHUNK { &mut self.first[at] } else { &mut self.later[at / CHUNK - 1][at % CHUNK] }
+        let chunk = if at < CHUNK { &mut self.first } else { self.later.get_mut(at / CHUNK - 1)? };
+        chunk.get_mut(at % CHUNK)
     }
 
     fn new_place(&mut self) -> CellIx {
@@ -101,9 +126,29 @@ impl Cells {
 mod tests {
     use super::*;
 
+    fn id(number: usize) -> DocId {
+        DocId::new(&format!("docs/{number}")).unwrap()
+    }
+
+    #[test]
+    fn shrinking_keeps_the_cells_in_use_and_gives_up_the_places_after_them() {
+        for last_kept in [0, 5, CHUNK - 1, CHUNK, 2 * CHUNK + 5, 3 * CHUNK] {
+            let mut cells = Cells::default();
+            let places: Vec<_> = (0..=3 * CHUNK).map(|number| cells.add(&id(number))).collect();
+            places.iter().filter(|ix| **ix != places[last_kept]).for_each(|ix| cells.remove(*ix));
+            cells.shrink();
+            assert!(cells.places() <= last_kept + CHUNK);
+            assert_eq!(cells.find(&id(last_kept)), Some(places[last_kept]));
+            assert_eq!(places.iter().filter(|ix| cells.get_mut(**ix).is_some()).count(), 1);
+            let again: Vec<_> = (0..3 * CHUNK).map(|number| cells.add(&id(10 * CHUNK + number))).collect();
+            assert!(again.is_sorted());
+            assert_eq!((cells.places(), cells.iter().count()), (places.len(), places.len()));
+            assert!(cells.iter().all(|(ix, cell)| cells.find(&cell.id) == Some(ix)));
+        }
+    }
+
     #[test]
     fn cells_are_found_across_chunks_and_their_places_are_used_again() {
-        let id = |number: usize| DocId::new(&format!("docs/{number}")).unwrap();
         let (mut cells, count) = (Cells::default(), 3 * CHUNK + 1);
         let places: Vec<_> = (0..count).map(|number| cells.add(&id(number))).collect();
         places.iter().step_by(2).for_each(|ix| cells.remove(*ix));

@@ -60,7 +60,7 @@ impl IndexMut<CellIx> for Cache {
 
 impl Cache {
     pub fn bytes(&self) -> usize {
-        self.bytes + self.complete.len() * SPAN_BYTES
+        self.bytes + self.cells.spare_bytes() + self.complete.len() * SPAN_BYTES
     }
 
     pub fn find(&self, id: &str) -> Option<CellIx> {
@@ -196,6 +196,7 @@ impl Cache {
             self.visit(CellIx(self.hand as u32 - 1), held);
         }
         self.hand = 0;
+        self.cells.shrink();
         if self.complete.len() > SPANS_KEPT {
             self.complete.keep_only(held);
         }

@@ -19,7 +19,7 @@ use super::job::{Losses, Task};
 use super::{Space, arrival};
 use crate::cache::{CellIx, JobId};
 use crate::context::Context;
-use crate::size::{MIB, Size};
+use crate::size::{MIB, Size, room_for};
 
 /// No handler runs while this much waits for a wave. One run may add its own limit of output.
 const OPEN_BYTES: usize = 4 * MIB;
@@ -50,6 +50,15 @@ pub struct Journal {
 impl Journal {
     pub fn bytes(&self) -> usize {
         self.sent_bytes + self.open_bytes
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        (self.sent.capacity() + self.open.capacity()) * size_of::<Run>()
+    }
+
+    pub fn shrink(&mut self) {
+        self.sent.shrink_to(room_for(self.sent.len()));
+        self.open.shrink_to(room_for(self.open.len()));
     }
 
     pub fn is_empty(&self) -> bool {

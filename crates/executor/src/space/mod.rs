@@ -45,7 +45,7 @@ use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq};
 
 use crate::Stats;
 use crate::cache::span::SpanSet;
-use crate::cache::{Cache, JobId};
+use crate::cache::{Cache, JobId, Node};
 use crate::context::{Context, Purpose, SpaceId};
 use crate::engine::RunKey;
 use crate::loader::Loader;
@@ -56,6 +56,8 @@ pub use query::Query;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
 const IDLE_UNDER_PRESSURE: Millis = 1_000;
+/// With its place among the graph's members.
+const NODE_BYTES: usize = size_of::<Node>() + 64;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Ending {
@@ -184,9 +186,11 @@ impl Space {
     }
 
     pub fn levels(&self) -> Levels {
-        let cached = self.cache.bytes() + self.program_bytes + self.queue.bytes() + self.outbox.bytes();
+        let programs = self.program_bytes + self.graph.members.len() * NODE_BYTES;
+        let cached = self.cache.bytes() + programs + self.queue.bytes() + self.outbox.bytes();
+        let runs = self.journal.bytes() + self.jobs.len() * size_of::<Job>();
         Levels {
-            bytes: size_of::<Self>() + cached + self.journal.bytes() + self.jobs.len() * size_of::<Job>(),
+            bytes: size_of::<Self>() + cached + runs + self.table_bytes(),
             loads: self.loader.in_flight,
             parked: self.queue.busy.saturating_sub(self.ready_writers.len()),
         }
@@ -237,6 +241,7 @@ impl Space {
     }
 
     pub fn on_timer(&mut self, cx: &mut Context) {
+        self.shrink();
         self.repair_if_due(cx.now);
         self.outbox.on_timer(cx.now);
         self.trim_if_due(cx);
@@ -263,7 +268,27 @@ impl Space {
         if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
             self.release_if_idle(cx);
         }
+        if finished {
+            self.shrink();
+        }
         finished
+    }
+
+    /// The room in the tables that grow with a burst. A hash map's depends on its seed, so that of the
+    /// queue beside it stands in.
+    fn table_bytes(&self) -> usize {
+        self.journal.table_bytes()
+            + self.queue.table_bytes()
+            + self.loader.table_bytes()
+            + self.outbox.table_bytes()
+    }
+
+    /// Gives back the room that a burst has left in its tables, or every space would keep that of its largest.
+    fn shrink(&mut self) {
+        self.journal.shrink();
+        self.queue.shrink();
+        self.loader.shrink();
+        self.outbox.shrink();
     }
 
     /// Ends the space, and gives its paused runs.

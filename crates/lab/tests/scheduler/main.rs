@@ -10,6 +10,7 @@ mod handover;
 mod language;
 mod loads;
 mod lost_commits;
+mod memory;
 mod oracle;
 mod outbox;
 mod random;
