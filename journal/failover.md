@@ -150,7 +150,7 @@ had levelled off at 1,120 to 1,420 MiB. With `--memory 256MiB`, under overload f
 
 So the excess is 100 to 400 MiB at either budget. We estimate connections at 64 MiB of it. Four fifths of our allocator's memory
 was in huge pages; we did not divide it further. Each node still gained about 1 MiB/s after the executors' caches
-were full, and 0.4 MiB/s by the end of 190 s. **That run was too short to show a level.**
+were full, and 0.4 MiB/s by the end of 190 s. **That run was too short to show a level.** [Later ones](memory.md) found why it grew.
 
 ## A crash found on the way
 

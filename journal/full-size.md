@@ -31,7 +31,7 @@ The long stage was 576 s and not 600, for lack of machine time. Times are in ms.
 - **Idle,** at the ladder's end, the stores used 1.8, 2.5 and 2.0% of a core, and the executors 0.8 and 0.7%.
   Just after loading, two stores used 8%.
 - **Memory** peaked at 1.6 GB for each store and 2.0 GB for each executor, with budgets of 1 GiB for caches and buffers.
-  All five together grew from 6.1 to 8.6 GB during the long stage, so it was not shown to be flat.
+  All five together grew from 6.1 to 8.6 GB during the long stage, so it was not shown to be flat. [The causes](memory.md) were found later.
 - **Disk:** 23.4 GB of state and 0.8 GB of log on each store at the end, and 77 GB in all at most.
 
 | µs an event at 25,000 | Handlers | Sockets | Store | Compaction | Write-back | Readers | Log | All |

@@ -1,0 +1,75 @@
+# Why nodes went on growing
+
+In the [full-size run](full-size.md) executors reached 2.0 GB with `--memory` 1 GiB, and [under overload](failover.md#memory) all nodes
+still grew after their caches were full. There were two causes. **Executors kept room that they did not count, which is fixed.
+In stores, glibc keeps what RocksDB has freed, which is not.** No leak was found.
+
+## Method
+
+A temporary allocator in front of mimalloc kept a stack for about every 64 KiB that was live. Every ten seconds it wrote them out, with
+glibc's `mallinfo2` and the resident size. The caches' own counts came from `/metrics`. Runs were `tidewell-lab bench tidewell --scale 0.1`,
+with five nodes on 4 cores of a machine that other work filled, so only bytes mean much. Sizes are in MiB. The overload runs were ended
+before the benchmark's check of answers. The first run below and the comparison of speed passed it.
+
+## Executors
+
+With `--memory 128MiB` the cache's share is 64. At 4,000 events a second, before the fix:
+
+| Seconds | Resident | Live | Of that, places for cells |
+|---|---|---|---|
+| 40 | 234 | 87 | 18 |
+| 70 | 244 | 108 | 29 |
+| 150 | 278 | 130 | 48 |
+| 240 | 301 | 137 | 52 |
+
+At 150 s the cache counted 64. A space's cells lay in vectors that never shrank, and an evicted cell stopped counting while its place stayed.
+So each space kept the room of its busiest moment until its lease ended, and the benchmark makes other spaces popular every minute. The tables
+of a space's loads, queued events, finished runs and outbox targets did the same. They were small here, but not in a test in which 16 spaces
+in turn read 6,000 documents: executors with a budget of 1 held 18. They now hold 1.1.
+
+| Option | Outcome |
+|---|---|
+| Count the empty places | Not built. One cell in use keeps all places below it, so they would crowd out the documents. |
+| Move cells together | Not built. Jobs, edges and waves all hold cells by their places. |
+| **Allocate each cell by itself** | An empty place costs 12 bytes, and counts. Eviction gives up those at the end. Side by side at 1,500 events a second, handlers took 188–195 µs an event against 184–193. |
+| Only that, without shrinking the tables | The test's executors still held 11. |
+| Shrink the tables when eviction comes by | Not enough by itself: room that does not count never starts an eviction. |
+| **Also count their room, and shrink them on the space's timer** | A hash map's capacity depends on its seed, which would break the simulator's replays, so the queue beside it stands in. |
+
+Derived values' nodes now count too. Afterwards, with 1 GiB, a cache that counted 511 had about 510 live. mimalloc's size classes add 11% to that.
+
+## Under overload, after the fix
+
+`--memory 128MiB --doc-scale 0.05 --rate 20000`, of which 41% completed and the rest got 429. Each node had up to 3,200 connections.
+
+| Seconds | 60 | 120 | 180 | 240 | 300 | 360 | 420 |
+|---|---|---|---|---|---|---|---|
+| An executor, resident | 319 | 322 | 322 | 322 | 322 | 324 | 324 |
+| A store, resident | 470 | 461 | 489 | 499 | 505 | 506 | 528 |
+| Its glibc, in use | 52 | 52 | 51 | 52 | 53 | 52 | 52 |
+| Its glibc, free and kept | 36 | 59 | 67 | 83 | 87 | 89 | 95 |
+
+A store's live bytes in mimalloc moved between 130 and 210 with the number of write buffers and connections, at about 22 KiB each. mimalloc had 310 to 360
+resident for them, about what it had in the first half minute. It gives memory back only in whole huge pages, which [stay on](cold-start.md) for speed.
+
+## Stores
+
+RocksDB keeps to its budget. But glibc has an arena for each thread, a cached block lies in the arena of the thread that read it, and an arena
+seldom shrinks. So a store tends to the sum of its threads' peaks. One run tried a remedy on each of two stores, with 1 GiB,
+`--doc-scale 0.2 --rate 16000`, of which 70% completed. The block cache of 384 was full after 90 s.
+
+| Resident outside mimalloc's huge pages, at | 120 s | 210 s | 330 s | Price |
+|---|---|---|---|---|
+| **Unchanged** | 445 | 496 | 540 | |
+| `malloc_trim` every 10 s | 408 | 418 | 417 | Up to 63 ms for a call, which locks one arena after another. |
+| One arena | 405 | 414 | 421 | The store's thread may wait for a lock that compaction holds at a low priority. Not measured. |
+| mimalloc for RocksDB too | | | | Not built. It has no such lock, and is the one to try first. |
+
+Both remedies work, and either could lengthen the slowest commits, which a full machine could not show. So neither is on. In theory each of a store's
+readers could come to keep a whole cache. The most seen was 95 beside a cache of 48, and 148 beside one of 384, which was still rising.
+
+## Not explained
+
+The full-size run was not repeated, so it is not shown that the cells were all of the executors' 2.0 GB. Idle sandbox machines may take three eighths
+of `--memory` after a backlog, and took almost nothing in these runs. A leader's count of a space's partners in effects leaves out the empty part of two
+tables, at most 10 KiB a space. That was left.
