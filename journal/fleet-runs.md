@@ -57,3 +57,93 @@ are inflated by that, and the counts are lowered, since waiting makes batches.
 Of those 1.6 ms, the socket threads took 38%, the stores' cores 21%, the log's writes 19% and the handlers 18%. We had
 expected memory or connections to be the first limit. It is the cost of an event that shares no batch: a shard of such
 a fleet sees about a hundred events a second.
+
+## Real machines
+
+One-core virtual machines with 4 GiB, whose network is a tunnel that runs on that same core. Their processors differ by
+up to a factor of two. Figures are single runs unless said otherwise. [The manual](../docs/fleet.md#figures) has the
+final tables.
+
+![Throughput and p99 against the number of machines](fleet-scaling.svg)
+
+Each dot is a run, and the line joins the means. The median hardly moves with size: 10 to 12 ms at 25 events a second.
+The tail does, presumably because a larger fleet has a slower worst machine. The run on 1,000 was not made: the
+rows for 100 did not hold, and even 100 machines could be had only in several tries.
+
+### Packets and syncs, not handlers
+
+The first run, on ten machines with the generator on an eleventh, was saturated at 100 events a second for each. The
+nodes had 0.37 of each core. At 100 a second, one machine spent it like this:
+
+| Part | Share of the core |
+|---|---|
+| The tunnel, and the kernel's workers for it and for the disk | 38% |
+| Taken by the host | 9%, and up to 22% under more load |
+| Stores: sockets, core, log | 11%, 9%, 5% |
+| Executors: handlers, sockets | 7%, 4% |
+
+An event makes a little over three log entries, counting its effects, by reasoning. A shard here sees some twenty
+events a second, so no two share one, and each entry took four packets and three syncs. We counted about 18 socket
+writes for each event. With no load at all, heartbeats and probes took a fifth of the core.
+
+Later code on loopback, with data in memory and half a core for each of eight "machines" of 30 spaces, completed 900 events a
+second for each, at a p99 of 350 ms. That is about ten times as much for each core, so neither figure predicts the other.
+
+### Attempts
+
+Three groups of ten machines ran side by side and changed variants between runs, because the groups differed more than some
+variants did. Each figure is 11 s, with the generator on a machine of its own.
+
+| Variant | Busy at 50/s | At 200/s: commit p50, ms | Missed |
+|---|---|---|---|
+| As it was, on two groups | 0.61–0.65 | 176, 193 | 9%, 12% |
+| `SCHED_BATCH` | 0.60–0.64 | 156 | 5% |
+| That, two entries in flight, and the spare follower's appends waiting 40 ms | 0.55–0.57 | 129 | none |
+| That, and one round of entries in 10 ms, in step on all machines | 0.59–0.60 | 68 | none |
+| The same with 20 ms and one entry in flight | 0.55 | 123 | none |
+
+**The spare follower was kept**, with 20 ms. A commit needs one follower, so what goes to the other waits for company.
+It is done to the envelopes and not in Raft, to which it is only a slow network. Whichever disk stalls, one write waits
+those 20 ms and the roles change. It was not measured without the other changes of its row. Neither `SCHED_BATCH` nor
+fewer entries in flight was kept: the first did little, and stores now take calls in rounds.
+
+**A gap that follows the scarcity of cores was built and dropped.** A fixed 10 ms would triple an idle cluster's latency,
+so a store read its thread's mean wait for a core from the kernel, and kept 16 such waits between rounds, at most 15 ms.
+Saturated machines wait 0.3 to 6 ms, and twelve busy cores mostly 0.05 to 0.25. With the generators on the servers:
+
+| Group | At 150/s: p50 and p99 without, ms | With | At 250/s: completed for each machine without | With |
+|---|---|---|---|---|
+| First | 94, 2,163 | 131, 1,114 | 203 | 165 |
+| Second | 139, 2,621 | 148, 705 | 181 | 194 |
+
+A shorter tail far outside the limits, and no more throughput, did not pay for a rule that acts on every busy cluster.
+Unlike the fixed gap, it was not in step across machines, which may be the difference.
+
+### What else was met
+
+| Bottleneck | How it showed | Done |
+|---|---|---|
+| The measurement | Timing five effects a second meant, by estimate, as many reads as a machine had events. | One a second. |
+| A follower one beat behind counted as a missing copy | Up to 15 of 48 shards at 200/s, with no fault. | It must now lag for 0.9 s. |
+| A new leader has not yet heard its followers | Each change of leader shows as a missing copy for up to a second. Light shards need no rest, so 192 of them saw such a blip every few seconds under steady load. The report then joins separate faults into one incident. | Not solved. Fault times are read from `--timeline`. |
+| One saturated machine | Its spaces' waits grew to over a minute while the median stayed under 200 ms. Placement counts requests and takes all stores to be equally strong, so nothing relieves a slow machine. | Not solved. |
+| Late generators | A generator waits for one rate's last answers, and so begins the next late. In one run 81 of 97 were, and that rate showed 45 a second. | Such rates are marked. |
+| A destroyed machine among the clients' fixed nodes | A repeated request waits 30 s for it, and the recorded clients go to it in turn. Their final reading was still going after three minutes, and ended within a minute once a route made that address fail at once. | Not solved in the clients. |
+
+### Wrong guesses
+
+- That loopback's 1.6 ms of CPU for an event put 500 a second in doubt by a little. These machines need about 5 ms when
+  saturated, and 16 ms within the latency limits.
+- That the busiest spaces explained the loss at 100 machines. The cap of 250 events a second was meant as a quarter of a
+  core, and is more than a whole one here. A cap of 50 took the busiest machine from 1.87 times the mean to 1.61, and p99
+  from 78 to 56 ms, but left the most completed no higher.
+- That fewer packets would free as much CPU. With a third to a half fewer from the stores, the machines were as busy
+  at 150/s: a saturated machine makes smaller batches until its time is used up, and only latency shows the gain.
+
+### What would close the gap
+
+None of this was built.
+
+- One entry for an event in place of two, by running the handler while its acceptance is still being replicated.
+- Shards of one store that share their followers, so that they share packets and syncs. Repair would be less parallel.
+- Placement by measured CPU, and a rest for light shards once the cluster has stopped growing.
