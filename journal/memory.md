@@ -52,6 +52,15 @@ Derived values' nodes now count too. Afterwards, with 1 GiB, a cache that counte
 A store's live bytes in mimalloc moved between 130 and 210 with the number of write buffers and connections, at about 22 KiB each. mimalloc had 310 to 360
 resident for them, about what it had in the first half minute. It gives memory back only in whole huge pages, which [stay on](cold-start.md) for speed.
 
+The longest run was `counter --scale 0.1 --memory 128MiB --rate 50000`. The generator sent about half of that, and 44% of it got 429. There a store
+did level off, after eight to ten minutes. Another, which had one arena, rose unevenly from 381 to 447, mostly in mimalloc.
+
+| Minutes | 1 | 3 | 5 | 7 | 8 | 10 | 11 | 13 |
+|---|---|---|---|---|---|---|---|---|
+| An executor, resident | 227 | 227 | 232 | 230 | 230 | 230 | 230 | 230 |
+| A store, resident | 407 | 425 | 429 | 454 | 480 | 489 | 491 | 487 |
+| Its glibc, free and kept | 25 | 42 | 62 | 73 | 82 | 88 | 88 | 85 |
+
 ## Stores
 
 RocksDB keeps to its budget. But glibc has an arena for each thread, a cached block lies in the arena of the thread that read it, and an arena
