@@ -7,7 +7,7 @@ use tidewell_lab::sim::{Batch, Passed, Summary, run_seed};
 const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
-    204_834,
+    1_077_427, 1_089_938, 204_834,
 ];
 
 fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {

@@ -117,7 +117,7 @@ impl Log for MemoryLog {
 pub struct MemorySnapshot {
     tables: MemoryTables,
     records: Arc<BTreeMap<ShardId, Bytes>>,
-    /// The bytes in [`Table::Data`], by the hash that their keys start with.
+    /// The bytes in the shards' tables, by the hash that their keys start with.
     sizes: Arc<BTreeMap<SpaceHash, u64>>,
     /// Rows that fail every read until they are written or deleted.
     unreadable: Vec<(Table, Bytes)>,
@@ -142,7 +142,7 @@ impl MemorySnapshot {
             Some(value) => self.tables.0.insert((table, key), value),
             None => self.tables.0.remove(&(table, key)),
         };
-        if let Some(hash) = hash.filter(|_| table == Table::Data) {
+        if let Some(hash) = hash.filter(|_| Table::OF_SHARDS.contains(&table)) {
             let total = Arc::make_mut(&mut self.sizes).entry(hash).or_default();
             *total = *total + added - size(old.as_ref());
         }

@@ -65,6 +65,7 @@ pub(crate) struct Group<T> {
     applied_bytes: u64,
     /// Another copy is catching up from this one until then.
     log_needed_until: Millis,
+    held_at_last_flush: u64,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
     dirty: bool,

@@ -16,8 +16,10 @@ use crate::{Entry, LogWrite, raft_codec};
 
 /// How many flushes' worth of log is kept for a member that lags...
 const FLUSHES_KEPT_FOR_LAG: usize = 8;
-/// ...and for one that is catching up. It gets more while that is less than a new snapshot would be.
+/// ...and for one that is catching up.
 const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
+/// It gets more, up to this many times the group's size: during another snapshot it would only fall as far behind.
+const SIZES_KEPT_FOR_TRANSFER: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Checkpoint {
@@ -142,10 +144,14 @@ impl<T> Group<T> {
         if !self.is_active() {
             self.mark_dirty(context);
         }
+        if self.is_follower_catching_up() && context.now < self.log_needed_until {
+            self.keep_log(context);
+        }
         let is_in_use = context.now < self.log_needed_until;
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
         let unneeded = if is_in_use { 0 } else { self.index_held_by_all() };
-        let bytes_kept = self.claim().filter(|_| is_in_use).map(size_of);
+        let bytes_kept =
+            self.claim().filter(|_| is_in_use).map(|range| SIZES_KEPT_FOR_TRANSFER * size_of(range));
         let mut base = self.log().base();
         while self.checkpoints.len() > 1 {
             let oldest = self.checkpoints[0];
@@ -165,6 +171,18 @@ impl<T> Group<T> {
             context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
             self.touch_log(context);
         }
+    }
+
+    /// Whether the slowest follower has advanced since the last call, but needs more than is kept for mere lag.
+    fn is_follower_catching_up(&mut self) -> bool {
+        let held = self.index_held_by_all();
+        let has_advanced = std::mem::replace(&mut self.held_at_last_flush, held) < held;
+        has_advanced
+            && self
+                .checkpoints
+                .iter()
+                .nth_back(FLUSHES_KEPT_FOR_LAG - 1)
+                .is_some_and(|it| held < it.applied.index)
     }
 
     /// Only a leader knows of anyone who lags.

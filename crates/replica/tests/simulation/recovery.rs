@@ -331,6 +331,30 @@ fn the_log_is_kept_for_a_snapshot_that_outlasts_many_flushes() {
     }
 }
 
+/// Then a new snapshot is less to send than the log, but ends just as far behind.
+#[test]
+fn the_log_is_kept_for_a_snapshot_during_which_more_than_its_size_is_written() {
+    for gap_ms in [10, 20, 40] {
+        let mut cluster = Cluster::new(gap_ms, 3, 1, |config| {
+            tiny(config);
+            (config.snapshot_bytes_per_s, config.flush_bytes) = (3_000, 100);
+        });
+        (0..10).for_each(|_| cluster.write_everywhere());
+        let leader = cluster.leader(1).unwrap();
+        let wiped = (leader + 1) % 3;
+        cluster.restart_with(wiped, Disk::default());
+        cluster.run(100);
+        let has_caught_up = (0..120_000 / gap_ms).any(|_| {
+            cluster.offer_write(0);
+            cluster.run(gap_ms);
+            let applied = |node| cluster.status(node, 1).map_or(0, |status| status.applied_index);
+            applied(wiped) + 10 >= applied(leader)
+        });
+        assert!(has_caught_up, "with a write every {gap_ms} ms");
+        cluster.check();
+    }
+}
+
 /// A leader used to go quiet on the word of a follower that had since lost its disk, and to go on
 /// counting it as caught up.
 #[test]
