@@ -15,50 +15,59 @@ with which these runs alternated. The baseline has no `scripts/measure`, so a la
 git worktree add ../baseline baseline
 measure=$PWD/scripts/measure
 cd ../baseline
-make run
+make build
+export COUNTER_WARMING=20000 COUNTER_RATES=10000,15000,20000 TIDEWELL_WARMING=10000 TIDEWELL_RATES=10000,15000
 $measure load
-COUNTER_RATES=5000,10000,15000,20000,25000 TIDEWELL_RATES=5000,10000,15000,20000 $measure counter tidewell
-$measure hot cold
+$measure uniform zipf tidewell    # three times
 ```
 
-The second and third runs left out the highest rate. Each version was driven by its own `tidewell-lab`.
+Each version was driven by its own `tidewell-lab`, and had its `counter` data loaded afresh for each round.
 
 ## Figures
 
-Lists give each run; times are in ms, from post to commit. Every answer was right. During the second run, which includes `cold`,
-the machine's CPUs waited 33 s for the host's, against under 1 s in the other two. In the third, the `tidewell` cluster
-ended as it reopened its folder, for a reason that was not kept.
+Lists give each run; times are in ms, from post to commit. Every answer was right.
 
 ### `counter`, uniform, 9 cores
 
 | Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
 |---|---|---|---|---|---|---|---|---|
-| 5,000 | 4,981 | 6.4, 4.5, 4.8 | 29, 8.2, 9 | 42, 10, 13.9 | 49, 11.9, 17.2 | 62, 18, 16.2 | 6.7 | 3 of 3 |
-| 10,000 | 9,974 | 9.9, 7.7, 8 | 32, 79, 28 | 44, 130, 38 | 77, 164, 53 | 60, 140, 50 | 7.2 | 2 of 3 |
-| 15,000 | 14,977 | 23, 31, 14 | 100, 154, 56 | 122, 197, 72 | 153, 271, 101 | 205, 279, 98 | 7.6 | 0 of 3 |
-| 20,000 | 19,900 | 65, 48, 25 | 684, 154, 99 | 877, 192, 139 | 1022, 295, 186 | 990, 265, 176 | 7.8 | 0 of 3 |
-| 25,000 | 24,230 | 105 | 310 | 390 | 488 | 564 | 8.2 | 0 of 1 |
+| 10,000 | 9,989 | 8.3, 9.3, 6.9 | 59, 71, 33 | 92, 99, 46 | 146, 123, 57 | 112, 135, 71 | 6.9 | 1 of 3 |
+| 15,000 | 14,909 | 17, 26, 18.3 | 73, 105, 138 | 110, 129, 208 | 149, 163, 300 | 133, 202, 257 | 7.4 | 0 of 3 |
+| 20,000 | 19,941 | 42, 79, 28 | 162, 373, 130 | 215, 467, 177 | 290, 713, 225 | 266, 769, 225 | 7.6 | 0 of 3 |
 
 ### `counter --zipf`, 9 cores
 
 | Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
 |---|---|---|---|---|---|---|---|---|
-| 5,000 | 4,967 | 5.2, 4.8, 4.1 | 10.5, 10, 7.7 | 15.5, 14.1, 11.9 | 19.1, 19.1, 16.2 | 21, 22, 16.6 | 6.6 | 3 of 3 |
-| 10,000 | 9,965 | 7.4, 6.6, 17.9 | 17.2, 20, 48 | 23, 29, 65 | 27, 55, 79 | 32, 38, 86 | 7.0 | 3 of 3 |
-| 15,000 | 14,982 | 13.6, 13.8, 11.7 | 44, 52, 48 | 61, 67, 69 | 72, 92, 94 | 81, 95, 89 | 7.4 | 2 of 3 |
-| 20,000 | 19,944 | 21, 18, 32 | 74, 83, 100 | 109, 109, 148 | 142, 135, 193 | 140, 160, 189 | 7.6 | 0 of 3 |
-| 25,000 | 25,401 | 41 | 218 | 257 | 301 | 382 | 7.9 | 0 of 1 |
+| 10,000 | 9,973 | 6.2, 14.6, 8.4 | 45, 47, 39 | 80, 70, 71 | 112, 120, 99 | 84, 87, 71 | 6.9 | 3 of 3 |
+| 15,000 | 14,996 | 13.8, 16.4, 13.8 | 83, 270, 46 | 129, 434, 61 | 152, 505, 83 | 152, 445, 87 | 7.1 | 1 of 3 |
+| 20,000 | 19,988 | 35, 143, 42 | 205, 464, 250 | 289, 579, 396 | 394, 740, 483 | 345, 790, 362 | 7.6 | 0 of 3 |
 
 ### `tidewell --doc-scale 0.05`, 12 cores
 
 | Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
 |---|---|---|---|---|---|---|---|---|
-| 5,000 | 4,987 | 4.9, 5 | 11.8, 12.2 | 14.8, 16.4 | 20, 24 | 22, 23 | 8.5 | 2 of 2 |
-| 10,000 | 9,961 | 9.1, 14.3 | 27, 75 | 39, 116 | 59, 159 | 59, 133 | 9.8 | 1 of 2 |
-| 15,000 | 14,976 | 22, 34 | 120, 378 | 193, 651 | 314, 718 | 206, 369 | 10.0 | 0 of 2 |
-| 20,000 | 19,691 | 133 | 755 | 1554 | 2267 | 1620 | 11.1 | 0 of 1 |
+| 10,000 | 9,942 | 10.1, 9.9, 9.3 | 361, 61, 66 | 564, 100, 164 | 846, 132, 233 | 644, 113, 121 | 9.1 | 0 of 3 |
+| 15,000 | 14,905 | 34, 52, 47 | 331, 554, 488 | 626, 1474, 951 | 815, 1821, 1276 | 478, 1329, 747 | 10.0 | 0 of 3 |
 
-### The rest
+## The first comparison
+
+Before those runs, the baseline had been compared with `1e3b61f` on a machine of the same kind, with 5 s at each rate after 2 s
+of warm-up, on a cluster just restarted.
+
+| Highest rate within the limits | Baseline | `1e3b61f` |
+|---|---|---|
+| `counter`, uniform | 10,000, 5,000, 10,000 | 15,000, 15,000, 15,000 |
+| `counter`, Zipf | 15,000, 10,000, 15,000 | 15,000, 20,000, 20,000 |
+| `tidewell --doc-scale 0.05` | 10,000, 5,000, no figure | 15,000, 10,000, 10,000 |
+
+The baseline did up to a step better then. We did not tell the method from the host. Its run without a figure ended as it reopened
+its folder, probably by [a bug in the log](failover.md#a-crash-found-on-the-way) that was found later.
+
+`1e3b61f` drained `cold` in 5.0, 5.1 and 4.5 s. At 15,000 a second, with two benchmarks on one disk, it committed again 5.5 s after a
+machine's death, and a pause of 2 s made an event wait 12.4 s. [Failing over](failover.md) starts from those figures.
+
+### The baseline's other figures
 
 | | |
 |---|---|
@@ -74,6 +83,10 @@ ended as it reopened its folder, for a reason that was not kept.
 
 ## What we would do otherwise
 
-All was fitted into half an hour, so windows of 5 s and steps of 5,000 a second had to do. They show that both versions
-are far from the targets, but hardly how far apart they are. The faults ran in pairs to save time, which leaves open how
-much of their slow recovery came from the neighbour's use of the disk. And only the last lines of a failed start were kept.
+The first comparison had half an hour. Its windows were so short that a filling cache or one stall decided a p99, its faults ran
+in pairs on one disk, and only the last lines of a failed start were kept. The second mended those, and has faults of its own:
+
+- The baseline's ladder began at 10,000, so five of its nine runs have no rate within the limits.
+- Ten seconds are still less than a cycle of compaction. A rate that held for them and was taken as the peak for the faults did
+  not hold for a minute, so "p99 normal" was judged on a cluster that has slow seconds without any fault.
+- There was time for only one run with watchers, and it fell in the round that the host disturbed most.
