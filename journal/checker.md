@@ -129,7 +129,7 @@ The first 2,500 seeds with requests also found [a real bug](simulator.md#what-re
 ## An hour, and separate machines
 
 Both runs were made at commit 87b3e4b, just after the baseline, so they predate placement,
-watches, admission control and the present write-back. They are to be repeated.
+watches, admission control and the present write-back. The hour has [been repeated](#the-hour-again).
 
 **An hour of mixed faults** on one busy machine, with `--memory 256MiB` and `bench tidewell --scale 0.01
 --doc-scale 0.05 --rate 500` beside the recorded clients, broke no promise: 745,275 runs, 281,668 effects and
@@ -212,3 +212,30 @@ against real processes found none either:
 | Snapshots that are restored without marks | 3,200 runs of 60 modules of four sizes, which dirtied their tables, grew their memory, waited for loads or threw | Every run began clean |
 | The limit on a space's size | A space of 4 MiB was filled and emptied again and again under 1,800 posts, half of them passed on as effects | 495 got 413. The other 1,305 ran once, 5 of them after a retry, and each effect and reply came once |
 | Lost wake-ups | 60 posts and delayed sends, after pauses of up to 0.9 s | No post took over 12 ms, and no send was over 22 ms late |
+
+## The hour again
+
+Six runs of `chaos` in release builds without LTO, on one machine of 32 cores whose load average was mostly 60 to 95. Each was
+made once, and none broke a promise. All but the first had `bench tidewell --scale 0.01 --doc-scale 0.05 --rate 500` beside the
+recorded clients, and every answer of that was right. † marks 600 watchers more.
+
+| Commit | Seed | Minutes | Stores, `--memory` | Faults | Runs | Effects | Clients' reads | Watchers' updates |
+|---|---|---|---|---|---|---|---|---|
+| abf9ceb | 3217674486 | 5 | 5, 32 MiB | All | 207,792 | 75,883 | 94,070 | 36,091 |
+| 8235909 | 2031934395 | **60** | 3, 256 MiB | All: 507 rounds, 58 damaged disks | 812,245 | 292,506 | 368,476 | 388,236 |
+| 8235909 † | 197596531 | 12 | 5, 256 MiB | All | 171,951 | 61,838 | 78,390 | 86,124 |
+| 8235909 † | 2811591974 | 42 | 3, 64 MiB | None that restarts a node: 428 rounds | 595,469 | 214,724 | 270,011 | 293,443 |
+| 27ecefd † | 2067353327 | 7 | 3, 16 MiB | All: 63 rounds, 7 damaged disks | 264,038 | 96,083 | 120,793 | 89,481 |
+| 810e5b5 | 2513256525 | 5 | 4, 32 MiB | Kills and disks: 38 rounds, 15 damaged disks | 166,506 | 60,493 | 74,726 | 74,138 |
+
+The hour's restarts would hide a leak, which is why one run had none. These are the highest peaks of any node in each sixth of a run, in MiB:
+
+| | The hour | 42 minutes without restarts |
+|---|---|---|
+| An executor's memory | 325, 294, 338, 270, 323, 282 | 281, 283, 273, 258, 261, 261 |
+| A store's memory | 398, 478, 470, 449, 524, 566 | 517, 512, 519, 516, 532, 582 |
+| A store's log | 864, 848, 990, 1,112, 1,428, 645 | 719, 794, 770, 770, 770, 770 |
+| A store's state | 292, 500, 644, 891, 1,076, 1,312 | 204, 347, 514, 650, 852, 1,008 |
+
+Executors are level. So is the log: in the hour its peaks came and went, and each was cut again. The state grows because receipts, keys and
+outcomes are all kept. **The stores' memory was not shown to level off**: it was highest in the last sixth of both runs, and the cause was not traced here.
