@@ -173,3 +173,24 @@ every agenda outright. Reading that code showed two more bugs. All three tests w
 | A retry that was timed by a fast wall clock waited for that time to come | `a_retry_does_not_wait_for_the_time_of_a_clock_that_was_wrong` |
 
 The first form of the first test passed without the fix: the write only comes once the holder has ignored its nudges.
+
+## A hundred thousand seeds
+
+| Code | Seeds | Failed |
+|---|---|---|
+| `8235909` | 39,500, from 1,000,000 | 0 |
+| `27ecefd` | 60,500, from 1,039,500 | 2 |
+| `810e5b5`, with the fix below | 21,000, from 2,000,000 | 0 |
+
+The first two simulated 874 hours, and reached 99 of 103 marks. On a full machine a seed took about 0.7 s of a core, and
+link-time optimisation made it no faster. No seed draws a limit on a space's size, so its count is tested only directly.
+
+1,077,427 and 1,089,938 gave no wrong answer, but a copy installed one snapshot after another and never caught up. The log was kept
+during a snapshot only while it was smaller than the shard, on the reasoning that a new snapshot is then less to send. But the new
+one ends just as far behind, for as long as the load lasts.
+
+The first direct test failed with the fix too, at any rate of writes. The simulated engine counted only one table in a shard's size,
+where the real one counts all, so it had kept less log than a real store would. That made the seeds likelier, but the rule was wrong
+anyway: with the size put right, the old rule still looped with a write every 40 ms or less. The log is now kept up to four times the size, and for as
+long as a follower that needs it advances: `the_log_is_kept_for_a_snapshot_during_which_more_than_its_size_is_written`.
+Beyond that factor the copy still waits for the load to fall. Slowing the shard's writers meanwhile would close that, and was not built.

@@ -124,3 +124,9 @@ The first such run had ended with "a total does not match its document". The tot
 the same value and a new version. Only inboxes' totals did, whose runs a direct write can withdraw. An executor that never
 loaded the stored total cannot tell that it has changed back, and writes it. The benchmark had demanded that a total come only
 with its document, and failed four small runs of four. It now compares the two as the watcher knows them, and passed four of four.
+
+### On an idle machine
+
+The runs above shared their machine with builds, and one on a machine of its own, whose host was disturbed, suggested that watchers
+triple the commits' p99. Three pairs in turn on an idle machine [showed no such cost](../docs/performance.md#watchers) up to 17,500 events a second:
+updates trailed commits by 2 to 4 ms at p99. Higher rates and the full size were not tried there.
