@@ -18,7 +18,7 @@ pub type SpaceId = u64;
 #[derive(Debug)]
 pub enum Purpose {
     Load(Batch),
-    Wave { number: u64 },
+    Wave { number: u64, takes_turn: bool },
     Turn,
     Release,
     Deliver { target: Name },

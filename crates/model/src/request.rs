@@ -61,7 +61,7 @@ pub enum Request {
     /// `Channel`, or `Done` if the leader of the space's shard has none to the asker.
     RenewChannel,
 
-    /// `Done`, once the wave has a fate, which the feed carries; or `Superseded`.
+    /// `Done`, once the wave has a fate, which the feed carries; `Turn`, if it took one; or `Superseded`.
     Wave(Arc<Wave>),
     /// `Loaded` or `Superseded`.
     Load(LoadBatch),

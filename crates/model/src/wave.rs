@@ -121,6 +121,8 @@ pub struct Wave {
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.
     pub derived_logs: Vec<(DocId, Vec<LogLine>)>,
+    /// Also asks for a turn for the next wave, which begins once the writes that waited for this one are done.
+    pub takes_turn: bool,
 }
 
 /// What became of a wave. It takes a seq of its own and is final: a resend changes nothing.

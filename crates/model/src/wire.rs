@@ -3,7 +3,7 @@
 use crate::Message;
 
 /// Nodes agree on this when they connect.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 
 /// Appends a message to a frame.
 pub fn encode(message: &Message, frame: &mut Vec<u8>) {

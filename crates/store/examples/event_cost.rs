@@ -87,6 +87,7 @@ fn event(round: u64) -> [Request; 2] {
         stale_count: 0,
         handled: vec![Handled { seq, outcome: Ok(Json::NULL), effects: Vec::new(), logs: Vec::new() }],
         derived_logs: Vec::new(),
+        takes_turn: false,
     };
     [
         Request::Post { program, stream, payload, user: "user-1".into(), key, wait: 1_000 },

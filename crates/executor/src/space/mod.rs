@@ -214,7 +214,12 @@ impl Space {
         match (purpose, answer) {
             (_, Ok(Response::Superseded | Response::Released)) => self.ending = Some(Ending::LeaseOver),
             (Purpose::Load(batch), answer) => self.on_loaded(cx, batch, answer.ok()),
-            (Purpose::Wave { number }, answer) => self.on_wave_answer(cx, number, answer.is_ok()),
+            (Purpose::Wave { number, takes_turn }, answer) => {
+                self.on_wave_answer(cx, number, answer.is_ok());
+                if takes_turn {
+                    self.on_turn(cx, answer.ok());
+                }
+            }
             (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
             (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
             (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),

@@ -18,7 +18,7 @@ use crate::queue::Next;
 const LEAST_BATCH: Millis = 2;
 /// The same while direct writes are held, which is what each of them may have to wait.
 const LEAST_BATCH_IN_TURN: Millis = 25;
-/// A turn costs two round trips. Where those are slow, it fills its wave for as long as they take, up to this.
+/// Handlers mostly stand still between two turns. Where round trips are slow, a turn lasts as long as two, up to this.
 const MOST_BATCH_IN_TURN: Millis = 100;
 /// After this, what is still out of date is marked stale and follows in a later wave.
 const MAX_CLOSING: Millis = 250;
@@ -129,7 +129,6 @@ impl Space {
         let last_closing = self.pace.closing_since.map_or(0, |since| cx.now - since);
         self.pace = Pace { last_closing, ..Pace::default() };
         self.cut_wave(cx);
-        self.contention.plan_next_wave(cx.now, self.arrears());
         Progress::Little
     }
 

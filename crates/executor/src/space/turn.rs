@@ -10,8 +10,8 @@
 //! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
 //! that wave, so while it is in flight only one more run is risked, to see whether they still conflict.
 //!
-//! Once it is far behind, its waves are so large that nearly each would lose. It then takes a turn for every
-//! wave, and tries one without only once a second.
+//! A busy space that goes on losing would pay three round trips for most commits: a lost wave, a turn, and the
+//! wave again. So each of its waves asks for the next one's turn, which costs none, until the losses stop.
 
 use std::collections::BTreeSet;
 
@@ -28,7 +28,10 @@ const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
 /// Less than the wait at which an overloaded space is held, or it would stay overloaded by its losses.
 const FAR_BEHIND: Millis = 100;
-const WARY_FOR: Millis = 1_000;
+/// A second loss within this time has waves take turns, for as long again.
+const WARY_FOR: Millis = 2_000;
+/// A space with fewer runs in its last few waves may have none for the next, which would go only to end the turn.
+const BUSY_RUNS: usize = 3;
 const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
 
@@ -49,6 +52,9 @@ pub struct Contention {
     refusals: u32,
     contended_until: Millis,
     wary_until: Millis,
+    takes_turns_until: Millis,
+    /// Halved with each wave.
+    recent_runs: usize,
     asked_at: Millis,
     /// How long the last turn took to get.
     pub round_trip: Millis,
@@ -83,13 +89,15 @@ impl Contention {
         if has_backlog && (now < self.contended_until || arrears >= FAR_BEHIND) {
             self.want_turn();
         }
+        if now < self.wary_until || arrears >= FAR_BEHIND {
+            self.takes_turns_until = now + WARY_FOR;
+        }
         (self.contended_until, self.wary_until) = (now + CONTENDED_FOR, now + WARY_FOR);
     }
 
-    pub fn plan_next_wave(&mut self, now: Millis, arrears: Millis) {
-        if arrears >= FAR_BEHIND && now < self.wary_until {
-            self.want_turn();
-        }
+    fn note_asked(&mut self, cx: &mut Context) {
+        (self.turn, self.asked_at) = (Turn::Asked, cx.now);
+        cx.stats.turns_taken += 1;
     }
 
     fn want_turn(&mut self) {
@@ -185,10 +193,21 @@ impl Space {
     pub(super) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
         if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
             mark!("a turn is asked for");
-            (self.contention.turn, self.contention.asked_at) = (Turn::Asked, cx.now);
-            cx.stats.turns_taken += 1;
+            self.contention.note_asked(cx);
             self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
         }
+    }
+
+    /// Whether the wave that is being cut asks for the next one's turn.
+    pub(super) fn wave_takes_turn(&mut self, cx: &mut Context) -> bool {
+        self.contention.recent_runs = self.contention.recent_runs / 2 + self.journal.sent.len();
+        let is_busy = self.contention.recent_runs >= BUSY_RUNS || self.arrears() >= FAR_BEHIND;
+        let takes_turn = is_busy && cx.now < self.contention.takes_turns_until;
+        if takes_turn {
+            mark!("a wave asks for the next one's turn");
+            self.contention.note_asked(cx);
+        }
+        takes_turn
     }
 
     pub(super) fn on_turn(&mut self, cx: &mut Context, answer: Option<Response>) {

@@ -113,6 +113,7 @@ impl Space {
         self.journal.send();
         self.waves.change_bytes = 0;
         self.waves.last_number += 1;
+        let takes_turn = self.wave_takes_turn(cx);
         let runs = &self.journal.sent;
         let wave = Wave {
             epoch: self.epoch,
@@ -124,6 +125,7 @@ impl Space {
             stale_count: derived.stale_count,
             handled: runs.iter().map(|run| run.handled.clone()).collect(),
             derived_logs: derived.logs,
+            takes_turn,
         };
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
@@ -151,8 +153,8 @@ impl Space {
     }
 
     fn send_wave(&self, cx: &mut Context, wave: Arc<Wave>) {
-        let number = wave.number;
-        self.call(cx, Request::Wave(wave), Purpose::Wave { number });
+        let purpose = Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn };
+        self.call(cx, Request::Wave(wave), purpose);
     }
 
     pub(super) fn on_wave_answer(&mut self, cx: &mut Context, number: u64, decided: bool) {

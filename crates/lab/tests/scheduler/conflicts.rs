@@ -151,6 +151,35 @@ fn a_space_that_is_far_behind_on_a_slow_network_loses_few_waves_to_a_direct_writ
     world.finish();
 }
 
+/// The busiest space makes a tenth of all events, so its waits were the cluster's p99.
+#[test]
+fn a_busy_space_that_keeps_up_loses_few_waves_and_leaves_no_turn_behind() {
+    let mut world = World::new(Setup { steps_per_ms: 40, max_delay: 10, ..Setup::default() });
+    (0..30).for_each(|program| world.deploy(&format!("p{program}"), Vec::new()));
+    let (mut events, mut waits) = (Vec::new(), Vec::new());
+    for n in 0..6_000 {
+        let shared = (n % 2 == 0).then(|| get(&format!("shared/{}", n / 2 % 12)));
+        let ops = Vec::from_iter(shared.into_iter().chain(increment(&format!("own/{}", n % 30))));
+        events.push((world.now, world.post(&format!("p{}", n % 30), ops)));
+        if n % 7 == 0 {
+            world.put(&format!("shared/{}", n / 7 % 16), n);
+        }
+        world.step();
+        waits.extend(events.extract_if(.., |(_, event)| world.is_done(event)).map(|(at, _)| world.now - at));
+    }
+    waits.sort_unstable();
+    let (conflicts, quantiles) =
+        (world.total(|stats| stats.conflicts), [50, 99].map(|p| waits[waits.len() * p / 100]));
+    println!("{quantiles:?} ms: {:?}", world.holder_stats());
+    assert!(conflicts < 5, "{conflicts} waves were refused");
+
+    world.run_for(200);
+    let write = world.put("shared/0", 0);
+    world.run_for(50);
+    assert!(world.answers.contains_key(&write));
+    world.finish();
+}
+
 /// A run takes a millisecond, so each withdrawn one is a committed one less.
 #[test]
 fn a_space_with_a_backlog_loses_few_runs_to_a_direct_writer() {

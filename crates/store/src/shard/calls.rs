@@ -245,7 +245,16 @@ impl Shard {
         {
             self.end_turn(call.context, call.space);
         }
-        Ok(Some(Response::Done))
+        match verdict {
+            Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {
+                self.take_turn(call, wave.epoch)
+            }
+            // A late copy must not begin a turn that no wave would end.
+            None if wave.takes_turn => {
+                Ok(Some(self.turns.seq_of(call.space).map_or(Response::Done, Response::Turn)))
+            }
+            _ => Ok(Some(Response::Done)),
+        }
     }
 
     fn take_turn(&mut self, call: &mut Call<'_, '_>, epoch: Epoch) -> Answer {

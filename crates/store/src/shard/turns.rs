@@ -53,6 +53,10 @@ impl Turns {
         self.taken.contains_key(space)
     }
 
+    pub fn seq_of(&self, space: &Name) -> Option<Seq> {
+        self.taken.get(space).map(|turn| turn.seq)
+    }
+
     /// Notes a committed wave that had seen this much. Returns whether the space's turn must end.
     pub fn use_up(&mut self, space: &Name, seen: Seq, call: CallId, now: Millis) -> bool {
         let is_used = self.taken.get(space).is_some_and(|turn| seen >= turn.seq);

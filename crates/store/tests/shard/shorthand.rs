@@ -182,6 +182,7 @@ impl World {
             stale_count: 0,
             handled,
             derived_logs,
+            takes_turn: false,
         }
     }
 

@@ -167,6 +167,26 @@ fn a_turn_lets_a_losing_wave_commit_and_then_all_writers_through() {
 }
 
 #[test]
+fn a_wave_takes_the_next_turn_after_the_writers_that_waited_and_its_late_copy_takes_none() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.post("a");
+    take_turn(world);
+    let earlier = direct_write(world);
+    let wave = Request::Wave(Wave { takes_turn: true, ..world.wave("a") }.into());
+    let turn = expect!(Response::Turn, world.ok("a", wave.clone()));
+    assert_eq!(world.replies[&earlier], Ok(Response::Committed(turn)));
+
+    let later = direct_write(world);
+    assert_eq!(world.ok("a", wave.clone()), Response::Turn(turn));
+    assert!(!world.replies.contains_key(&later));
+    world.commit_wave("a", |_| {});
+    assert!(world.replies[&later].is_ok());
+    assert_eq!(world.ok("a", wave), Response::Done);
+    world.put("a", "x", "2");
+}
+
+#[test]
 fn an_unused_turn_lapses_and_the_next_is_longer() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
