@@ -15,6 +15,9 @@ use crate::format::Header;
 
 const CHECK_HOLDERS_EVERY: Millis = 20;
 const NUDGE_EVERY: Millis = 250;
+/// A holder puts off trims, and changes that dirty nothing, for up to a second. So with no event pending it may
+/// be quiet for this long.
+const NUDGE_WITHOUT_EVENTS: Millis = 1_250;
 const UNANSWERED_NUDGES: u32 = 8;
 const MOVE_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 5;
@@ -75,7 +78,8 @@ struct Watch {
 
 impl Watch {
     fn heard(&mut self, now: Millis) {
-        (self.nudge_at, self.unanswered) = (now + NUDGE_EVERY, 0);
+        let patience = if self.pending_events > 0 { NUDGE_EVERY } else { NUDGE_WITHOUT_EVENTS };
+        (self.nudge_at, self.unanswered) = (now + patience, 0);
     }
 
     /// How much work it makes, compared with the shard's other spaces.
@@ -151,9 +155,11 @@ impl Leases {
         watch.pending_events = new.pending_events;
         if was_granted {
             (watch.epoch, watch.granted_at) = (new.epoch, now);
-        }
-        if was_granted || has_begun || new_wave.is_some() {
+            (watch.nudge_at, watch.unanswered) = (now + NUDGE_EVERY, 0);
+        } else if has_begun || new_wave.is_some() {
             watch.heard(now);
+        } else if new.pending_events > 0 {
+            watch.nudge_at = watch.nudge_at.min(now + NUDGE_EVERY);
         }
         if has_committed {
             watch.moves = 0;

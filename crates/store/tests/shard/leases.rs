@@ -103,6 +103,21 @@ fn a_slow_space_keeps_its_lease_and_a_dead_one_loses_it_although_its_process_bea
 }
 
 #[test]
+fn a_holder_is_nudged_soon_about_events_and_late_about_effects_that_it_has_yet_to_trim() {
+    let is_nudged_within = |world: &mut World, span| {
+        world.feeds.clear();
+        world.pass(span);
+        world.feeds.iter().any(|(_, feed)| feed.nudge)
+    };
+    let world = &mut working();
+    world.handle_next("a", Ok(json("1")), vec![send("b", letter("p", "1"))]);
+    assert!(!is_nudged_within(world, 1_200));
+    assert!(is_nudged_within(world, 400));
+    world.post("a");
+    assert!(is_nudged_within(world, 550));
+}
+
+#[test]
 fn a_draining_executor_never_takes_work_back() {
     let world = &mut working();
     let before_draining = *beat(world, 0);
