@@ -89,7 +89,8 @@ pub struct Caller<T> {
     lane: u16,
     next_number: u64,
     router: Router,
-    pending: BTreeMap<u64, Pending<T>>,
+    /// Boxed, because a tree moves its values about.
+    pending: BTreeMap<u64, Box<Pending<T>>>,
     wakes: BTreeSet<(Millis, u64)>,
     /// Messages for the driver to send.
     pub outgoing: Vec<(NodeId, Message)>,
@@ -159,7 +160,7 @@ impl<T> Caller<T> {
         let number = id.number >> ATTEMPT_BITS;
         let is_awaited =
             |pending: &Pending<T>| pending.sent_to.is_some() && pending.attempt_number() == id.number;
-        if result.is_err() && !self.pending.get(&number).is_some_and(is_awaited) {
+        if result.is_err() && !self.pending.get(&number).is_some_and(|pending| is_awaited(pending)) {
             return;
         }
         let Some(pending) = self.take(number) else { return };
@@ -253,12 +254,12 @@ impl<T> Caller<T> {
 
     fn put(&mut self, pending: Pending<T>) {
         self.wakes.insert((pending.wake_at, pending.number));
-        self.pending.insert(pending.number, pending);
+        self.pending.insert(pending.number, Box::new(pending));
     }
 
     fn take(&mut self, number: u64) -> Option<Pending<T>> {
         let pending = self.pending.remove(&number)?;
         self.wakes.remove(&(pending.wake_at, number));
-        Some(pending)
+        Some(*pending)
     }
 }

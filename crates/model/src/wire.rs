@@ -1,23 +1,147 @@
 //! The encoding of messages between nodes.
+//!
+//! Each message is its length, a label and a body. The label says which thread it is for, so that thread can
+//! decode the body itself: what a message allocates is then made, used and freed on one core.
+
+use bytes::{Buf, Bytes};
+use postcard::Error::{DeserializeBadEnum, DeserializeUnexpectedEnd};
 
 use crate::Message;
+use crate::cluster::ClusterMessage;
+use crate::request::Request;
 
 /// Nodes agree on this when they connect.
 pub const VERSION: u16 = 3;
 
+const LENGTH_BYTES: usize = 4;
+const LABEL_BYTES: usize = 3;
+
+/// All that it takes to pass a message on within a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Label {
+    /// A call whose answer waits for the shard's other copies.
+    Call,
+    Replica,
+    Beat,
+    /// Anything else for a store's thread.
+    Store,
+    /// For the holder of a space whose hash ends in these bits.
+    Holder(u16),
+    /// For the caller on this lane.
+    Reply(u16),
+    Probe,
+    Push,
+    Member,
+}
+
+impl Label {
+    pub fn of(message: &Message) -> Self {
+        match message {
+            Message::Call { request: Request::Load(_), .. } => Self::Store,
+            Message::Call { .. } => Self::Call,
+            Message::Replica(_) => Self::Replica,
+            Message::Beat(_) => Self::Beat,
+            Message::Feed(feed) => Self::Holder(feed.space.space_hash() as u16),
+            Message::Query { space, .. } | Message::Inspect { space, .. } => {
+                Self::Holder(space.space_hash() as u16)
+            }
+            Message::Reply { id, .. } => Self::Reply(id.lane),
+            Message::Probe => Self::Probe,
+            Message::Push(_) => Self::Push,
+            Message::Cluster(ClusterMessage::ToMember(_)) => Self::Member,
+            Message::ClearFaults { .. }
+            | Message::Reread(_)
+            | Message::Alive { .. }
+            | Message::Cluster(_) => Self::Store,
+        }
+    }
+
+    fn to_bytes(self) -> [u8; LABEL_BYTES] {
+        let (kind, number) = match self {
+            Self::Call => (0, 0),
+            Self::Replica => (1, 0),
+            Self::Beat => (2, 0),
+            Self::Store => (3, 0),
+            Self::Holder(bits) => (4, bits),
+            Self::Reply(lane) => (5, lane),
+            Self::Probe => (6, 0),
+            Self::Push => (7, 0),
+            Self::Member => (8, 0),
+        };
+        let [low, high] = number.to_le_bytes();
+        [kind, low, high]
+    }
+
+    fn from_bytes([kind, low, high]: [u8; LABEL_BYTES]) -> postcard::Result<Self> {
+        let number = u16::from_le_bytes([low, high]);
+        Ok(match kind {
+            0 => Self::Call,
+            1 => Self::Replica,
+            2 => Self::Beat,
+            3 => Self::Store,
+            4 => Self::Holder(number),
+            5 => Self::Reply(number),
+            6 => Self::Probe,
+            7 => Self::Push,
+            8 => Self::Member,
+            _ => return Err(DeserializeBadEnum),
+        })
+    }
+}
+
+/// A message that has yet to be decoded. It shares the memory of the frame that brought it.
+#[derive(Debug)]
+pub struct Sealed {
+    pub label: Label,
+    pub body: Bytes,
+}
+
+impl Sealed {
+    pub fn open(self) -> postcard::Result<Message> {
+        match self.label {
+            Label::Replica => Ok(Message::Replica(self.body)),
+            _ => postcard::from_bytes(&self.body),
+        }
+    }
+}
+
 /// Appends a message to a frame.
 pub fn encode(message: &Message, frame: &mut Vec<u8>) {
-    postcard::to_io(message, frame).expect("messages encode into memory");
+    let start = frame.len();
+    frame.extend_from_slice(&[0; LENGTH_BYTES]);
+    frame.extend_from_slice(&Label::of(message).to_bytes());
+    let body_start = frame.len();
+    match message {
+        Message::Replica(envelope) => {
+            // A frame that fitted exactly would be copied whole for the next message.
+            frame.reserve(envelope.len() + envelope.len() / 2);
+            frame.extend_from_slice(envelope);
+        }
+        _ => _ = postcard::to_io(message, &mut *frame).expect("messages encode into memory"),
+    }
+    // The transport drops a message long before it is too long for this.
+    let length = u32::try_from(frame.len() - body_start).unwrap_or(u32::MAX);
+    frame[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
 /// The messages of a frame. It ends after the first error.
-pub fn decode(mut frame: &[u8]) -> impl Iterator<Item = postcard::Result<Message>> {
+pub fn split(mut frame: Bytes) -> impl Iterator<Item = postcard::Result<Sealed>> {
     std::iter::from_fn(move || {
-        let bytes = std::mem::take(&mut frame);
-        (!bytes.is_empty()).then(|| {
-            let (message, rest) = postcard::take_from_bytes(bytes)?;
-            frame = rest;
-            Ok(message)
-        })
+        (!frame.is_empty()).then(|| take_first(&mut frame).inspect_err(|_| frame.clear()))
     })
+}
+
+fn take_first(frame: &mut Bytes) -> postcard::Result<Sealed> {
+    let (length, rest) = frame.split_first_chunk().ok_or(DeserializeUnexpectedEnd)?;
+    let (label, rest) = rest.split_first_chunk().ok_or(DeserializeUnexpectedEnd)?;
+    let (label, length) = (Label::from_bytes(*label)?, u32::from_le_bytes(*length) as usize);
+    if length > rest.len() {
+        return Err(DeserializeUnexpectedEnd);
+    }
+    frame.advance(LENGTH_BYTES + LABEL_BYTES);
+    Ok(Sealed { label, body: frame.split_to(length) })
+}
+
+pub fn decode(frame: Bytes) -> impl Iterator<Item = postcard::Result<Message>> {
+    split(frame).map(|sealed| sealed?.open())
 }

@@ -56,11 +56,11 @@ fn documents_from_pieces() {
 
 #[test]
 fn messages() {
-    bolero::check!().for_each(|frame| {
-        let messages: Vec<_> = wire::decode(frame).map_while(Result::ok).collect();
+    bolero::check!().for_each(|frame: &[u8]| {
+        let messages: Vec<_> = wire::decode(frame.to_vec().into()).map_while(Result::ok).collect();
         let mut again = Vec::new();
         messages.iter().for_each(|message| wire::encode(message, &mut again));
         assert!(again.len() <= frame.len());
-        assert_eq!(wire::decode(&again).collect::<Result<Vec<_>, _>>(), Ok(messages));
+        assert_eq!(wire::decode(again.into()).collect::<Result<Vec<_>, _>>(), Ok(messages));
     });
 }

@@ -17,7 +17,7 @@ const IDLE_PEERS: u64 = 2_000;
 struct Arrivals(Semaphore);
 
 impl Handler for Arrivals {
-    fn on_frame(&self, _: PeerId, frame: &[u8]) {
+    fn on_frame(&self, _: PeerId, frame: Vec<u8>) {
         self.0.add_permits(frame.len() / MESSAGE.len());
     }
 

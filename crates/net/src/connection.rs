@@ -85,7 +85,7 @@ impl Connection {
             self.pulse.heard_anything();
             if !frame.is_empty() {
                 self.shared.counters.bytes_received.add(frame.len());
-                self.shared.handler.on_frame(self.peer.id, &frame);
+                self.shared.handler.on_frame(self.peer.id, frame);
             }
         }
         self.close();

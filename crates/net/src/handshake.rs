@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::frame::{self, Frames};
+use crate::socket::Socket;
 use crate::transport::Shared;
 use crate::{Error, PeerId};
 
@@ -27,7 +28,7 @@ pub struct Greeting {
 
 /// A connection to a node that has proved to be of this cluster.
 pub struct Session {
-    pub stream: Box<TlsStream<TcpStream>>,
+    pub stream: Box<TlsStream<Socket>>,
     pub peer: Greeting,
     /// At least one round trip.
     pub handshake_time: Duration,
@@ -51,8 +52,8 @@ pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Resu
     timeout(TIMEOUT, handshake).await?
 }
 
-async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsStream<TcpStream>, Error> {
-    let name = socket.peer_addr()?.ip().into();
+async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsStream<Socket>, Error> {
+    let (name, socket) = (socket.peer_addr()?.ip().into(), Socket::new(socket));
     let stream = match side {
         Side::Dialling { .. } => shared.tls.connector.connect(name, socket).await.map(TlsStream::from),
         Side::Accepting => shared.tls.acceptor.accept(socket).await.map(TlsStream::from),
@@ -64,7 +65,7 @@ async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsSt
 }
 
 /// Both sides speak before they judge, so both can say why a connection was refused.
-async fn greet(shared: &Shared, stream: &mut TlsStream<TcpStream>, side: Side) -> Result<Greeting, Error> {
+async fn greet(shared: &Shared, stream: &mut TlsStream<Socket>, side: Side) -> Result<Greeting, Error> {
     let ours = Greeting {
         wire_version: shared.config.wire_version,
         id: shared.config.id,

@@ -13,6 +13,7 @@ mod handshake;
 mod pace;
 mod peer;
 mod pulse;
+mod socket;
 mod stream;
 mod tls;
 mod transport;
@@ -47,7 +48,7 @@ pub struct Config {
 /// Called on the runtime's threads, so it must not block.
 pub trait Handler: Send + Sync + 'static {
     /// `frame` is what one or more of the peer's calls of [`Transport::send`] appended, back to back.
-    fn on_frame(&self, from: PeerId, frame: &[u8]);
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>);
 
     /// The connection to `peer` broke or could not be made, so messages may have been lost. Repeated a few
     /// times a second at most while sends keep failing. Closing an idle connection is not reported.

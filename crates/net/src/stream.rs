@@ -11,11 +11,11 @@ use std::task::{Context, Poll, Waker, ready};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::frame::Frames;
 use crate::pulse::Pulse;
+use crate::socket::Socket;
 
 pub struct Stream {
     pulse: Arc<Pulse>,
@@ -23,7 +23,7 @@ pub struct Stream {
 }
 
 struct State {
-    tls: Box<TlsStream<TcpStream>>,
+    tls: Box<TlsStream<Socket>>,
     /// Stays until the kernel has all of it.
     outgoing: Frames,
     written: usize,
@@ -32,7 +32,7 @@ struct State {
 }
 
 impl Stream {
-    pub fn new(tls: Box<TlsStream<TcpStream>>, pulse: Arc<Pulse>) -> Self {
+    pub fn new(tls: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) -> Self {
         Self {
             pulse,
             state: Mutex::new(State { tls, outgoing: Frames::default(), written: 0, failure: None }),
@@ -74,7 +74,7 @@ impl Stream {
 
     /// Makes closing discard what the kernel holds, which it would otherwise deliver whenever the peer returns.
     pub fn reset_on_close(&self) {
-        self.state.lock().tls.get_ref().0.set_zero_linger().ok();
+        self.state.lock().tls.get_ref().0.tcp.set_zero_linger().ok();
     }
 }
 

@@ -20,7 +20,7 @@ struct Inbox {
 }
 
 impl Handler for Inbox {
-    fn on_frame(&self, from: PeerId, frame: &[u8]) {
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
         self.senders.lock().push(from);
         self.bytes.lock().extend(frame);
     }

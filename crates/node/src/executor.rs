@@ -10,6 +10,7 @@ use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor, Stats};
 use tidewell_model::cluster::MapChange;
 use tidewell_model::run::Runner;
+use tidewell_model::wire::{Label, Sealed};
 use tidewell_model::{BootId, Message, NodeId};
 use tidewell_sandbox::Sandbox;
 
@@ -18,16 +19,32 @@ use crate::cores::lanes::{Lane, LaneInput, lane_of};
 use crate::cores::vitals::{Vitals, Watchdog};
 use crate::mailbox::Mailbox;
 use crate::stop::Stop;
-use crate::switchboard::Switchboard;
+use crate::switchboard::{Switchboard, open};
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
 /// How often a thread leaves its vitals.
 const VITALS_INTERVAL: Duration = Duration::from_millis(100);
 
+enum Input {
+    Message(NodeId, Sealed),
+    Map(Arc<MapChange>),
+    Unreachable(NodeId),
+}
+
+impl Input {
+    fn open(self) -> Option<LaneInput> {
+        Some(match self {
+            Self::Message(from, sealed) => LaneInput::Message(from, open(from, sealed)?),
+            Self::Map(change) => LaneInput::Map(change),
+            Self::Unreachable(node) => LaneInput::Unreachable(node),
+        })
+    }
+}
+
 #[derive(Default)]
 struct Thread {
-    inbox: Mailbox<LaneInput>,
+    inbox: Mailbox<Input>,
     readings: Mutex<(Vitals, Stats)>,
 }
 
@@ -67,17 +84,17 @@ impl ExecutorThreads {
         })
     }
 
-    pub fn deliver(&self, switchboard: &Switchboard, from: NodeId, messages: Vec<Message>, bytes: usize) {
+    pub fn deliver(&self, switchboard: &Switchboard, from: NodeId, messages: Vec<Sealed>, bytes: usize) {
         let total = messages.len();
-        let mut by_lane: Vec<Vec<LaneInput>> = self.lanes.iter().map(|_| Vec::new()).collect();
+        let mut by_lane: Vec<Vec<Input>> = self.lanes.iter().map(|_| Vec::new()).collect();
         for message in messages {
-            if message == Message::Probe {
+            if message.label == Label::Probe {
                 let draining = self.stopping.load(Ordering::Relaxed);
                 let beat =
                     self.watchdog.lock().beat(self.clock.now().mono, self.boot, &self.vitals(), draining);
                 switchboard.send(from, Message::Beat(beat));
-            } else if let Some(lane) = lane_of(&message, self.lanes.len()) {
-                by_lane[lane].push(LaneInput::Message(from, message));
+            } else if let Some(lane) = lane_of(message.label, self.lanes.len()) {
+                by_lane[lane].push(Input::Message(from, message));
             }
         }
         for (lane, inputs) in self.lanes.iter().zip(by_lane).filter(|(_, inputs)| !inputs.is_empty()) {
@@ -87,11 +104,11 @@ impl ExecutorThreads {
     }
 
     pub fn on_map(&self, change: &Arc<MapChange>) {
-        self.lanes.iter().for_each(|lane| lane.inbox.put(LaneInput::Map(change.clone())));
+        self.lanes.iter().for_each(|lane| lane.inbox.put(Input::Map(change.clone())));
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
-        self.lanes.iter().for_each(|lane| lane.inbox.offer([LaneInput::Unreachable(node)], 0));
+        self.lanes.iter().for_each(|lane| lane.inbox.offer([Input::Unreachable(node)], 0));
     }
 
     /// Asks the stores to move this executor's leases.
@@ -126,7 +143,7 @@ fn drive(core: Executor<impl Runner>, thread: &Thread, switchboard: &Switchboard
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.now()));
         let (woke, now) = (Instant::now(), clock.now());
-        lane.take_in(now, batch.drain(..));
+        lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let slice_end = Instant::now() + WORK_SLICE;
         lane.work(now, || Instant::now() < slice_end);
         switchboard.send_all(lane.core.flush(clock.now()));

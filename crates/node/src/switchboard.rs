@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock};
 use tidewell_control::Activity;
 use tidewell_gateway::Gateway;
 use tidewell_model::cluster::MapChange;
-use tidewell_model::{Message, NodeId, wire};
+use tidewell_model::wire::{self, Label, Sealed};
+use tidewell_model::{Message, NodeId};
 use tidewell_net::{Handler, PeerId, Transport};
 
-use crate::cores::routing::{Routed, route};
+use crate::cores::routing::{is_for_duty, route};
 use crate::executor::ExecutorThreads;
 use crate::membership::Membership;
 use crate::store::StoreInbox;
@@ -64,7 +65,7 @@ impl Switchboard {
 
     pub fn send(&self, to: NodeId, message: Message) {
         if to == self.me {
-            self.deliver(to, [message], 0);
+            self.deliver_own([message]);
         } else {
             self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
         }
@@ -81,7 +82,7 @@ impl Switchboard {
             }
         }
         drop(batch);
-        self.deliver(self.me, own, 0);
+        self.deliver_own(own);
     }
 
     pub fn publish(&self, change: &Arc<MapChange>) {
@@ -94,34 +95,51 @@ impl Switchboard {
         }
     }
 
-    fn deliver(&self, from: NodeId, messages: impl IntoIterator<Item = Message>, bytes: usize) {
-        let Some(parts) = self.parts.get() else { return };
-        let mut for_duty = Vec::new();
+    /// A thread's inbox takes messages in one form, wherever they come from.
+    fn deliver_own(&self, messages: impl IntoIterator<Item = Message>) {
+        let mut frame = Vec::new();
         for message in messages {
-            match route(&parts.gateway, from, message) {
-                Some(Routed::Member(bytes)) => parts.membership.receive(from, bytes),
-                Some(Routed::Duty(message)) => for_duty.push(message),
-                None => {}
+            if is_for_duty(Label::of(&message)) {
+                wire::encode(&message, &mut frame);
+            } else {
+                self.pass_on(self.me, message);
             }
         }
-        if !for_duty.is_empty() {
-            parts.membership.contacted_by(from);
-        }
-        match &parts.duty {
-            _ if for_duty.is_empty() => {}
-            Duty::Store(inbox) => inbox.deliver(from, for_duty, bytes),
-            Duty::Executor(threads) => threads.deliver(self, from, for_duty, bytes),
+        self.on_frame(self.me.0, frame);
+    }
+
+    fn pass_on(&self, from: NodeId, message: Message) {
+        let Some(parts) = self.parts.get() else { return };
+        if let Some(bytes) = route(&parts.gateway, from, message) {
+            parts.membership.receive(from, bytes);
         }
     }
 }
 
+/// A malformed message is dropped, as the network might have dropped it.
+pub(crate) fn open(from: NodeId, sealed: Sealed) -> Option<Message> {
+    sealed.open().inspect_err(|error| tracing::warn!(?from, %error, "dropped a message")).ok()
+}
+
 impl Handler for Switchboard {
-    fn on_frame(&self, from: PeerId, frame: &[u8]) {
-        let from = NodeId(from);
-        let messages = wire::decode(frame).map_while(|decoded| {
-            decoded.inspect_err(|error| tracing::warn!(?from, %error, "dropped the rest of a frame")).ok()
-        });
-        self.deliver(from, messages, frame.len());
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
+        let Some(parts) = self.parts.get() else { return };
+        let (from, bytes, mut for_duty) = (NodeId(from), frame.len(), Vec::new());
+        for sealed in wire::split(frame.into()) {
+            match sealed {
+                Ok(sealed) if is_for_duty(sealed.label) => for_duty.push(sealed),
+                Ok(sealed) => open(from, sealed).into_iter().for_each(|message| self.pass_on(from, message)),
+                Err(error) => tracing::warn!(?from, %error, "dropped the rest of a frame"),
+            }
+        }
+        if for_duty.is_empty() {
+            return;
+        }
+        parts.membership.contacted_by(from);
+        match &parts.duty {
+            Duty::Store(inbox) => inbox.deliver(from, for_duty, bytes),
+            Duty::Executor(threads) => threads.deliver(self, from, for_duty, bytes),
+        }
     }
 
     fn on_link_down(&self, peer: PeerId) {

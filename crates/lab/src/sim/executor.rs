@@ -6,6 +6,7 @@ use tidewell_control::Activity;
 use tidewell_executor::{Config, Executor};
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::MapChange;
+use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis};
 use tidewell_node::cores::lanes::{self, Lane, LaneInput, lane_of};
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
@@ -70,7 +71,7 @@ impl Duty for SimExecutor {
                 self.port.send(from, Message::Beat(beat));
             }
             Input::Message(from, message) => {
-                if let Some(lane) = lane_of(&message, self.threads.len()) {
+                if let Some(lane) = lane_of(Label::of(&message), self.threads.len()) {
                     self.threads[lane].inbox.push(LaneInput::Message(from, message));
                 }
             }

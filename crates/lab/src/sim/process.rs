@@ -12,9 +12,10 @@ use tidewell_control::{Activity, Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, CompileError, Gateway, TokenKey};
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
 use tidewell_model::program::Code;
+use tidewell_model::wire::Label;
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now, mark};
 use tidewell_node::cores::handover::Handover;
-use tidewell_node::cores::routing::{Routed, route};
+use tidewell_node::cores::routing::{is_for_duty, route};
 use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -226,14 +227,15 @@ impl Process {
 
     fn take_in(&mut self, input: Input) {
         match input {
-            Input::Message(from, message) => match route(&self.gateway, from, message) {
-                Some(Routed::Member(bytes)) => self.member.receive(self.port.now().mono, from, &bytes),
-                Some(Routed::Duty(message)) => {
-                    self.member.contacted_by(self.port.now().mono, from);
-                    self.duty.take_in(Input::Message(from, message));
+            Input::Message(from, ref message) if is_for_duty(Label::of(message)) => {
+                self.member.contacted_by(self.port.now().mono, from);
+                self.duty.take_in(input);
+            }
+            Input::Message(from, message) => {
+                if let Some(bytes) = route(&self.gateway, from, message) {
+                    self.member.receive(self.port.now().mono, from, &bytes);
                 }
-                None => {}
-            },
+            }
             Input::LinkDown(node) => {
                 self.gateway.on_unreachable(node);
                 self.duty.take_in(input);

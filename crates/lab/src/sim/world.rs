@@ -192,7 +192,7 @@ impl Network {
             if self.inboxes.get(&to).is_none_or(UnboundedSender::is_closed) {
                 self.deliver(from, Input::LinkDown(to));
             }
-            for message in wire::decode(&bytes) {
+            for message in wire::decode(bytes.into()) {
                 self.deliver(to, Input::Message(from, message.expect("what was encoded decodes")));
             }
         }

@@ -7,6 +7,7 @@ use tidewell_executor::Executor;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::run::Runner;
 use tidewell_model::time::TICK;
+use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis, NodeId, Now};
 
 /// How long a thread with nothing due sleeps.
@@ -63,13 +64,11 @@ impl<R: Runner> Lane<R> {
     }
 }
 
-pub fn lane_of(message: &Message, lanes: usize) -> Option<usize> {
-    let space = match message {
-        Message::Feed(feed) => &feed.space,
-        Message::Query { space, .. } | Message::Inspect { space, .. } => space,
-        Message::Reply { id, .. } => return Some(id.lane.into()).filter(|&lane| lane < lanes),
-        _ => return None,
-    };
-    // Shards go by the high bits, so the low ones spread each shard's spaces over all lanes.
-    Some((space.space_hash() % lanes as u64) as usize)
+pub fn lane_of(label: Label, lanes: usize) -> Option<usize> {
+    match label {
+        // Shards go by the high bits, so the low ones spread each shard's spaces over all lanes.
+        Label::Holder(low_bits) => Some(usize::from(low_bits) % lanes),
+        Label::Reply(lane) => Some(lane.into()).filter(|&lane| lane < lanes),
+        _ => None,
+    }
 }

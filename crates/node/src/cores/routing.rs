@@ -3,22 +3,22 @@
 use bytes::Bytes;
 use tidewell_gateway::{FIRST_LANE, Gateway};
 use tidewell_model::cluster::ClusterMessage;
+use tidewell_model::wire::Label;
 use tidewell_model::{Message, NodeId};
 
-pub enum Routed {
-    Member(Bytes),
-    /// For the threads of a store or an executor. The member is told of the contact, since a node that
-    /// has no map yet can ask the sender for one.
-    Duty(Message),
+/// Whether it is for the threads of a store or an executor. The member is then told of the contact, since a
+/// node that has no map yet can ask the sender for one.
+pub fn is_for_duty(label: Label) -> bool {
+    !matches!(label, Label::Reply(FIRST_LANE..) | Label::Push | Label::Member)
 }
 
-/// Gives the gateway a message that is for it, and says who any other is for.
-pub fn route(gateway: &Gateway, from: NodeId, message: Message) -> Option<Routed> {
+/// Takes any other message. Gives the gateway what is for it, and returns what is for the member.
+pub fn route(gateway: &Gateway, from: NodeId, message: Message) -> Option<Bytes> {
     match message {
-        Message::Reply { id, result } if id.lane >= FIRST_LANE => gateway.on_reply(id, result),
+        Message::Reply { id, result } => gateway.on_reply(id, result),
         Message::Push(push) => gateway.on_push(from, push),
-        Message::Cluster(ClusterMessage::ToMember(bytes)) => return Some(Routed::Member(bytes)),
-        other => return Some(Routed::Duty(other)),
+        Message::Cluster(ClusterMessage::ToMember(bytes)) => return Some(bytes),
+        _ => {}
     }
     None
 }

@@ -12,7 +12,8 @@ use tidewell_control::Activity;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
-use tidewell_model::{Message, Millis, NodeId, SpaceHash};
+use tidewell_model::wire::Sealed;
+use tidewell_model::{Millis, NodeId, SpaceHash};
 use tidewell_replica::disk::{Disk, DiskEngine, DiskLog};
 use tidewell_replica::{LogBatch, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
@@ -27,7 +28,7 @@ use crate::cores::store_host::{Config, StoreHost};
 use crate::cores::store_work::StoreReadings;
 use crate::mailbox::Mailbox;
 use crate::stop::Stop;
-use crate::switchboard::Switchboard;
+use crate::switchboard::{Switchboard, open};
 
 /// About half a millisecond's work.
 const CALLS_PER_SLICE: usize = 32;
@@ -36,14 +37,14 @@ const READINGS_INTERVAL: Millis = 200;
 const STUCK_AFTER: Millis = 5_000;
 
 enum Input {
-    Message(NodeId, Message),
+    Message(NodeId, Sealed),
     Map(Arc<MapChange>),
     Absent(NodeId),
     LogSynced(u64),
     EngineFlushed,
     WriteFailed(WriteError),
     ReadError(SpaceHash, ReadError),
-    HttpDone(HttpTicket, HttpResult),
+    HttpDone(Box<(HttpTicket, HttpResult)>),
     HandOver,
 }
 
@@ -55,7 +56,7 @@ pub(crate) struct StoreInbox {
 }
 
 impl StoreInbox {
-    pub fn deliver(&self, from: NodeId, messages: Vec<Message>, bytes: usize) {
+    pub fn deliver(&self, from: NodeId, messages: Vec<Sealed>, bytes: usize) {
         let sorted = |message| (rounds::urgency_of(&message), Input::Message(from, message));
         self.mailbox.offer_sorted(messages.into_iter().map(sorted), bytes);
     }
@@ -193,7 +194,9 @@ impl Driver {
 
     fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
         match input {
-            Input::Message(from, message) => self.host.receive(from, message),
+            Input::Message(from, sealed) => {
+                open(from, sealed).into_iter().for_each(|message| self.host.receive(from, message))
+            }
             Input::Map(change) => {
                 self.has_map = true;
                 self.host.on_map(&change);
@@ -203,7 +206,7 @@ impl Driver {
             Input::EngineFlushed => self.host.replicas().engine_flushed(),
             Input::WriteFailed(error) => return Err(error),
             Input::ReadError(hash, error) => self.host.on_read_error(hash, &error),
-            Input::HttpDone(ticket, result) => self.host.on_http(ticket, result),
+            Input::HttpDone(done) => self.host.on_http(done.0, done.1),
             Input::HandOver => self.host.begin_stopping(),
         }
         Ok(())

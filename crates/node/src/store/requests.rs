@@ -69,7 +69,7 @@ impl Requester {
                 let cause = format!("{:#}", anyhow::Error::new(error.without_url()));
                 if is_final { HttpResult::Refused(cause) } else { HttpResult::Failed(cause) }
             });
-            inbox.mailbox.put(Input::HttpDone(job.ticket, result));
+            inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });
     }
 

@@ -6,8 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewell_model::Message;
-use tidewell_model::request::Request;
+use tidewell_model::wire::{Label, Sealed};
 
 use crate::mailbox::Urgency;
 
@@ -16,13 +15,11 @@ const GAP_PER_CALL_PER_S: Duration = Duration::from_nanos(100);
 const MAX_GAP: Duration = Duration::from_millis(4);
 const WINDOW: Duration = Duration::from_millis(20);
 
-/// Loads are the only calls that wait for no other copy.
-pub(super) fn urgency_of(message: &Message) -> Urgency {
-    match message {
-        Message::Call { request: Request::Load(_), .. } => Urgency::Now,
-        Message::Call { .. } => Urgency::WhenDue,
-        Message::Replica(envelope) if tidewell_replica::is_sign_of_life(envelope) => Urgency::NextTick,
-        Message::Beat(_) => Urgency::NextTick,
+pub(super) fn urgency_of(message: &Sealed) -> Urgency {
+    match message.label {
+        Label::Call => Urgency::WhenDue,
+        Label::Replica if tidewell_replica::is_sign_of_life(&message.body) => Urgency::NextTick,
+        Label::Beat => Urgency::NextTick,
         _ => Urgency::Now,
     }
 }
