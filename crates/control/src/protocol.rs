@@ -105,6 +105,9 @@ pub struct Activity {
     pub led: Vec<ShardReport>,
     /// It is handing its work over, and wants no more.
     pub stopping: bool,
+    /// The thousandths of the last seconds in which its machine's cores were busy, plus those in which some
+    /// thread waited for one.
+    pub strain: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

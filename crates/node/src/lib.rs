@@ -16,6 +16,7 @@ mod options;
 mod run;
 mod stop;
 mod store;
+mod strain;
 mod switchboard;
 
 pub use https::install_cryptography;

@@ -14,12 +14,13 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::RwLock;
-use tidewell_control::{Atlas, Member, MemberAction};
+use tidewell_control::{Activity, Atlas, Member, MemberAction};
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Millis, Name, NodeId, Text};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::Clock;
+use crate::strain::Strain;
 use crate::switchboard::Switchboard;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -176,6 +177,7 @@ impl MembershipTask {
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut strain = Strain::default();
         loop {
             for action in self.member.take_actions() {
                 if self.act(&switchboard, action).await?.is_break() {
@@ -194,7 +196,8 @@ impl MembershipTask {
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| !asker.is_closed()),
             }
-            self.member.tick(now, || switchboard.parts().duty.activity());
+            self.member
+                .tick(now, || Activity { strain: strain.at(now), ..switchboard.parts().duty.activity() });
             self.shared.is_in_touch.store(self.member.is_in_touch(), Ordering::Relaxed);
         }
     }

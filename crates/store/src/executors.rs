@@ -1,16 +1,19 @@
 //! A store process's opinion of the executors: who is alive, and who should get the next lease.
 //!
 //! The opinion may be wrong at no cost but time, because only epochs keep a space safe. A store
-//! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, a
-//! few more in an order of its own, and those that hold its leases.
+//! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, those
+//! that hold its leases, and a few more in an order of its own. A store of a large cluster leaves those few alone
+//! while its own machine has room. When another store falls silent, it also probes that one's neighbours, whose
+//! leases it may be about to inherit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::feed::Beat;
-use tidewell_model::{BootId, Millis, NodeId, Text};
+use tidewell_model::{BootId, HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PROBE_EVERY: Millis = 200;
@@ -24,6 +27,8 @@ const OWN_PAUSE: Millis = 400;
 const REMOTE_CANDIDATES: usize = 4;
 /// How many are probed to find those, when many are silent.
 const MAX_REMOTE_PROBES: usize = 32;
+/// A store that has been silent for so long may have gone down with its machine.
+const SUSPECT_SILENCE: Range<Millis> = 250..5_000;
 
 // The cost of a candidate, in thousandths of its capacity.
 const MAX_WAIT_COST: Millis = 2_000;
@@ -34,6 +39,8 @@ const DOUBT_COST: u32 = 100_000;
 /// warm cache is worth more than an even spread.
 const SHEDDING_BUSY: u16 = 300;
 const SATURATED: u32 = 850;
+/// Leases come home to an executor on this machine that costs less. It is far from shedding them again.
+const WELCOMING: u32 = 150;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -48,6 +55,8 @@ pub(crate) enum Health {
     Well,
     /// Alive, but much busier than another that could take some of its leases.
     Crowded(Crowding),
+    /// Alive, but on another machine, while an executor on this one has room.
+    Away,
     /// Silent, absent, restarted or draining.
     Gone,
 }
@@ -61,6 +70,7 @@ pub(crate) struct Crowding {
 
 #[derive(Debug, Default)]
 struct Peer {
+    machine: Text,
     local: bool,
     beat: Option<Beat>,
     heard_at: Millis,
@@ -107,6 +117,9 @@ pub struct Executors {
     /// Own machine first, then by rendezvous hash.
     preference: BTreeSet<(bool, u64, NodeId)>,
     candidates: Vec<NodeId>,
+    machines_of_stores: HashMap<NodeId, Text>,
+    /// When each store was last heard, unless that was long ago.
+    stores_heard: BTreeMap<NodeId, Millis>,
     /// The last beat of any executor, and since when they have come without a silence. A new leader
     /// counts a holder's silence from before its election, unless it may have been cut off itself.
     heard_at: Millis,
@@ -117,13 +130,15 @@ pub struct Executors {
 
 impl Executors {
     pub fn new(node: NodeId, machine: Text) -> Self {
-        let (peers, preference, candidates) = Default::default();
+        let (peers, preference, candidates, machines_of_stores, stores_heard) = Default::default();
         Self {
             node,
             machine,
             peers,
             preference,
             candidates,
+            machines_of_stores,
+            stores_heard,
             heard_at: 0,
             in_touch_since: 0,
             ticked_at: 0,
@@ -132,16 +147,20 @@ impl Executors {
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
+        let stores = change.nodes.iter().filter(|info| info.role == Role::Store);
+        self.machines_of_stores.extend(stores.map(|info| (info.id(), info.machine.clone())));
         for info in change.nodes.iter().filter(|info| info.role == Role::Executor) {
             let id = info.id();
             self.preference.remove(&self.rank(id));
-            self.peers.entry(id).or_default().local = info.machine == self.machine;
+            let peer = self.peers.entry(id).or_default();
+            (peer.machine, peer.local) = (info.machine.clone(), info.machine == self.machine);
             self.preference.insert(self.rank(id));
             self.next_round = 0;
         }
         for &id in &change.retired {
             self.preference.remove(&self.rank(id));
             self.peers.remove(&id);
+            self.machines_of_stores.remove(&id);
             self.candidates.retain(|&candidate| candidate != id);
         }
     }
@@ -160,10 +179,16 @@ impl Executors {
         }
         self.next_round = now + PROBE_EVERY;
         self.choose_candidates(now);
+        self.stores_heard.retain(|_, heard_at| now < *heard_at + SUSPECT_SILENCE.end);
+        let silent =
+            self.stores_heard.iter().filter(|(_, heard_at)| now >= *heard_at + SUSPECT_SILENCE.start);
+        let suspects = Vec::from_iter(silent.filter_map(|(store, _)| self.machines_of_stores.get(store)));
         let mut probes = Vec::new();
         for (&id, peer) in &mut self.peers {
             *peer.grants.get_mut() /= 2;
-            let wanted = std::mem::take(peer.holds_leases.get_mut()) || self.candidates.contains(&id);
+            let wanted = std::mem::take(peer.holds_leases.get_mut())
+                || self.candidates.contains(&id)
+                || suspects.contains(&&peer.machine);
             peer.probed_since = wanted.then(|| peer.probed_since.filter(|_| !was_paused).unwrap_or(now));
             probes.extend(wanted.then_some(id));
         }
@@ -172,11 +197,14 @@ impl Executors {
 
     fn choose_candidates(&mut self, now: Millis) {
         self.candidates.clear();
-        let (mut probed, mut hopeful) = (0, 0);
+        let (mut probed, mut hopeful, mut has_room) = (0, 0, false);
         for (.., id) in &self.preference {
             let peer = &self.peers[id];
-            if !peer.local {
-                if hopeful == REMOTE_CANDIDATES || probed == MAX_REMOTE_PROBES {
+            if peer.local {
+                has_room |= peer.offer(now).is_some_and(|beat| peer.cost(beat, now) < SHEDDING_BUSY.into());
+            } else {
+                let is_large = self.peers.len() - (self.candidates.len() - probed) > REMOTE_CANDIDATES;
+                if has_room && is_large || hopeful == REMOTE_CANDIDATES || probed == MAX_REMOTE_PROBES {
                     break;
                 }
                 let untried = peer.probed_since.is_none_or(|since| now < since + SILENCE);
@@ -209,7 +237,17 @@ impl Executors {
     }
 
     pub fn on_absent(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.is_absent = true);
+        if let Some(peer) = self.peers.get_mut(&node)
+            && !std::mem::replace(&mut peer.is_absent, true)
+            && !self.can_grant(self.ticked_at)
+        {
+            self.next_round = 0;
+        }
+    }
+
+    /// Stores that share a group hear each other several times a second.
+    pub fn on_store_heard(&mut self, now: Millis, store: NodeId) {
+        self.stores_heard.insert(store, now);
     }
 
     /// Judges a holder for a shard that has been led since `led_since`, and keeps it probed.
@@ -226,9 +264,18 @@ impl Executors {
         // An earlier leader may have known a newer start than an earlier beat shows.
         match peer.beat.filter(|_| peer.heard_at >= led_since) {
             Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
-            Some(beat) => self.crowding(holder.node, beat, now).map_or(Health::Well, Health::Crowded),
+            Some(beat) => match self.crowding(holder.node, beat, now) {
+                Some(crowding) => Health::Crowded(crowding),
+                None if !peer.local && self.is_home_welcoming(holder.node, now) => Health::Away,
+                None => Health::Well,
+            },
             None => Health::Well,
         }
+    }
+
+    fn is_home_welcoming(&self, holder: NodeId, now: Millis) -> bool {
+        let next = self.cheapest(now, Some(holder));
+        next.is_some_and(|(next, cost)| self.peers[&next.node].local && cost < WELCOMING)
     }
 
     fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {

@@ -219,11 +219,7 @@ impl Controller {
                 spaces: activity.map_or(0, |activity| activity.spaces),
             }
         };
-        let is_whole = |group| {
-            let report = self.planner.recent_report(now, &self.roll, group);
-            let is_up = |node: &&NodeId| self.roll.is_up(now, **node);
-            report.is_some_and(|report| report.caught_up.iter().filter(is_up).count() >= COPIES)
-        };
+        let is_whole = |group| self.planner.sound_copies(now, &self.roll, group) >= COPIES;
         let groups = self.atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
         ClusterStatus {
             nodes: self.atlas.nodes().map(node_status).collect(),

@@ -7,14 +7,16 @@ use tidewell_model::routing::Route;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::fleet::{Fleet, Scale};
+use super::teams::{Census, Team, Teams};
 use super::{Plan, Policy};
 use crate::protocol::{Order, ShardReport, divides};
 use crate::{COPIES, SHARDS_PER_STORE};
 
-/// Weights are in requests a second. An idle shard weighs this much, so idle shards spread by number.
+/// Weights are in requests a second. A shard weighs this much besides its load, so idle shards spread by number.
 const IDLE_WEIGHT: u64 = 100;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
-/// Below these a group is light: it moves all its copies at once, many at a time, and needs no rest.
+/// Below these a group is light: it moves all its copies at once, and many at a time. So little load is
+/// mostly noise, so all light shards weigh the same.
 const LIGHT_BYTES: u64 = 8 << 20;
 const LIGHT_LOAD: u64 = 50;
 /// A store sends or takes two heavy groups at a time.
@@ -62,7 +64,7 @@ impl<'a> Subject<'a> {
     /// A shard weighs what its pieces will, so splitting it upsets no balance.
     fn weight(&self, scale: Scale) -> u64 {
         let size = if matches!(scale, Scale::Copies) { self.report.bytes / BYTES_PER_WEIGHT } else { 0 };
-        IDLE_WEIGHT * self.pieces + self.load + size
+        IDLE_WEIGHT * self.pieces + self.load.max(LIGHT_LOAD * self.pieces) + size
     }
 
     fn is_light(&self) -> bool {
@@ -74,10 +76,12 @@ impl<'a> Subject<'a> {
     }
 
     /// Adds the group to the fleet's tally, as it will be once its plan is done.
-    pub fn weigh_in(&self, fleet: &mut Fleet, plan: Option<&Plan>) {
-        self.weigh(fleet, plan.map(|plan| &plan.order), 1);
+    pub fn weigh_in(&self, fleet: &mut Fleet, census: &mut Census, plan: Option<&Plan>) {
+        let order = plan.map(|plan| &plan.order);
+        self.weigh(fleet, order, 1);
+        census.count(self.after(order).0, self.pieces);
         if let Some(plan) = plan {
-            plan.newcomers.iter().chain(&self.route.leader).for_each(|&node| fleet.spend(node, self.cost()));
+            self.spend(fleet, &plan.newcomers);
         }
         let planned = plan.map_or(&[][..], |plan| &plan.newcomers);
         without(&self.report.learners, planned).into_iter().for_each(|node| fleet.spend(node, self.cost()));
@@ -85,27 +89,39 @@ impl<'a> Subject<'a> {
         fleet.load += self.load;
     }
 
-    fn weigh(&self, fleet: &mut Fleet, order: Option<&Order>, sign: i64) {
-        let (members, leader) = match order {
+    /// The leader sends each newcomer its copy.
+    fn spend(&self, fleet: &mut Fleet, newcomers: &[NodeId]) {
+        newcomers.iter().for_each(|&node| fleet.spend(node, self.cost()));
+        let copies = if self.is_light() { 1 } else { newcomers.len().max(1) as u64 };
+        self.route.leader.into_iter().for_each(|leader| fleet.spend(leader, copies * self.cost()));
+    }
+
+    /// The members and the leader, once the order is carried out.
+    fn after<'o>(&'o self, order: Option<&'o Order>) -> (&'o [NodeId], Option<NodeId>) {
+        match order {
             Some(Order::Place { members, leader }) => (members, Some(*leader)),
             Some(Order::Lead(leader)) => (&self.route.replicas, Some(*leader)),
             Some(Order::Split(_)) | None => (&self.route.replicas, self.route.leader),
-        };
+        }
+    }
+
+    fn weigh(&self, fleet: &mut Fleet, order: Option<&Order>, sign: i64) {
+        let (members, leader) = self.after(order);
         let mut add = |scale, node| fleet.add(scale, node, sign * self.weight(scale) as i64);
         members.iter().for_each(|&member| add(Scale::Copies, member));
         leader.into_iter().for_each(|leader| add(Scale::Leads, leader));
     }
 
     /// Counts a new order in the fleet's tally.
-    pub fn book(&self, fleet: &mut Fleet, order: &Order) {
+    pub fn book(&self, fleet: &mut Fleet, teams: &mut Teams, order: &Order) {
         self.weigh(fleet, None, -1);
         self.weigh(fleet, Some(order), 1);
-        let newcomers = match order {
-            Order::Place { members, .. } => without(members, &self.route.replicas),
-            Order::Split(_) | Order::Lead(_) => Vec::new(),
-        };
-        newcomers.iter().chain(&self.route.leader).for_each(|&node| fleet.spend(node, self.cost()));
-        newcomers.iter().chain(&self.route.replicas).for_each(|&node| fleet.rerank(node));
+        let newcomers = without(self.after(Some(order)).0, &self.route.replicas);
+        self.spend(fleet, &newcomers);
+        for &node in newcomers.iter().chain(&self.route.replicas) {
+            fleet.rerank(node);
+            teams.rerank(fleet, node);
+        }
     }
 
     fn leader_has_budget(&self, fleet: &Fleet) -> bool {
@@ -113,7 +129,8 @@ impl<'a> Subject<'a> {
     }
 
     pub fn may_start(&self, now: Millis, fleet: &Fleet) -> bool {
-        self.leader_has_budget(fleet) && (self.is_light() || now >= self.rests_until)
+        let is_unused = self.is_light() && self.load.max(self.report.load) == 0;
+        self.leader_has_budget(fleet) && (is_unused || now >= self.rests_until)
     }
 
     fn wanted_copies(&self, fleet: &Fleet) -> usize {
@@ -122,8 +139,8 @@ impl<'a> Subject<'a> {
         if self.id() == CONTROL_GROUP && fleet.machines() >= needed { LARGE_CONTROL_GROUP } else { COPIES }
     }
 
-    /// Replaces lost and draining members, and brings their number right. It books its order.
-    pub fn repair(&self, fleet: &mut Fleet, waits_for_lost: bool) -> Option<Order> {
+    /// Replaces lost and draining members, and brings their number right.
+    pub fn repair(&self, fleet: &Fleet, waits_for_lost: bool) -> Option<Order> {
         let (members, wanted) = (&self.route.replicas, self.wanted_copies(fleet));
         let mut ranked = members.clone();
         ranked
@@ -148,26 +165,24 @@ impl<'a> Subject<'a> {
         if !is_enough || !can_finish || !self.leader_has_budget(fleet) {
             return None;
         }
-        let order = self.placement(fleet, kept)?;
-        self.book(fleet, &order);
-        Some(order)
+        self.placement(fleet, kept)
     }
 
     /// What would spread a healthy shard better.
-    pub fn improvement(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
+    pub fn improvement(&self, fleet: &Fleet, teams: &Teams, policy: &Policy) -> Option<Order> {
         let is_sound = |node: &NodeId| self.report.caught_up.contains(node) && fleet.is_open(*node);
         let lead = || self.better_leader(fleet, &self.report.caught_up).map(Order::Lead);
         if !self.route.replicas.iter().all(is_sound) {
             return lead().filter(|_| self.id() != CONTROL_GROUP);
         }
         if self.id() == CONTROL_GROUP {
-            return self.better_members(fleet);
+            return self.better_members(fleet, |_| true);
         }
         // Light shards spread before they multiply. Heavy ones split first, to move in smaller parts.
         let for_growth = || self.even_split(self.pieces.min(MAX_PIECES));
         (self.relieving_split(fleet, policy))
             .or_else(|| for_growth().filter(|_| !self.is_light()))
-            .or_else(|| self.better_members(fleet))
+            .or_else(|| self.better_home(fleet, teams))
             .or_else(for_growth)
             .or_else(lead)
     }
@@ -192,7 +207,31 @@ impl<'a> Subject<'a> {
         (!points.is_empty()).then_some(Order::Split(points))
     }
 
-    fn better_members(&self, fleet: &Fleet) -> Option<Order> {
+    /// A shard with a loner among its members moves copy by copy. Any other belongs in a team, and leaves it
+    /// only whole, or to fill a loner.
+    fn better_home(&self, fleet: &Fleet, teams: &Teams) -> Option<Order> {
+        let old = &self.route.replicas;
+        let Some(near) = old.iter().map(|&node| teams.of(node)).collect::<Option<Vec<_>>>() else {
+            return self.better_members(fleet, |_| true);
+        };
+        let weight = self.weight(Scale::Copies);
+        let newcomers = |team: &Team| without(team, old);
+        let can_take = |team: &Team| {
+            team.iter().all(|&node| fleet.is_open(node))
+                && newcomers(team).iter().all(|&it| fleet.has_budget(it))
+        };
+        let lighter_than =
+            |team: &Team| teams.lightest().filter(|to| fleet.would_even_out(Scale::Copies, weight, team, to));
+        let home = near
+            .into_iter()
+            .min_by_key(|it| (newcomers(it).len(), fleet.mean_weight(Scale::Copies, it, 0)))?;
+        match lighter_than(&home).unwrap_or(home) {
+            team if newcomers(&team).is_empty() => self.better_members(fleet, |to| teams.is_loner(to)),
+            team => self.placement(fleet, team.into()).filter(|_| can_take(&team)),
+        }
+    }
+
+    fn better_members(&self, fleet: &Fleet, may_take: impl Fn(NodeId) -> bool) -> Option<Order> {
         let old = &self.route.replicas;
         let mut heaviest_first = old.clone();
         heaviest_first.sort_by_key(|&node| Reverse(fleet.burden(Scale::Copies, node)));
@@ -202,8 +241,8 @@ impl<'a> Subject<'a> {
             let is_better = |&to: &NodeId| {
                 let (before, after) = (fleet.crowding(from, &kept), fleet.crowding(to, &kept));
                 let evens_out = self.id() != CONTROL_GROUP
-                    && fleet.would_even_out(Scale::Copies, self.weight(Scale::Copies), from, to);
-                after < before || after == before && evens_out
+                    && fleet.would_even_out(Scale::Copies, self.weight(Scale::Copies), &[from], &[to]);
+                may_take(to) && (after < before || after == before && evens_out)
             };
             // A move within a machine has two copies there for a moment, so it is the last choice.
             let elsewhere = fleet.taker(&kept, |to| !fleet.shares_machine(to, old)).filter(is_better);
@@ -233,7 +272,7 @@ impl<'a> Subject<'a> {
 
     fn better_leader(&self, fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
         let (from, to) = (self.route.leader?, lightest_leader(fleet, among)?);
-        fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), from, to).then_some(to)
+        fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to]).then_some(to)
     }
 }
 

@@ -6,6 +6,8 @@ use tidewell_model::cluster::Role;
 use tidewell_model::{HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::handicaps::NO_HANDICAP;
+use crate::COPIES;
 use crate::atlas::Atlas;
 use crate::controller::Roll;
 
@@ -21,7 +23,7 @@ pub(super) enum Scale {
     Leads,
 }
 
-/// Lightest first. The middle part breaks ties at random, so that shards get varied partners.
+/// Lightest first. The middle part breaks ties at random, so that repairs go to varied stores.
 type Rank = (u64, u64, usize);
 
 #[derive(Debug)]
@@ -33,9 +35,23 @@ struct Store {
     draining: bool,
     /// It may be given more.
     open: bool,
+    strain: u64,
+    handicap: u64,
     weights: [u64; 2],
     spent: u64,
     rank: Option<Rank>,
+}
+
+impl Store {
+    /// With so much more on it. Leaderships are cheap to move, so a handicap counts for copies only once
+    /// it has driven those off.
+    fn weight(&self, scale: Scale, more: u64) -> u64 {
+        let handicap = match scale {
+            Scale::Copies => NO_HANDICAP.max(self.handicap / 3),
+            Scale::Leads => self.handicap,
+        };
+        (self.weights[scale as usize] + more) * handicap / NO_HANDICAP
+    }
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +62,7 @@ pub(super) struct Fleet {
     /// For each zone, its open stores that have budget left.
     takers: Vec<BTreeSet<Rank>>,
     open: u64,
+    open_zones: usize,
     means: [u64; 2],
     pub shards: u64,
     pub load: u64,
@@ -72,6 +89,8 @@ impl Fleet {
                 up,
                 draining,
                 open,
+                strain: activity.map_or(0, |it| it.strain.into()),
+                handicap: NO_HANDICAP,
                 weights: [0; 2],
                 spent: 0,
                 rank: None,
@@ -82,11 +101,31 @@ impl Fleet {
             fleet.open += u64::from(open);
         }
         fleet.takers.resize(zones.len(), BTreeSet::new());
+        fleet.open_zones = BTreeSet::from_iter(fleet.open().map(|store| store.zone)).len();
         fleet
     }
 
     fn store(&self, node: NodeId) -> Option<&Store> {
         self.index.get(&node).map(|&at| &self.stores[at])
+    }
+
+    fn open(&self) -> impl Iterator<Item = &Store> {
+        self.stores.iter().filter(|store| store.open)
+    }
+
+    pub fn open_by_zone(&self) -> impl Iterator<Item = impl Iterator<Item = NodeId>> {
+        let mut zones = vec![Vec::new(); self.takers.len()];
+        self.open().for_each(|store| zones[store.zone].push(store.id));
+        zones.into_iter().map(Vec::into_iter)
+    }
+
+    /// Of each open store's machine.
+    pub fn strains(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.open().map(|store| (store.id, store.strain))
+    }
+
+    pub fn set_handicaps(&mut self, of: impl Fn(NodeId) -> u64) {
+        self.stores.iter_mut().for_each(|store| store.handicap = of(store.id));
     }
 
     pub fn open_stores(&self) -> u64 {
@@ -134,23 +173,57 @@ impl Fleet {
         others.iter().filter(|&&other| zone(other) == zone(node)).count()
     }
 
-    pub fn weight(&self, scale: Scale, node: NodeId) -> u64 {
-        self.store(node).map_or(0, |store| store.weights[scale as usize])
+    /// Whether they are all on different machines, and in as many zones as can be.
+    pub fn is_spread(&self, members: &[NodeId]) -> bool {
+        let places = || (0..members.len()).map(|at| (members[at], &members[..at]));
+        let zones = places().filter(|&(node, before)| self.crowding(node, before) == 0).count();
+        zones >= self.open_zones.min(COPIES)
+            && !places().any(|(node, before)| self.shares_machine(node, before))
+    }
+
+    /// With so much more on each.
+    pub fn mean_weight(&self, scale: Scale, nodes: &[NodeId], more: u64) -> u64 {
+        let stores = nodes.iter().filter_map(|&node| self.store(node));
+        stores.map(|store| store.weight(scale, more)).sum::<u64>() / nodes.len().max(1) as u64
+    }
+
+    /// The open stores of the node's machine, and what their leaderships weigh without handicaps.
+    fn leads_on_machine(&self, node: NodeId) -> impl Iterator<Item = (u64, NodeId)> {
+        let siblings = self.store(node).into_iter().flat_map(|store| &self.machines[store.machine]);
+        let open = siblings.map(|&at| &self.stores[at]).filter(|store| store.open);
+        open.map(|store| (store.weights[Scale::Leads as usize], store.id))
+    }
+
+    /// Of equals, only one does.
+    pub fn leads_most_on_machine(&self, node: NodeId) -> bool {
+        self.leads_on_machine(node).max().is_some_and(|(_, most)| most == node)
+    }
+
+    pub fn plain_mean_of_leads(&self) -> u64 {
+        self.open().map(|store| store.weights[Scale::Leads as usize]).sum::<u64>() / self.open_stores()
+    }
+
+    /// By how many thousandths the leaderships on the node's machine weigh more than `mean` for each store.
+    pub fn excess_of_machine(&self, node: NodeId, mean: u64) -> u64 {
+        let (sum, due) = self.leads_on_machine(node).fold((0, 0), |(sum, due), it| (sum + it.0, due + mean));
+        1_000 * sum.saturating_sub(due) / due.max(1)
     }
 
     /// Its own weight, and a little of its machine's, for stores on one machine share its cores.
     pub fn burden(&self, scale: Scale, node: NodeId) -> u64 {
         let Some(store) = self.store(node) else { return u64::MAX };
         let machine = &self.machines[store.machine];
-        let sum: u64 = machine.iter().map(|&at| self.stores[at].weights[scale as usize]).sum();
-        4 * store.weights[scale as usize] + sum / machine.len() as u64
+        let sum: u64 = machine.iter().map(|&at| self.stores[at].weight(scale, 0)).sum();
+        4 * store.weight(scale, 0) + sum / machine.len() as u64
     }
 
     /// Whether moving the weight is worth it. It must narrow the gap by a margin, so no later round moves
     /// it back, and one of the two must be well off the mean, so noise moves nothing.
-    pub fn would_even_out(&self, scale: Scale, weight: u64, from: NodeId, to: NodeId) -> bool {
-        let (from, to, mean) = (self.weight(scale, from), self.weight(scale, to), self.means[scale as usize]);
-        from > to + weight * 3 / 2 && (from * 100 > mean * 115 || to * 100 < mean * 85)
+    pub fn would_even_out(&self, scale: Scale, weight: u64, from: &[NodeId], to: &[NodeId]) -> bool {
+        let (heavy, light) = (self.mean_weight(scale, from, 0), self.mean_weight(scale, to, 0));
+        let mean = self.means[scale as usize];
+        heavy > self.mean_weight(scale, to, weight * 3 / 2)
+            && (heavy * 100 > mean * 115 || light * 100 < mean * 85)
     }
 
     /// The best new member beside `kept`: on another machine, in the emptiest zone, and then the lightest.
@@ -178,9 +251,8 @@ impl Fleet {
 
     /// Ends the adding up of what is, before any choice is made.
     pub fn close_tally(&mut self) {
-        let sum =
-            |scale: usize| self.stores.iter().filter(|it| it.open).map(|it| it.weights[scale]).sum::<u64>();
-        self.means = [0, 1].map(|scale| sum(scale) / self.open_stores());
+        let sum = |scale| self.open().map(|store| store.weight(scale, 0)).sum::<u64>();
+        self.means = [Scale::Copies, Scale::Leads].map(|scale| sum(scale) / self.open_stores());
         (0..self.stores.len()).for_each(|at| self.rank(at));
     }
 

@@ -7,6 +7,8 @@
 
 mod decide;
 mod fleet;
+mod handicaps;
+mod teams;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +17,8 @@ use tidewell_model::{Millis, NodeId, ShardId};
 
 use self::decide::Subject;
 use self::fleet::Fleet;
+use self::handicaps::Handicaps;
+use self::teams::{Census, Teams};
 use crate::atlas::Atlas;
 use crate::controller::Roll;
 use crate::protocol::{Order, ShardReport};
@@ -24,6 +28,8 @@ const SMOOTHING: Millis = 15_000;
 /// An order is given up after this long, plus the time to copy the group slowly.
 const PATIENCE: Millis = 30_000;
 const SLOW_BYTES_PER_MS: u64 = 2_000;
+/// A new leader knows within this long which of its followers keep up.
+const FIRST_BEATS: Millis = 1_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
@@ -31,7 +37,7 @@ pub struct Policy {
     pub replace_after: Millis,
     /// When much of the fleet is down at once, it gets this long to come back.
     pub outage_grace: Millis,
-    /// A group with data or load is left alone for this long after a change, unless it needs repair.
+    /// A group with much data or any load is left alone for this long after a change, unless it needs repair.
     pub rest: Millis,
     pub split_bytes: u64,
     /// Requests a second. A shard is split above this if it also carries more than one store's share.
@@ -65,12 +71,15 @@ struct Group {
     load: f64,
     plan: Option<Plan>,
     rests_until: Millis,
+    /// Who was caught up under the previous leader, and when the present one was first heard.
+    inherited: (Vec<NodeId>, Millis),
 }
 
 #[derive(Debug)]
 pub(crate) struct Planner {
     policy: Policy,
     groups: BTreeMap<ShardId, Group>,
+    handicaps: Handicaps,
     outage_since: Option<Millis>,
     /// How many groups had an order after the last round, or were waiting for their turn.
     changing: usize,
@@ -78,7 +87,13 @@ pub(crate) struct Planner {
 
 impl Planner {
     pub fn new(policy: Policy) -> Self {
-        Self { policy, groups: BTreeMap::new(), outage_since: None, changing: 1 }
+        Self {
+            policy,
+            groups: BTreeMap::new(),
+            handicaps: Handicaps::default(),
+            outage_since: None,
+            changing: 1,
+        }
     }
 
     /// Takes in a report, unless a newer one is known. `is_newborn` says that the map lacks the shard.
@@ -90,12 +105,17 @@ impl Planner {
             let sibling = sibling.map(|it| (it.report.route.range.first, it.load));
             let inherited = sibling.filter(|it| it.0 < report.route.range.first).max_by_key(|it| it.0);
             let load = inherited.map_or(0.0, |(_, load)| load).max(report.load as f64);
-            self.groups.insert(id, Group { report, heard_at: now, load, plan: None, rests_until: 0 });
+            let inherited = (Vec::new(), now);
+            self.groups
+                .insert(id, Group { report, heard_at: now, load, plan: None, rests_until: 0, inherited });
             return true;
         };
         let (old, new) = (&group.report.route, &report.route);
         if (old.generation, old.term) > (new.generation, new.term) {
             return false;
+        }
+        if old.term != new.term {
+            group.inherited = (group.report.caught_up.clone(), now);
         }
         if old.range != new.range {
             group.load /= 2.0;
@@ -113,8 +133,15 @@ impl Planner {
         Some(&self.groups.get(&group)?.plan.as_ref()?.order)
     }
 
-    pub fn recent_report(&self, now: Millis, roll: &Roll, group: ShardId) -> Option<&ShardReport> {
-        self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)).map(|it| &it.report)
+    /// How many running members are caught up. Until a new leader can tell, its predecessor's word counts.
+    pub fn sound_copies(&self, now: Millis, roll: &Roll, group: ShardId) -> usize {
+        let Some(group) = self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at)) else {
+            return 0;
+        };
+        let (report, (inherited, since)) = (&group.report, &group.inherited);
+        let is_new = group.heard_at < since + FIRST_BEATS;
+        let is_sound = |node: &&NodeId| report.caught_up.contains(node) || is_new && inherited.contains(node);
+        report.route.replicas.iter().filter(is_sound).filter(|&&node| roll.is_up(now, node)).count()
     }
 
     /// Whether all of so many groups are known to have no order, so that none is about to add a member.
@@ -137,11 +164,17 @@ impl Planner {
         self.drop_hopeless_plans(now, &fleet);
         self.outage_since = fleet.has_outage().then(|| self.outage_since.unwrap_or(now));
         let sits_out = self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
-        let subjects = self.tally(now, atlas, roll, &mut fleet);
+        let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
+        self.handicaps.apply(now, &mut fleet);
+        fleet.close_tally();
+        let mut teams = Teams::new(&fleet, census);
 
         let (mut orders, mut waiting) = (BTreeMap::new(), 0);
         for subject in &subjects {
-            orders.extend(subject.repair(&mut fleet, sits_out).map(|order| (subject.id(), order)));
+            if let Some(order) = subject.repair(&fleet, sits_out) {
+                subject.book(&mut fleet, &mut teams, &order);
+                orders.insert(subject.id(), order);
+            }
         }
         // A store whose groups have not reported yet looks idle.
         let is_tally_whole =
@@ -150,9 +183,9 @@ impl Planner {
             if orders.contains_key(&subject.id()) {
                 continue;
             }
-            match subject.improvement(&fleet, &self.policy) {
+            match subject.improvement(&fleet, &teams, &self.policy) {
                 Some(order) if is_tally_whole && subject.may_start(now, &fleet) => {
-                    subject.book(&mut fleet, &order);
+                    subject.book(&mut fleet, &mut teams, &order);
                     orders.insert(subject.id(), order);
                 }
                 wish => waiting += usize::from(wish.is_some()),
@@ -176,23 +209,6 @@ impl Planner {
         }
     }
 
-    /// Puts every group on the fleet's scales, and returns those that are free for an order.
-    fn tally(&self, now: Millis, atlas: &Atlas, roll: &Roll, fleet: &mut Fleet) -> Vec<Subject<'_>> {
-        let mut free = Vec::new();
-        for group in self.groups.values() {
-            let is_control = group.report.route.shard == CONTROL_GROUP;
-            let reports = atlas.node_count() as u64 * 1_000 / roll.interval;
-            let load = if is_control { reports } else { group.load as u64 };
-            let subject = Subject::new(&group.report, load, group.rests_until, fleet);
-            subject.weigh_in(fleet, group.plan.as_ref());
-            if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
-                free.push(subject);
-            }
-        }
-        fleet.close_tally();
-        free
-    }
-
     fn adopt(&mut self, now: Millis, id: ShardId, order: Order) -> Option<(NodeId, ShardId, Order)> {
         let Group { report, plan, .. } = self.groups.get_mut(&id)?;
         report.has_order = true;
@@ -208,4 +224,26 @@ impl Planner {
         });
         Some((report.route.leader?, id, order))
     }
+}
+
+/// Puts every group on the fleet's scales, and returns those that are free for an order.
+fn tally<'a>(
+    groups: &'a BTreeMap<ShardId, Group>,
+    now: Millis,
+    atlas: &Atlas,
+    roll: &Roll,
+    fleet: &mut Fleet,
+) -> (Vec<Subject<'a>>, Census) {
+    let (mut free, mut census) = (Vec::new(), Census::default());
+    for group in groups.values() {
+        let is_control = group.report.route.shard == CONTROL_GROUP;
+        let reports = atlas.node_count() as u64 * 1_000 / roll.interval;
+        let load = if is_control { reports } else { group.load as u64 };
+        let subject = Subject::new(&group.report, load, group.rests_until, fleet);
+        subject.weigh_in(fleet, &mut census, group.plan.as_ref());
+        if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
+            free.push(subject);
+        }
+    }
+    (free, census)
 }

@@ -1,5 +1,6 @@
 //! Members, foremen and the controller together, over groups that simply do what they are told.
 
+mod balance;
 mod founding;
 mod fuzz;
 mod model;

@@ -14,6 +14,8 @@ use tidewell_model::{ApiError, Message, Millis, NodeId, ShardId, SpaceHash};
 
 const TICK: Millis = 50;
 const COPY_TIME: Millis = 500;
+/// A new leader takes this long to hear that its followers keep up.
+const FIRST_BEATS: Millis = 200;
 
 /// A machine's zone is the part of its name before a slash.
 pub fn info(name: &str, machine: &str) -> NodeInfo {
@@ -52,6 +54,9 @@ pub struct Cluster {
     /// How many copies were added, and how many leaderships passed on.
     pub copies_added: u64,
     pub transfers: u64,
+    /// What each node reports of its machine.
+    pub strains: BTreeMap<NodeId, u16>,
+    transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
     pub sent: BTreeMap<NodeId, usize>,
     seeds: Vec<NodeInfo>,
@@ -174,8 +179,11 @@ impl Cluster {
         let load: u64 = spaces.iter().map(|(_, space)| space.load).sum();
         let below = |at: usize| spaces[..at].iter().map(|(_, space)| space.load).sum::<u64>();
         let patience = Policy::default().replace_after;
+        let is_new = self.transferred_at.get(&route.shard).is_some_and(|at| self.now < at + FIRST_BEATS);
+        let is_heard =
+            |node: &NodeId| self.members.contains_key(node) && (!is_new || route.leader == Some(*node));
         ShardReport {
-            caught_up: those(&|node| self.members.contains_key(node) && !learners.contains_key(node)),
+            caught_up: those(&|node| is_heard(node) && !learners.contains_key(node)),
             learners: learners.keys().copied().collect(),
             lost: those(&|node| self.down_since.get(node).is_some_and(|since| self.now >= since + patience)),
             has_order: route.leader.is_some_and(|leader| self.foremen[&leader].has_order(route.shard)),
@@ -193,7 +201,8 @@ impl Cluster {
         let state = |group| led.iter().find(|report| report.route.shard == group).cloned();
         let steps = self.foremen.get_mut(&node).unwrap().steps(self.now, state);
         let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
-        member.tick(self.now, || Activity { led, stopping, ..Activity::default() });
+        let strain = self.strains.get(&node).copied().unwrap_or(0);
+        member.tick(self.now, || Activity { led, stopping, strain, ..Activity::default() });
         member.take_actions().into_iter().for_each(|action| self.act(node, action));
         steps.into_iter().for_each(|(group, step)| self.take_step(node, group, step));
     }
@@ -222,6 +231,7 @@ impl Cluster {
             }
             Step::Transfer(to, order) => {
                 self.transfers += 1;
+                self.transferred_at.insert(id, self.now);
                 (route.leader, route.term) = (Some(to), route.term + 1);
                 self.foremen.get_mut(&leader).unwrap().passed_on(id);
                 self.send(leader, to, *order);

@@ -5,18 +5,18 @@ use tidewell_model::{ErrorCode, NodeId};
 
 use crate::model::{Cluster, Space, info};
 
-fn store(number: usize) -> NodeInfo {
+pub fn store(number: usize) -> NodeInfo {
     info(&format!("store-{number}"), &format!("machine-{number}"))
 }
 
-fn grown_to(stores: usize) -> Cluster {
+pub fn grown_to(stores: usize) -> Cluster {
     let mut cluster = Cluster::founded(&["machine-0", "machine-1", "machine-2"]);
     (3..stores).for_each(|number| cluster.start(&store(number)));
     cluster.settle();
     cluster
 }
 
-fn fill(cluster: &mut Cluster, count: u64, space: Space) {
+pub fn fill(cluster: &mut Cluster, count: u64, space: Space) {
     cluster.spaces.extend((0..count).map(|n| (u64::MAX / count * n + 1, space)));
 }
 
@@ -28,15 +28,15 @@ fn spread(cluster: &Cluster, shares: impl Iterator<Item = (NodeId, u64)>) -> (u6
     (*sums.values().min().unwrap(), *sums.values().max().unwrap())
 }
 
-fn copies(cluster: &Cluster) -> (u64, u64) {
+pub fn copies(cluster: &Cluster) -> (u64, u64) {
     spread(cluster, cluster.shards().flat_map(|route| route.replicas.iter().map(|&node| (node, 1))))
 }
 
-fn leaders(cluster: &Cluster) -> (u64, u64) {
+pub fn leaders(cluster: &Cluster) -> (u64, u64) {
     spread(cluster, cluster.shards().map(|route| (route.leader.unwrap(), 1)))
 }
 
-fn assert_whole(cluster: &mut Cluster) {
+pub fn assert_whole(cluster: &mut Cluster) {
     for route in cluster.shards() {
         let machines: BTreeSet<_> = route.replicas.iter().map(|node| &cluster.infos[node].machine).collect();
         assert_eq!((route.replicas.len(), machines.len()), (3, 3));

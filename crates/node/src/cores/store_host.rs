@@ -89,7 +89,10 @@ impl<E: Engine> StoreHost<E> {
         match message {
             // Until the map has come, this node may be the double of a running one.
             Message::Replica(_) if !self.steering.has_map() => {}
-            Message::Replica(bytes) => self.around.replicas.receive(from, bytes),
+            Message::Replica(bytes) => {
+                self.around.executors.on_store_heard(self.around.now.mono, from);
+                self.around.replicas.receive(from, bytes);
+            }
             Message::Call { id, ref space, .. } => {
                 let hash = space.space_hash();
                 if let Some(message) = self.bulk.offer(hash, from, message) {
@@ -184,6 +187,7 @@ impl<E: Engine> StoreHost<E> {
                 spaces: shards.iter().map(|stats| stats.spaces).sum(),
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 stopping: self.stopping,
+                ..Activity::default()
             },
             counters: shards.iter().fold(self.past_counters, |sum, stats| sum + stats.counters),
             shards,

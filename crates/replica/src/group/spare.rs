@@ -33,9 +33,10 @@ impl<T> Group<T> {
         let Some(leadership) = self.leadership.as_ref().filter(|it| it.serving.is_some()) else {
             return false;
         };
-        // Groups break ties differently, so that no node is everybody's choice.
+        // A leader's groups break ties alike, so that they share packets and syncs. Leaders break them
+        // differently, so that no node is everybody's choice.
         let rank = |it: &Follower| {
-            (self.matched(it.node), it.round, xxh3_64_with_seed(&it.node.0.to_le_bytes(), self.id))
+            (self.matched(it.node), it.round, xxh3_64_with_seed(&it.node.0.to_le_bytes(), self.raft.id))
         };
         let Some(own @ (matched, ..)) = leadership.follower(node).map(rank) else { return false };
         let (layout, log) = (&self.record.layout, &self.raft.raft_log);

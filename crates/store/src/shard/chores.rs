@@ -71,14 +71,16 @@ impl Shard {
     fn check_holders(&mut self, context: &mut Context<'_>) {
         let (now, executors) = (context.now.mono, context.executors);
         let Some(holders) = self.leases.holders_to_check(now) else { return };
-        let mut moving = Vec::new();
+        let (mut moving, mut away) = (Vec::new(), Vec::new());
         for holder in holders {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
                 Health::Crowded(crowding) => moving.extend(self.leases.choose_to_shed(holder, now, crowding)),
+                Health::Away => away.push(holder),
                 Health::Gone => moving.extend(self.leases.displace(holder, now, GRANTS_PER_TICK)),
             }
         }
+        moving.extend(self.leases.choose_to_recall(&away, now));
         // With nobody to take them, leases stay where they are: their holder may yet come back.
         if !executors.can_grant(now) {
             return;

@@ -28,6 +28,10 @@ const SHED_EVERY: Millis = 1_000;
 const SHED_AFTER: Millis = 30_000;
 /// Leases that a failure has heaped on it go faster, and at any age.
 const SHED_DISPLACED_ONE_IN: usize = 8;
+/// Leases on another machine come home once this leader has lasted a while.
+const RECALL_ONE_IN: usize = 4;
+const MOST_RECALLED: usize = 16;
+const RECALL_AFTER: Millis = 10_000;
 const HALF_LIFE_OF_LOAD: Millis = 4_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,8 +91,8 @@ impl Watch {
         self.recent_seqs.at(now) + self.pending_events
     }
 
-    fn is_settled(&self, now: Millis) -> bool {
-        now >= self.granted_at + (SHED_AFTER << self.sheds.min(MAX_DOUBLINGS))
+    fn has_stayed(&self, least: Millis, now: Millis) -> bool {
+        now >= self.granted_at + (least << self.sheds.min(MAX_DOUBLINGS))
     }
 
     fn doublings(&self) -> u32 {
@@ -111,6 +115,7 @@ pub struct Leases {
     checks: VecDeque<(Millis, Name)>,
     next_holder_check: Millis,
     next_shed: Millis,
+    next_recall: Millis,
 }
 
 impl Leases {
@@ -254,7 +259,9 @@ impl Leases {
         let total: u64 = self.held_by(holder).map(|(_, watch)| watch.load(now)).sum();
         let may_go = |watch: &Watch| {
             let is_small = 4 * watch.load(now) <= total;
-            watch.busy && (watch.is_displaced || watch.is_settled(now) && (is_small || crowding.is_saturated))
+            watch.busy
+                && (watch.is_displaced
+                    || watch.has_stayed(SHED_AFTER, now) && (is_small || crowding.is_saturated))
         };
         let mut willing: Vec<_> = self.held_by(holder).filter(|(_, watch)| may_go(watch)).collect();
         willing.sort_by_key(|(_, watch)| Reverse(watch.load(now)));
@@ -270,6 +277,24 @@ impl Leases {
         }
         self.update(&going, |watch| watch.sheds += u32::from(!std::mem::take(&mut watch.is_displaced)));
         going
+    }
+
+    /// Each event of a space that runs on another machine crosses the network several times more. The busiest
+    /// spaces come home first, at a moment when no work of theirs is lost. Unused leases lapse by themselves.
+    pub fn choose_to_recall(&mut self, away: &[Lessee], now: Millis) -> Vec<Name> {
+        if away.is_empty() || now < self.next_recall {
+            return Vec::new();
+        }
+        self.next_recall = now + SHED_EVERY;
+        let may_come =
+            |watch: &Watch| !watch.busy && watch.load(now) > 0 && watch.has_stayed(RECALL_AFTER, now);
+        let held = away.iter().flat_map(|&holder| self.held_by(holder));
+        let mut willing = Vec::from_iter(held.filter(|(_, watch)| may_come(watch)));
+        willing.sort_by_key(|(_, watch)| Reverse(watch.load(now)));
+        willing.truncate(self.watches.len().div_ceil(RECALL_ONE_IN).min(MOST_RECALLED));
+        let coming = Vec::from_iter(willing.into_iter().map(|(space, _)| space.clone()));
+        self.update(&coming, |watch| watch.sheds += 1);
+        coming
     }
 
     pub fn count_move(&mut self, space: &Name) {

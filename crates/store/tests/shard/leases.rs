@@ -1,9 +1,10 @@
 use std::collections::BTreeSet;
 
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
-use tidewell_model::{Epoch, NodeId};
+use tidewell_model::{Epoch, Millis, NodeId};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -269,12 +270,74 @@ fn the_busiest_of_the_leases_that_a_failure_moved_go_back_at_once_and_only_once(
     assert_eq!(held_by(world, &spaces, 0), 5);
 }
 
+fn probed_during(world: &mut World, length: Millis) -> BTreeSet<NodeId> {
+    world.probed.clear();
+    world.pass(length);
+    world.probed.drain(..).collect()
+}
+
+#[test]
+fn a_lease_leaves_a_silent_neighbour_in_time_although_no_other_executor_was_probed() {
+    let world = &mut World::with_executors(Mode::Warm, 2_000);
+    world.pass(5_000);
+    world.install("a");
+    world.post("a");
+    world.beats.remove(&executor(0));
+    world.pass(1_100);
+    let holder = lease(world).0.unwrap();
+    assert!(world.beats.contains_key(&holder));
+}
+
+#[test]
+fn the_executors_beside_a_silent_store_are_probed_for_a_while() {
+    let world = &mut World::with_executors(Mode::Warm, 2_000);
+    let store = NodeInfo {
+        name: name("store-7"),
+        role: Role::Store,
+        machine: "machine-7".into(),
+        zone: None,
+        address: "".into(),
+        url: "".into(),
+    };
+    world.executors.on_map(&MapChange { nodes: vec![store.clone()], ..MapChange::default() });
+    world.pass(1_000);
+    world.executors.on_store_heard(world.now.mono, store.id());
+    assert_eq!(probed_during(world, 240), [executor(0)].into());
+    assert_eq!(probed_during(world, 5_000), [executor(0), executor(7)].into());
+    assert_eq!(probed_during(world, 1_000), [executor(0)].into());
+}
+
+#[test]
+fn a_lease_in_use_comes_home_between_its_events_once_this_machine_has_room() {
+    let world = &mut World::new(Mode::Warm);
+    beat(world, 0).busy_permille = 250;
+    world.pass(250);
+    world.install("a");
+    let mut holder_after = |seconds, busy_permille| {
+        beat(world, 0).busy_permille = busy_permille;
+        for _ in 0..seconds {
+            world.post("a");
+            world.handle_next("a", Ok(json("1")), vec![]);
+            world.pass(1_000);
+        }
+        world.post("a");
+        world.handle_next("a", Ok(json("1")), vec![]);
+        lease(world).0.unwrap()
+    };
+    assert_eq!(holder_after(20, 250), executor(1));
+    assert_eq!(holder_after(2, 50), executor(0));
+}
+
 #[test]
 fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
     let world = &mut World::with_executors(Mode::Warm, 2_000);
     world.pass(2_000);
     let probed: BTreeSet<NodeId> = world.probed.drain(..).collect();
     assert!(probed.len() == 5 && probed.contains(&executor(0)));
+    assert_eq!(probed_during(world, 2_000), [executor(0)].into());
+    beat(world, 0).busy_permille = 400;
+    assert_eq!(probed_during(world, 2_000), probed);
+    beat(world, 0).busy_permille = 0;
     world.install("a");
     world.post("a");
     world.beats.retain(|node, _| !probed.contains(node));
