@@ -35,12 +35,15 @@ impl Homes {
         self.shunned_until.write().insert(node, Instant::now() + SHUNNED_FOR);
     }
 
+    pub(super) fn is_shunned(&self, node: usize) -> bool {
+        self.shunned_until.read().get(&node).is_some_and(|until| *until > Instant::now())
+    }
+
     pub(super) fn choose(&self, space: Option<&str>, attempt: usize) -> usize {
-        let (by_space, shunned_until) = (self.by_space.read(), self.shunned_until.read());
-        let now = Instant::now();
+        let by_space = self.by_space.read();
         let home = space.and_then(|space| by_space.get(space));
         let known = home.into_iter().flatten().chain(&self.entries);
-        let hopeful = known.filter(|node| shunned_until.get(node).is_none_or(|until| *until <= now));
+        let hopeful = known.filter(|&&node| !self.is_shunned(node));
         *hopeful.cycle().nth(attempt).unwrap_or(&self.entries[attempt % self.entries.len()])
     }
 }

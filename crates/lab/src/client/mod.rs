@@ -38,6 +38,9 @@ pub struct Limits {
     pub connections_per_node: usize,
     /// For one attempt, on top of the request's own `wait`.
     pub attempt_timeout: Duration,
+    /// For a node's machine to accept a connection, or to acknowledge what was sent. Its kernel does both
+    /// however slow the node is.
+    pub machine_timeout: Duration,
     /// How long the retrying methods go on.
     pub retry_for: Duration,
 }
@@ -47,6 +50,7 @@ impl Default for Limits {
         Self {
             connections_per_node: 256,
             attempt_timeout: Duration::from_secs(20),
+            machine_timeout: Duration::from_secs(120),
             retry_for: Duration::from_secs(120),
         }
     }
@@ -81,7 +85,7 @@ impl Client {
 
     /// A client of the same nodes, with other limits and connections of its own.
     pub fn limited(&self, limits: Limits) -> Self {
-        let pools = self.pools.iter().map(|pool| pool.renewed(limits.connections_per_node)).collect();
+        let pools = self.pools.iter().map(|pool| pool.renewed(limits)).collect();
         Self { pools, next_node: Arc::default(), limits, ..self.clone() }
     }
 
@@ -101,9 +105,11 @@ impl Client {
         self.pools.len()
     }
 
-    /// Each node in turn.
+    /// Each node in turn. A client with homes passes over those that have lately failed to answer.
     pub fn next_node(&self) -> usize {
-        self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len()
+        let next = || self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len();
+        let is_hopeful = |&node: &usize| self.homes.as_ref().is_none_or(|homes| !homes.is_shunned(node));
+        std::iter::repeat_with(next).take(self.pools.len()).find(is_hopeful).unwrap_or_else(next)
     }
 
     /// Gives the node for each attempt at a request, counted from 0.
@@ -156,5 +162,31 @@ impl Client {
             backoff = LONGEST_BACKOFF.min(backoff * 2);
             attempt += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpSocket, TcpStream};
+
+    use super::*;
+
+    /// A listener whose queue is full ignores new connections, as a destroyed machine does.
+    #[tokio::test]
+    async fn a_machine_that_is_gone_costs_one_short_wait_and_is_then_passed_over() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _queued = TcpStream::connect(address).await.unwrap();
+
+        let machine_timeout = Duration::from_millis(100);
+        let limits =
+            Limits { machine_timeout, attempt_timeout: Duration::from_secs(60), ..Limits::default() };
+        let client = Client::new(&vec![format!("http://{address}"); 2], "token").unwrap();
+        let client = client.limited(limits).with_homes(Arc::new(Homes::new(vec![0, 1])));
+        let error = client.send(0, &Request::get("/")).await.unwrap_err();
+        assert!(!error.may_have_been_sent && !error.message.contains("timed out"), "{error}");
+        assert_eq!([(); 3].map(|()| client.next_node()), [1; 3]);
     }
 }

@@ -1,6 +1,7 @@
 //! Keep-alive connections to one node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -10,10 +11,11 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::HeaderValue;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Limits, Response, TransportError};
 
@@ -29,6 +31,7 @@ pub(super) struct Pool {
     connector: Option<Connector>,
     address: String,
     host: HeaderValue,
+    machine_timeout: Duration,
     /// One for each connection in use. A new one is opened only when none is idle.
     permits: Semaphore,
     /// The most recently used is last, and is taken first.
@@ -45,18 +48,20 @@ impl Pool {
             connector: None,
             host: address.parse().with_context(expected)?,
             address,
+            machine_timeout: Limits::default().machine_timeout,
             permits: Semaphore::new(Limits::default().connections_per_node),
             idle: Mutex::default(),
         })
     }
 
     /// A pool for the same node, with no connection yet.
-    pub(super) fn renewed(&self, connections: usize) -> Self {
+    pub(super) fn renewed(&self, limits: Limits) -> Self {
         Self {
             connector: self.connector.clone(),
             address: self.address.clone(),
             host: self.host.clone(),
-            permits: Semaphore::new(connections),
+            machine_timeout: limits.machine_timeout,
+            permits: Semaphore::new(limits.connections_per_node),
             idle: Mutex::default(),
         }
     }
@@ -112,7 +117,8 @@ impl Pool {
         if let Some(connector) = &self.connector {
             return Ok(Box::new(connector()?));
         }
-        let stream = TcpStream::connect(&self.address).await?;
+        let stream = timeout(self.machine_timeout, TcpStream::connect(&self.address)).await??;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(self.machine_timeout))?;
         stream.set_nodelay(true)?;
         Ok(Box::new(stream))
     }

@@ -3,12 +3,14 @@
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewell_gateway::{Claims, TokenKey};
 use tidewell_model::cluster::Role;
 
-use crate::client::Client;
+use crate::client::{Client, Homes, Limits};
 
 const FIRST_PORT: u16 = 7400;
 /// One for clients, and one for other nodes.
@@ -17,6 +19,8 @@ const MOST_OF_A_ROLE: u16 = 16;
 const SEEDS: usize = 3;
 /// The machines that a client starts from.
 const ENTRIES: usize = 4;
+/// A machine that acknowledges nothing for so long is taken to be gone.
+const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 const TOKEN_SECONDS: u64 = 7 * 24 * 3_600;
 
 #[derive(Clone, Debug)]
@@ -140,7 +144,13 @@ impl Layout {
     pub fn entry_client(&self, machine: usize) -> Result<Client> {
         let urls = self.urls();
         let entries: Vec<_> = self.entries(machine).into_iter().map(|entry| &urls[entry]).collect();
-        Client::new(&entries, &self.token()?)
+        self.client(&entries, Arc::new(Homes::new((0..entries.len()).collect())))
+    }
+
+    pub fn client(&self, urls: &[impl AsRef<str>], homes: Arc<Homes>) -> Result<Client> {
+        let limits =
+            Limits { connections_per_node: 1_024, machine_timeout: MACHINE_TIMEOUT, ..Limits::default() };
+        Ok(Client::new(urls, &self.token()?)?.limited(limits).with_homes(homes))
     }
 
     pub fn urls(&self) -> Vec<String> {

@@ -20,7 +20,7 @@ use crate::bench::workload::{Shape, Tidewell, positive};
 use crate::bench::{Plan, Run, Workload};
 use crate::chaos::{self, Recorder, Trial};
 use crate::check::{Verdict, check};
-use crate::client::{Client, Homes, Limits};
+use crate::client::{Client, Homes};
 
 const LOOKUPS_AT_ONCE: usize = 16;
 /// How often each space's leader is looked up again.
@@ -162,8 +162,7 @@ impl Generator {
             space_rate: Some(size.space_rate),
         }));
         let homes = Arc::new(Homes::new(layout.entries(self.entry())));
-        let limits = Limits { connections_per_node: 1_024, ..Limits::default() };
-        let client = Client::new(&layout.urls(), &layout.token()?)?.limited(limits).with_homes(homes.clone());
+        let client = layout.client(&layout.urls(), homes.clone())?;
         let directory = Arc::new(Directory {
             client: client.clone(),
             homes,
