@@ -159,12 +159,9 @@ impl Node {
         let space_bytes =
             self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
         let retention = self.options.retention.as_millis() as u64;
-        let mut replica = tidewell_replica::Config::new(node, self.boot, rand::random());
-        // The copies of a shard take the same writes, and would otherwise all write them back at the same moment.
-        replica.flush_bytes -= rand::random_range(0..replica.flush_bytes / 8);
         let config = store_host::Config {
             machine: self.info.machine.clone(),
-            replica,
+            replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
             shard: tidewell_store::Config {
                 space_bytes,
                 ..tidewell_store::Config::new(node, retention, memory / 4)

@@ -22,7 +22,7 @@ pub struct Config {
     pub quiet_ms: Millis,
     /// A voter that is silent for this long stops being one.
     pub demote_ms: Millis,
-    /// The engine is flushed, and the log cut, after this much has been applied...
+    /// The engine is flushed, and the log cut, after this much has been applied, or half as much if that suits it...
     pub flush_bytes: usize,
     /// ...or this long after anything was.
     pub flush_ms: Millis,

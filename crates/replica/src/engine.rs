@@ -47,6 +47,11 @@ pub trait Engine: View {
         false
     }
 
+    /// Whether it is about to store its writes anyway, so that a flush now would cost nothing.
+    fn is_ready_for_flush(&self) -> bool {
+        false
+    }
+
     /// The last record of every group.
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
 

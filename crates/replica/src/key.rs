@@ -24,6 +24,30 @@ pub fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool)
     std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
 }
 
+/// Sorts the places `0..count` by their keys, and keeps the first place of each key.
+///
+/// It compares the 16 bytes that follow what all keys share, and looks at a key again only where those are equal.
+pub fn first_of_each_in_order<'a>(count: usize, key: impl Fn(usize) -> &'a [u8]) -> Vec<usize> {
+    let shared = (0..count).map(&key).reduce(shared_start).map_or(0, <[u8]>::len);
+    let rest = |at: usize| &key(at)[shared..];
+    let words = |rest: &[u8]| (head_of(rest), head_of(rest.get(8..).unwrap_or_default()));
+    let mut places: Vec<_> = (0..count).map(|at| (words(rest(at)), at)).collect();
+    places.sort_unstable();
+    for alike in places.chunk_by_mut(|a, b| a.0 == b.0) {
+        alike.sort_by_key(|&(_, at)| rest(at));
+    }
+    places.dedup_by(|a, b| a.0 == b.0 && rest(a.1) == rest(b.1));
+    places.into_iter().map(|(_, at)| at).collect()
+}
+
+fn shared_start<'a>(one: &'a [u8], other: &[u8]) -> &'a [u8] {
+    if other.starts_with(one) {
+        one
+    } else {
+        &one[..one.iter().zip(other).take_while(|(a, b)| a == b).count()]
+    }
+}
+
 impl Key {
     #[inline]
     pub fn new(bytes: &[u8]) -> Key {
@@ -63,5 +87,30 @@ impl Ord for Key {
 impl PartialOrd for Key {
     fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Zeros look like padding, and keys may differ only after the bytes that are compared first.
+        #[test]
+        fn keys_that_are_much_alike_are_sorted_and_kept_once(
+            start in vec(any::<u8>(), 0..20),
+            ends in vec((0..24usize, vec(0..2u8, 0..3)), 0..60),
+        ) {
+            let keys: Vec<_> = ends.iter().map(|(zeros, end)| [&start[..], &vec![0; *zeros], end].concat()).collect();
+            let mut first_places = BTreeMap::new();
+            first_places.extend(keys.iter().enumerate().rev().map(|(at, key)| (key, at)));
+            let found = first_of_each_in_order(keys.len(), |at| &keys[at]);
+            prop_assert_eq!(found, first_places.into_values().collect::<Vec<_>>());
+        }
     }
 }

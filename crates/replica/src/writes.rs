@@ -59,6 +59,13 @@ enum Staged {
     Record(ShardId, Bytes),
 }
 
+impl Staged {
+    fn likely_writes(&self) -> usize {
+        const SMALL_ROW_BYTES: usize = 96;
+        1 + if let Self::Rows(data) = self { data.len() / SMALL_ROW_BYTES } else { 0 }
+    }
+}
+
 /// Also decides when the engine is flushed. Flushes are numbered from 1.
 #[derive(Default)]
 pub(crate) struct EngineQueue {
@@ -66,6 +73,7 @@ pub(crate) struct EngineQueue {
     unflushed_bytes: usize,
     unflushed_since: Option<Millis>,
     flush_wanted: bool,
+    flush_is_free: bool,
     flushes_begun: u64,
     flushes_done: u64,
 }
@@ -90,7 +98,7 @@ impl EngineQueue {
         if self.staged.is_empty() {
             return Ok(());
         }
-        let mut batch = Vec::with_capacity(8 * self.staged.len());
+        let mut batch = Vec::with_capacity(self.staged.iter().map(Staged::likely_writes).sum());
         for staged in &self.staged {
             match staged {
                 Staged::Rows(data) => batch.extend(Rows::of(data).unwrap_or_default().map(row_write)),
@@ -103,6 +111,7 @@ impl EngineQueue {
         engine.write(&batch)?;
         self.staged.clear();
         self.unflushed_since.get_or_insert(now);
+        self.flush_is_free = engine.is_ready_for_flush();
         Ok(())
     }
 
@@ -114,12 +123,14 @@ impl EngineQueue {
 
     pub fn is_flush_due(&self, config: &Config, now: Millis) -> bool {
         let is_old = self.unflushed_since.is_some_and(|since| now - since >= config.flush_ms);
+        let enough = if self.flush_is_free { config.flush_bytes / 2 } else { config.flush_bytes };
         self.flushes_begun == self.flushes_done
-            && (self.flush_wanted || is_old || self.unflushed_bytes >= config.flush_bytes)
+            && (self.flush_wanted || is_old || self.unflushed_bytes >= enough)
     }
 
     pub fn begin_flush(&mut self) {
-        (self.unflushed_bytes, self.unflushed_since, self.flush_wanted) = Default::default();
+        (self.unflushed_bytes, self.unflushed_since, self.flush_wanted, self.flush_is_free) =
+            Default::default();
         self.flushes_begun += 1;
     }
 

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::EngineWrite;
 use crate::command::TABLES;
-use crate::key::{Key, directed, head_of};
+use crate::key::{Key, directed, first_of_each_in_order, head_of};
 
 /// The most that a scan has to sort in one space.
 const MAX_UNSORTED: usize = 256;
@@ -29,6 +29,7 @@ const SPACE_BYTES: usize = size_of::<(u64, SpaceKeys)>() * 2;
 const RANGE_BYTES: usize = 256 << 10;
 /// A small row's size, so that a chain holds about one.
 const BYTES_PER_CHAIN: usize = 192;
+const ROWS_FETCHED_TOGETHER: usize = 64;
 
 pub type BatchNumber = u64;
 
@@ -209,20 +210,26 @@ impl Buffer {
         });
         let spaces =
             self.spaces.iter().flat_map(|spaces| spaces.heads.iter().map(|head| &spaces.by_head[head]));
-        let rows = spaces.flat_map(|space| {
-            // Short loops let the processor fetch many rows at once, where a sort would wait for each.
-            let versions: Vec<Version> = self.at(&space.versions).rev().copied().collect();
-            let mut rows: Vec<_> = versions.into_iter().map(|it| (Key::new(self.key(&it)), it)).collect();
-            // The sort is stable, so each key's newest version stays first.
-            rows.sort_by(|a, b| a.0.cmp(&b.0));
-            rows.dedup_by(|a, b| a.0 == b.0);
-            rows.into_iter().map(|(_, version)| match (self.key(&version), self.value(&version)) {
-                (key, Some(value)) => EngineWrite::Put { table: version.table, key, value },
-                (key, None) => EngineWrite::Delete { table: version.table, key },
-            })
+        let mut newest = spaces.flat_map(|space| self.newest_in_order(space));
+        let pieces = std::iter::from_fn(move || {
+            let piece: Vec<Version> = newest.by_ref().take(ROWS_FETCHED_TOGETHER).collect();
+            piece.iter().for_each(|version| fetch(self.value(version).unwrap_or_default()));
+            (!piece.is_empty()).then_some(piece)
+        });
+        let rows = pieces.flatten().map(|version| match (self.key(&version), self.value(&version)) {
+            (key, Some(value)) => EngineWrite::Put { table: version.table, key, value },
+            (key, None) => EngineWrite::Delete { table: version.table, key },
         });
         let records = self.records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
         ranges.chain(rows).chain(records)
+    }
+
+    /// Each key's last version. Short loops let the processor fetch many at once, where a sort would wait for each.
+    fn newest_in_order(&self, space: &SpaceKeys) -> impl Iterator<Item = Version> {
+        let versions: Vec<Version> = self.at(&space.versions).rev().copied().collect();
+        versions.iter().for_each(|version| fetch(self.key(version)));
+        let places = first_of_each_in_order(versions.len(), |at| self.key(&versions[at]));
+        places.into_iter().map(move |at| versions[at])
     }
 
     fn append(&mut self, table: Table, key: &[u8], value: Option<&[u8]>, written: BatchNumber) {
@@ -302,6 +309,12 @@ impl Buffer {
         let value = &self.text[version.start + version.key_len as usize..][..version.value_len as usize];
         (!version.is_deletion).then_some(value)
     }
+}
+
+/// Brings the start of `bytes` into the processor's cache, without waiting for it.
+fn fetch(bytes: &[u8]) {
+    let lines = bytes.iter().step_by(64).take(16).chain(bytes.last());
+    std::hint::black_box(lines.fold(0, |any, byte| any | byte));
 }
 
 #[cfg(test)]

@@ -23,7 +23,9 @@ use crate::{Engine, EngineWrite, WriteError};
 // Both work in bursts of seconds, which requests should not wait behind. Neither may starve on a busy machine.
 const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
-const FILL_WITHOUT_RESTS: f64 = 0.9;
+// How full the newest buffer is when the one before must be hurried, and when it is itself ready to be flushed.
+const FILL_WITHOUT_RESTS: f64 = 0.85;
+const FILL_FOR_FLUSH: f64 = 0.96;
 
 pub struct DiskEngine {
     layers: Arc<Layers>,
@@ -54,7 +56,8 @@ impl DiskEngine {
             }),
             spare: None,
             last_batch: 0,
-            buffer_bytes: budget.buffer_bytes,
+            // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
+            buffer_bytes: budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8),
             write_back,
             written,
             failure: None,
@@ -81,6 +84,18 @@ impl DiskEngine {
         Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
     }
 
+    /// Of the newest buffer.
+    fn fill(&self) -> f64 {
+        self.layers.buffers[0].read().bytes() as f64 / self.buffer_bytes as f64
+    }
+
+    /// Whether it has had to start its last buffer, and has used more than this share of what that may hold.
+    fn is_into_last_buffer(&self, share: f64) -> bool {
+        let buffers = self.layers.buffers.len() - self.written.len();
+        buffers > Budget::BUFFERS
+            || (buffers == Budget::BUFFERS && self.fill() > share * Budget::LAST_BUFFER_FILL)
+    }
+
     /// A buffer should be in RocksDB before the next is full. `fill` is how far that one has got.
     fn pace_write_back(&self, fill: f64) {
         let has_backlog = self.layers.buffers.len() >= Budget::BUFFERS;
@@ -89,14 +104,16 @@ impl DiskEngine {
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
     fn retire_buffers(&mut self) -> Result<(), WriteError> {
-        while self.failure.is_none()
-            && (!self.written.is_empty() || self.layers.buffers.len() > Budget::BUFFERS)
-        {
+        while self.failure.is_none() && (self.is_into_last_buffer(1.0) || !self.written.is_empty()) {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok(base) => {
                     let layers = Arc::make_mut(&mut self.layers);
                     self.spare = layers.buffers.pop();
                     layers.base = Arc::new(base);
+                    // The budget has room for only two whole ones.
+                    if layers.buffers.len() > 1 {
+                        self.write_back.give(Job::Drop(Box::new(self.spare.take())));
+                    }
                 }
                 Err(failure) => self.failure = Some(failure),
             }
@@ -129,10 +146,8 @@ impl Engine for DiskEngine {
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
         self.retire_buffers()?;
         self.last_batch += 1;
-        let mut contents = self.layers.buffers[0].write();
-        contents.write(batch, self.last_batch);
-        let fill = contents.bytes() as f64 / self.buffer_bytes as f64;
-        drop(contents);
+        self.layers.buffers[0].write().write(batch, self.last_batch);
+        let fill = self.fill();
         self.pace_write_back(fill);
         if fill > 1.0 {
             self.start_buffer();
@@ -141,9 +156,11 @@ impl Engine for DiskEngine {
     }
 
     fn is_behind(&self) -> bool {
-        let lacks_buffers = self.layers.buffers.len() - self.written.len() >= Budget::BUFFERS
-            && self.layers.buffers[0].read().bytes() > self.buffer_bytes / 4;
-        lacks_buffers || self.rocks.is_crowded()
+        self.is_into_last_buffer(1.0 / 3.0) || self.rocks.is_crowded()
+    }
+
+    fn is_ready_for_flush(&self) -> bool {
+        self.fill() > FILL_FOR_FLUSH
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {

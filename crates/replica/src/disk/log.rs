@@ -37,6 +37,8 @@ struct Files {
     failure: OnceLock<WriteError>,
     /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
     purging: Mutex<()>,
+    /// Empty between writes, but it keeps its memory.
+    record: Mutex<raft_engine::LogBatch>,
     folder: Arc<DataFolder>,
 }
 
@@ -69,8 +71,13 @@ impl DiskLog {
         };
         let engine = panics::catch_from_any_thread(|| raft_engine::Engine::open(config));
         let engine = engine.map_err(open_panic)?.map_err(open_error)?;
-        let files =
-            Files { engine, failure: OnceLock::new(), purging: Mutex::new(()), folder: folder.clone() };
+        let files = Files {
+            engine,
+            failure: OnceLock::new(),
+            purging: Mutex::new(()),
+            record: Mutex::default(),
+            folder: folder.clone(),
+        };
         files.drop_revived_entries().map_err(open_error)?;
         let files = Arc::new(files);
         let purged = files.clone();
@@ -135,20 +142,21 @@ impl Log for DiskLog {
 
 impl Files {
     fn append(&self, mut batches: &[LogBatch]) -> raft_engine::Result<()> {
+        let record = &mut *self.record.lock();
         while !batches.is_empty() {
-            let (mut record, mut outlines) = (raft_engine::LogBatch::default(), BTreeMap::new());
+            let mut outlines = BTreeMap::new();
             while record.approximate_size() < FULL_RECORD_BYTES
                 && let Some(batch) = batches.split_off_first()
             {
                 for &(group, ref write) in &batch.writes {
                     outlines.entry(group).or_insert_with(|| self.outline(group)).note(write);
-                    encode(&mut record, group, write)?;
+                    encode(record, group, write)?;
                 }
             }
             for (group, outline) in outlines.into_iter().filter(|(_, outline)| outline.last > 0) {
                 record.put(group, OUTLINE_KEY.to_vec(), outline.encode())?;
             }
-            self.engine.write(&mut record, true)?;
+            self.engine.write(record, true)?;
         }
         Ok(())
     }

@@ -8,13 +8,15 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties};
+use rocksdb::{
+    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties,
+};
 use smallvec::SmallVec;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
@@ -28,6 +30,8 @@ use crate::{EngineWrite, WriteError};
 const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
 const READ_BACK_BYTES: u64 = 1 << 20;
+/// A seek searches every file of the first level, and costs about as much as this many steps.
+const STEPS_BEFORE_A_SEEK: usize = 64;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
 type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
@@ -61,6 +65,8 @@ pub struct Rocks {
     /// For [`Rocks::write`], whose caller knows how much time there is.
     pub write_back: Leisure,
     was_crowded: AtomicBool,
+    /// The mean of the first level's files, after the last write.
+    file_bytes: AtomicU64,
     /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
@@ -77,6 +83,7 @@ impl Rocks {
             compaction,
             write_back: Leisure::default(),
             was_crowded: true.into(),
+            file_bytes: 0.into(),
             sizes: Mutex::default(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
@@ -104,17 +111,31 @@ impl Rocks {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))?;
+        self.weigh_files();
         self.check_crowding();
         self.pace_compaction();
         Ok(())
     }
 
     fn pace_compaction(&self) {
-        let (full, urgent) = (tuning::FULL_FIRST_LEVEL_FILES, tuning::URGENT_FIRST_LEVEL_FILES);
-        let excess = self.count(&properties::num_files_at_level(0)).saturating_sub(full);
-        let debt = self.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES);
-        let by_debt = debt as f64 / tuning::URGENT_DEBT_BYTES as f64;
-        self.compaction.set(by_debt.max(excess as f64 / (urgent - full) as f64));
+        let share =
+            |now: u64, usual: u64, urgent: u64| now.saturating_sub(usual) as f64 / (urgent - usual) as f64;
+        let (files, debt) =
+            (self.first_level_files(), self.count(properties::ESTIMATE_PENDING_COMPACTION_BYTES));
+        let by_files = share(files, tuning::FULL_FIRST_LEVEL_FILES, tuning::URGENT_FIRST_LEVEL_FILES);
+        self.compaction.set(by_files.max(share(debt, tuning::USUAL_DEBT_BYTES, tuning::URGENT_DEBT_BYTES)));
+    }
+
+    fn weigh_files(&self) {
+        let files = self.db.live_files().unwrap_or_default();
+        let sizes = || files.iter().filter(|file| file.level == 0).map(|file| file.size);
+        self.file_bytes.store((sizes().sum::<usize>() / sizes().count().max(1)) as u64, Relaxed);
+    }
+
+    /// Large files count for more, so that a bulk load's backlog takes no more of the disk than any other.
+    fn first_level_files(&self) -> u64 {
+        let files = self.count(&properties::num_files_at_level(0));
+        files.max(files * self.file_bytes.load(Relaxed) / tuning::USUAL_FILE_BYTES)
     }
 
     /// RocksDB holds back only the writes that go to its memtables.
@@ -137,8 +158,7 @@ impl Rocks {
 
     /// After an error none will come, and the next write reports it.
     fn awaits_compaction(&self, first_level_files: u64) -> bool {
-        self.count(&properties::num_files_at_level(0)) >= first_level_files
-            && self.count(properties::BACKGROUND_ERRORS) == 0
+        self.first_level_files() >= first_level_files && self.count(properties::BACKGROUND_ERRORS) == 0
     }
 
     fn count(&self, property: &properties::PropName) -> u64 {
@@ -153,7 +173,12 @@ impl Rocks {
         let mut rows = self.db.raw_iterator_opt(options);
         let mut started = false;
         move |key| {
-            if !std::mem::replace(&mut started, true) || rows.key().is_some_and(|stored| &stored[1..] < key) {
+            let lags = |rows: &DBRawIterator<'_>| rows.key().is_some_and(|stored| &stored[1..] < key);
+            let mut steps = 0..STEPS_BEFORE_A_SEEK;
+            while lags(&rows) && steps.next().is_some() {
+                rows.next();
+            }
+            if !std::mem::replace(&mut started, true) || lags(&rows) {
                 rows.seek(row_key(table, key));
             }
             rows.key().map_or_else(|| rows.status().is_err(), |stored| &stored[1..] == key)

@@ -13,21 +13,28 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// The most buffers there are at a time: one that is written, and two on their way into RocksDB.
+    /// The most buffers there are at a time. Two take turns, of which one is filled while the other goes into RocksDB.
     pub const BUFFERS: usize = 3;
+    /// The third serves only while RocksDB is late, and is filled no further than this.
+    pub const LAST_BUFFER_FILL: f64 = 0.375;
 
     pub fn of(memory_bytes: usize) -> Budget {
-        let buffer_bytes = (memory_bytes / 6).min(256 * MIB);
-        Budget { buffer_bytes, cache_bytes: (memory_bytes - Budget::BUFFERS * buffer_bytes).max(4 * MIB) }
+        let buffer_bytes = (memory_bytes * 3 / 10).min(256 * MIB);
+        let in_buffers = buffer_bytes as f64 * ((Budget::BUFFERS - 1) as f64 + Budget::LAST_BUFFER_FILL);
+        Budget { buffer_bytes, cache_bytes: (memory_bytes - in_buffers as usize).max(4 * MIB) }
     }
 }
 
+/// In the limits below, a file that is larger than this counts for more than one.
+pub const USUAL_FILE_BYTES: u64 = 128 << 20;
 /// Compaction starts at this many files in the first level...
 pub const FULL_FIRST_LEVEL_FILES: u64 = 16;
 /// ...and no longer rests at this many.
-pub const URGENT_FIRST_LEVEL_FILES: u64 = 25;
-/// Nor when it has this much to rewrite, as in a bulk load, whose debt gathers in the lower levels.
-pub const URGENT_DEBT_BYTES: u64 = 6 << 30;
+pub const URGENT_FIRST_LEVEL_FILES: u64 = 24;
+/// Each compaction of the first level leaves about this much to rewrite below it...
+pub const USUAL_DEBT_BYTES: u64 = 5 << 30;
+/// ...and a bulk load far more. At this much there are no rests either.
+pub const URGENT_DEBT_BYTES: u64 = 12 << 30;
 /// A read may search every file of the first level, so at this many, leaders take no new work.
 pub const CROWDED_FIRST_LEVEL_FILES: u64 = 30;
 /// Other nodes' leaders go on meanwhile. Only at this many does the engine, and with it the whole store, wait.
@@ -48,7 +55,8 @@ pub fn database(budget: &Budget, create: bool) -> Options {
     options.set_max_background_jobs(4);
     // Each compaction of the first level rewrites all of the next, since every file spans all keys.
     options.set_level_zero_file_num_compaction_trigger(FULL_FIRST_LEVEL_FILES as i32);
-    options.set_max_bytes_for_level_base(768 * MIB as u64);
+    // It also starts when the first level is as large as this, so a smaller next level would waste large buffers.
+    options.set_max_bytes_for_level_base(1280 * MIB as u64);
     // The first two levels are soon rewritten, so compressing them saves little.
     options.set_compression_per_level(&[Uncompressed, Uncompressed, Lz4]);
     // Spreads a large file's write-out, which would otherwise hold up the log's syncs.
