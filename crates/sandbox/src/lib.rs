@@ -33,6 +33,9 @@ pub use runner::{Paused, SandboxRunner};
 const _: () = assert!(abi::VALUE_NESTING == limits::VALUE_NESTING);
 const _: () = assert!(abi::INITIAL_MEMORY_BYTES + limits::RUN_MEMORY_BYTES <= abi::MAX_MEMORY_BYTES);
 
+/// Each takes 4 GiB of address space and about seven mappings, of which Linux gives a process 65,530.
+const MAX_MACHINES: usize = 4_096;
+
 #[derive(Clone)]
 pub struct Config {
     /// Seeds programs' random numbers. The same on every node of a cluster.
@@ -51,7 +54,7 @@ impl Config {
     }
 
     fn paused_bytes_per_runner(&self) -> usize {
-        self.paused_bytes / self.threads.max(1)
+        self.paused_bytes.min(MAX_MACHINES * runner::PAUSED_RUN_BYTES) / self.threads.max(1)
     }
 }
 

@@ -5,6 +5,10 @@
 //! for WebAssembly cannot change its code. Such a program could write to the table, but that marks one
 //! of the table's own cards, and clearing that marks a lower one, down to card 0, which marks itself.
 //! So either every written card is marked, or one of the table's is, and the memory is thrown away.
+//!
+//! The guest can stop between a write and its mark in two ways: wasmtime checks the epoch before it fills
+//! a range of marks, and on some processors a store across the memory's end writes a part before it traps.
+//! A machine whose run is dropped after a yield, or ends with that trap, is thrown away too.
 
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
 

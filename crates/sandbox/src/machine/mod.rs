@@ -9,6 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use anyhow::Context as _;
+use rustix::io::Errno;
 use tidewell_model::limits::RUN_MEMORY_BYTES;
 use tidewell_model::{EventError, EventErrorCode};
 use wasmtime::{
@@ -87,15 +88,18 @@ struct State {
     run: Option<Run>,
     /// The last reply to the guest. It is kept from run to run for its capacity.
     reply: Vec<u8>,
+    /// The guest may stand between a write and its mark. See [`cards`].
+    may_owe_marks: bool,
 }
 
 impl Machine {
     fn new(blueprint: &Blueprint) -> anyhow::Result<Self> {
         let mut store = Store::new(blueprint.engine(), State::default());
         store.limiter_async(|state| state);
-        store.epoch_deadline_callback(|store| {
+        store.epoch_deadline_callback(|mut store| {
             let slice_end = store.data().run.as_ref().and_then(|run| run.mailbox.lock().slice_end);
             let is_due = slice_end.is_some_and(|end| Instant::now() >= end);
+            store.data_mut().may_owe_marks |= is_due;
             Ok(if is_due { UpdateDeadline::Yield(1) } else { UpdateDeadline::Continue(1) })
         });
         let instance = {
@@ -126,10 +130,13 @@ impl Machine {
     pub async fn call(&mut self, export: Export) -> Result<(), Box<EventError>> {
         self.store.set_epoch_deadline(1);
         let result = self.exports[export as usize].call_async(&mut self.store, ()).await;
+        let trap = result.as_ref().err().and_then(|error| error.downcast_ref::<Trap>()).copied();
+        self.store.data_mut().may_owe_marks = trap == Some(Trap::MemoryOutOfBounds);
         match (self.run().failure.take(), result) {
+            (_, Err(error)) if is_from_the_system(&error) => system_has_no_memory(error),
             (Some(failure), _) => Err(failure),
             (None, Ok(())) => Ok(()),
-            (None, Err(error)) if error.downcast_ref() == Some(&Trap::StackOverflow) => Err(out_of_stack()),
+            (None, Err(_)) if trap == Some(Trap::StackOverflow) => Err(out_of_stack()),
             (None, Err(error)) => Err(engine_failed(error.root_cause())),
         }
     }
@@ -162,6 +169,16 @@ impl Machine {
         let top = Val::I32((CARD_TABLE_BYTES + STACK_BYTES) as i32);
         self.stack_pointer.set(&mut self.store, top).map_err(engine_failed)
     }
+}
+
+/// wasmtime maps a fiber's stack at the first call, and more memory as the guest grows.
+fn is_from_the_system(error: &wasmtime::Error) -> bool {
+    error.is::<Errno>() || error.is::<std::io::Error>()
+}
+
+/// Like any other lack of memory this stops the node. It must not become an event's outcome.
+fn system_has_no_memory(cause: impl std::fmt::Display) -> ! {
+    panic!("the system has no memory for a run: {cause:#}")
 }
 
 fn engine_failed(cause: impl std::fmt::Display) -> Box<EventError> {
@@ -207,6 +224,10 @@ impl ResourceLimiterAsync for State {
         }
         run.mailbox.lock().grown_bytes = grown;
         Ok(true)
+    }
+
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        if is_from_the_system(&error) { system_has_no_memory(error) } else { Err(error) }
     }
 
     async fn table_growing(&mut self, _: usize, _: usize, _: Option<usize>) -> wasmtime::Result<bool> {

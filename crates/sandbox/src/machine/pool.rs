@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::Machine;
+use super::{Machine, system_has_no_memory};
 use crate::Shared;
 use crate::runner::PAUSED_RUN_BYTES;
 
@@ -38,14 +38,18 @@ impl Pool {
     }
 
     pub fn lend(&self) -> Loan<'_> {
-        // Like any other lack of memory this stops the node. It must not become an event's outcome.
-        let new = || Box::new(Machine::new(&self.shared.blueprint).expect("the system has memory for a run"));
+        let new = || {
+            Box::new(Machine::new(&self.shared.blueprint).unwrap_or_else(|error| system_has_no_memory(error)))
+        };
         let idle = self.idle.lock().pop();
         Loan { pool: self, machine: Some(idle.unwrap_or_else(new)) }
     }
 
     fn take_back(&self, mut machine: Box<Machine>) {
         let state = machine.store.data_mut();
+        if state.may_owe_marks {
+            return;
+        }
         state.run = None;
         state.reply.clear();
         state.reply.shrink_to(MAX_REPLY_BYTES);
@@ -82,5 +86,54 @@ impl Drop for Loan<'_> {
         if let Some(machine) = self.machine.take() {
             self.pool.take_back(machine);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+    use std::thread;
+    use std::time::{Duration, Instant};
+
+    use tidewell_model::program::Code;
+    use tidewell_model::{Json, Name};
+
+    use super::*;
+    use crate::calls::{Job, Task};
+    use crate::mailbox::{Mailbox, Size};
+    use crate::{Config, Sandbox, course};
+
+    fn drop_a_run_after(slice: Duration, pool: &Arc<Pool>, code: Arc<Code>) {
+        let name = Name::new("it").unwrap();
+        let (space, program, task) = (name.clone(), name.clone(), Task::Derive(name));
+        let mailbox = Arc::new(Mailbox::default());
+        mailbox.lock().size = Size::MayGrow;
+        mailbox.lock().slice_end = Some(Instant::now() + slice);
+        let job = Job { code, space, program, config: Json::NULL, task };
+        let run = std::pin::pin!(course::run(pool.clone(), job, mailbox));
+        let _ = run.poll(&mut Context::from_waker(Waker::noop()));
+    }
+
+    /// Long copies take most of this run's time, so its slice mostly ends in one.
+    #[test]
+    fn a_run_that_is_dropped_just_after_a_long_write_leaves_none_of_it_behind() {
+        let sandbox = Sandbox::new(Config::new([1; 32], 1)).unwrap();
+        let source =
+            "export default { derive: { it: () => 'ab'.repeat(100).repeat(100).repeat(200).length } }";
+        let (code, pool) =
+            (Arc::new(sandbox.compile(source).unwrap()), Arc::new(Pool::new(sandbox.0.clone())));
+        thread::scope(|scope| {
+            let runs = scope.spawn(|| {
+                for micros in (0..1000).step_by(10) {
+                    drop_a_run_after(Duration::from_micros(micros), &pool, code.clone());
+                    let machine = pool.lend();
+                    let (start, rest) = machine.memory.data(&machine.store).split_at(machine.base.len());
+                    assert!(*start == *machine.base && rest.iter().all(|&byte| byte == 0));
+                }
+            });
+            while !runs.is_finished() {
+                sandbox.0.blueprint.engine().increment_epoch();
+            }
+        });
     }
 }
