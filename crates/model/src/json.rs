@@ -51,6 +51,10 @@ impl Json {
         &self.0
     }
 
+    pub fn shared_bytes(&self) -> &Bytes {
+        &self.0
+    }
+
     pub fn into_bytes(self) -> Bytes {
         self.0
     }

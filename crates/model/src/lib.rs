@@ -15,6 +15,7 @@ pub mod load;
 pub mod mark;
 pub mod message;
 pub mod outbox;
+pub mod prefetch;
 pub mod program;
 pub mod request;
 pub mod routing;

@@ -32,8 +32,6 @@ class Secret {
 const askEvent = host(Call.Event);
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
-const nextId = host(Call.NextId);
-const nextValue = host(Call.NextValue);
 const send = host(Call.Send);
 const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
@@ -48,18 +46,10 @@ const ctx = {
     return (event ??= askEvent());
   },
   get: host(Call.Get),
-  getMany(ids) {
-    const values = [];
-    for (let left = getMany(ids); left > 0; left--) values.push(nextValue());
-    return values;
-  },
+  getMany: (ids) => getMany(ids),
   list(prefix, given = {}) {
     const { after, limit, reverse } = options(given, "ctx.list", LIST_OPTIONS);
-    const entries = [];
-    for (let left = list(prefix, after, limit, !!reverse); left > 0; left--) {
-      entries.push({ id: nextId(), value: nextValue() });
-    }
-    return entries;
+    return list(prefix, after, limit, !!reverse);
   },
   set: host(Call.Set),
   delete: host(Call.Delete),

@@ -25,6 +25,7 @@ static JSContext *ctx;
 #define KEPT_BYTES 2048
 
 static JSValue checked(JSValue value);
+static const uint8_t *next_part(void);
 
 #include "tape_in.h"
 #include "tape_out.h"
@@ -63,6 +64,14 @@ static void report_stack(void) {
     __builtin_trap();
 }
 
+static size_t ask(int call, const void *arguments, size_t length) {
+    size_t size = exchange(call, arguments, length);
+    if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
+    return size;
+}
+
+static const uint8_t *next_part(void) { return ask(CallMore, NULL, 0), reply.bytes; }
+
 static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments, int call) {
     size_t start = tape.length;
     int status = Written;
@@ -71,9 +80,8 @@ static JSValue call_host(JSContext *realm, JSValueConst this, int count, JSValue
     size_t length = tape.length - start;
     tape.length = start;
     if (status == Threw) return JS_EXCEPTION;
-    size_t size = exchange(call, tape.bytes + start, length);
+    size_t size = ask(call, tape.bytes + start, length);
     if (size == 0) return JS_UNDEFINED;
-    if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
     uint8_t last;
     JSValue value = read_tape(reply.bytes, &last);
     // A run's first values are left for the reset to free, which costs nothing.

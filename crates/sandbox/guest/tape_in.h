@@ -93,7 +93,7 @@ static JSValue take_loose_object(const uint8_t **at, uint32_t count, const JSPro
     return value;
 }
 
-// A tape starts with the most values that it holds at once. `last` gets the tag that ends it.
+// Each part of a tape starts with the most values that it holds at once. `last` gets the tag that ends it.
 // It never throws: running out of memory, or an integer with too many digits, ends the run.
 static JSValue read_tape(const uint8_t *at, uint8_t *last) {
     static JSShape *shapes[SHAPE_SLOTS];
@@ -145,6 +145,16 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             uint32_t count = take_word(&at);
             value = take_loose_object(&at, count, (JSProperty *)(top -= count));
             break;
+        }
+        case TagMore: {
+            at = next_part();
+            uint32_t needed = take_word(&at), held = top - stack;
+            if (needed <= most || needed <= FEW) continue;
+            JSValue *larger = js_malloc(ctx, (most = needed + needed / 2) * sizeof(JSValue));
+            memcpy(larger, stack, held * sizeof(JSValue));
+            if (stack != few) js_free(ctx, stack);
+            top = (stack = larger) + held;
+            continue;
         }
         default:
             *last = tag;

@@ -80,6 +80,8 @@ numbered! {
         /// The number of a property's value that is still text on the host.
         View,
         End,
+        /// Ends a part of a tape to the guest, which asks for the next.
+        More,
         /// Ends a tape to the guest whose value describes an error to throw.
         Throw,
         /// A whole tape to the guest: the run has failed, and only its stack is still wanted.
@@ -113,8 +115,7 @@ numbered! {
         Get,
         GetMany,
         List,
-        NextId,
-        NextValue,
+        More,
         OpenView,
         Set,
         Delete,

@@ -60,7 +60,12 @@ impl Modules {
     }
 
     pub fn code(&self, hash: &CodeHash) -> Option<Arc<Code>> {
-        self.cache.get(hash).map(|module| module.code)
+        let module = self.cache.get(hash)?;
+        // Whoever asks is about to run it.
+        if let Prepared::Evaluated(snapshot) = &module.prepared {
+            snapshot.prefetch();
+        }
+        Some(module.code)
     }
 }
 

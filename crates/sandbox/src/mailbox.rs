@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
 use tidewell_model::event::LogLine;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::DerivedValue;
@@ -20,12 +21,12 @@ pub enum Question {
 }
 
 /// Documents in the order in which the program gets them. `None` is absence.
-pub type Answer = Vec<(DocId, Option<DerivedValue>)>;
+pub type Answer = SmallVec<[(DocId, Option<DerivedValue>); 1]>;
 
 impl Question {
     fn put_to(&self, host: &mut dyn Host) -> Result<Answer, Blocked> {
         Ok(match self {
-            Self::Get(id) => vec![(id.clone(), host.get(id)?)],
+            Self::Get(id) => smallvec![(id.clone(), host.get(id)?)],
             Self::GetMany(ids) => ids.iter().cloned().zip(host.get_many(ids)?).collect(),
             Self::List(query) => host.list(query)?.into_iter().map(|(id, value)| (id, Some(value))).collect(),
         })

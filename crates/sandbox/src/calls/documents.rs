@@ -1,38 +1,46 @@
 //! Reading and writing documents.
 
-use std::vec;
-
+use smallvec::SmallVec;
 use tidewell_model::limits::{DOC_BYTES, DOC_ID_BYTES, RUN_READS, RUN_WRITES};
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::ListQuery;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventErrorCode, HashMap, HashSet, Json, Text};
 
-use super::{Refusal, Run, put_json, within};
+use super::{Refusal, Run, malformed, put_json, within};
 use crate::abi::Tag;
-use crate::mailbox::{self, Question};
-use crate::value::{Arguments, Bound, Reply};
+use crate::mailbox::{self, Answer, Question};
+use crate::value::{Arguments, Bound, Listed, Reply};
+
+/// How many reads are noted before they are told apart, which only a run near the limit needs.
+const UNSORTED_READS: usize = 256;
+/// How far ahead of the document that is being parsed the next are fetched.
+const FETCH_AHEAD: usize = 2;
 
 #[derive(Default)]
 pub struct Documents {
     read: HashSet<DocId>,
+    read_lately: SmallVec<[DocId; 4]>,
     /// The size of each document's last write, which is the only one that counts as output.
     written: HashMap<DocId, usize>,
-    /// The guest takes an answer one value at a time, so that only its own memory grows with it.
-    answered: vec::IntoIter<(DocId, Option<DerivedValue>)>,
+    /// An answer of many documents, and how many of them the guest has.
+    answer: Answer,
+    sent: usize,
+    shows_ids: bool,
 }
 
 impl Documents {
-    pub fn next_id(&self, reply: &mut Reply<'_>) {
-        if let Some((id, _)) = self.answered.as_slice().first() {
-            reply.string(id);
-        }
-    }
-
     fn id_to_read(&mut self, args: &mut Arguments<'_>) -> Result<DocId, Refusal> {
         let id = DocId::new(&args.string("a document id")?)?;
-        self.read.insert(id.clone());
-        within(self.read.len(), RUN_READS, "documents read")?;
-        Ok(id)
+        self.count_read(&id).map(|()| id)
+    }
+
+    fn count_read(&mut self, id: &DocId) -> Result<(), Refusal> {
+        self.read_lately.push(id.clone());
+        if self.read_lately.len() > UNSORTED_READS.min(RUN_READS - self.read.len().min(RUN_READS)) {
+            self.read.extend(self.read_lately.drain(..));
+        }
+        within(self.read.len(), RUN_READS, "documents read")
     }
 }
 
@@ -43,8 +51,10 @@ impl Run {
         reply: &mut Reply<'_>,
     ) -> Result<(), Refusal> {
         let id = self.documents.id_to_read(args)?;
-        self.ask(Question::Get(id)).await;
-        self.next_value(reply)
+        match self.ask(Question::Get(id)).await.as_slice() {
+            [(id, Some(value))] => put_json(reply, or_raise(id, value)?, &mut self.views),
+            _ => Ok(()),
+        }
     }
 
     pub(super) async fn get_many(
@@ -58,9 +68,8 @@ impl Run {
             within(count, RUN_READS, "documents read")?;
             self.documents.id_to_read(args)
         })?;
-        self.ask(Question::GetMany(ids)).await;
-        reply.int(count as i32);
-        Ok(())
+        let answer = self.ask(Question::GetMany(ids)).await;
+        self.send_many(answer, false, reply)
     }
 
     pub(super) async fn list(
@@ -75,33 +84,41 @@ impl Run {
         let limit =
             args.optional(|args| args.amount("`limit`"))?.map_or(most, |limit| most.min(limit as u32));
         if limit == 0 {
-            reply.int(0);
+            reply.array(0);
             return Ok(());
         }
         let query = ListQuery { prefix, after, limit: Some(limit), reverse: args.skip(Tag::True) };
-        self.ask(Question::List(query)).await;
-        let Documents { read, answered, .. } = &mut self.documents;
-        read.extend(answered.as_slice().iter().map(|(id, _)| id.clone()));
-        reply.int(answered.len() as i32);
-        within(read.len(), RUN_READS, "documents read")
+        let answer = self.ask(Question::List(query)).await;
+        answer.iter().try_for_each(|(id, _)| self.documents.count_read(id))?;
+        self.send_many(answer, true, reply)
     }
 
-    pub(super) fn next_value(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-        match self.documents.answered.next() {
-            None | Some((_, None)) => Ok(()),
-            Some((_, Some(Ok(value)))) => put_json(reply, value, &mut self.views),
-            Some((_, Some(Err(error)))) if error.code == EventErrorCode::LoadFailed => {
-                Err(Refusal::Fail(error))
-            }
-            Some((id, Some(Err(error)))) => Err(Refusal::Raise(Json::of(
-                &serde_json::json!({ "message": error.message, "code": error.code, "id": id }),
-            ))),
-        }
-    }
-
-    async fn ask(&mut self, question: Question) {
+    async fn ask(&mut self, question: Question) -> Answer {
         self.mailbox.lock().held_bytes = self.output_bytes + self.views.held_bytes();
-        self.documents.answered = mailbox::ask(&self.mailbox, question).await.into_iter();
+        mailbox::ask(&self.mailbox, question).await
+    }
+
+    fn send_many(&mut self, answer: Answer, shows_ids: bool, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        for (id, value) in &answer {
+            value.as_ref().map(|value| or_raise(id, value)).transpose()?;
+        }
+        let documents = &mut self.documents;
+        (documents.answer, documents.sent, documents.shows_ids) = (answer, 0, shows_ids);
+        self.next_part(reply)
+    }
+
+    pub(super) fn next_part(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        let Documents { answer, sent, shows_ids, .. } = &mut self.documents;
+        let text_at = |at: usize| Some(answer.get(at)?.1.as_ref()?.as_ref().ok()?.shared_bytes());
+        let rest = (*sent..answer.len()).map(|at| {
+            text_at(at + FETCH_AHEAD).into_iter().for_each(|text| prefetch(&**text));
+            Listed { id: shows_ids.then(|| answer[at].0.as_str()), text: text_at(at) }
+        });
+        *sent = reply.part(*sent, rest, &mut self.views).ok_or_else(malformed)?;
+        if *sent == answer.len() {
+            (*answer, *sent) = Default::default();
+        }
+        Ok(())
     }
 
     pub(super) fn set(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
@@ -130,6 +147,16 @@ impl Run {
         self.mailbox.lock().writes.push((id, value));
         Ok(())
     }
+}
+
+/// A derived value's error is raised in the program that reads it.
+fn or_raise<'a>(id: &DocId, value: &'a DerivedValue) -> Result<&'a Json, Refusal> {
+    value.as_ref().map_err(|error| match error.code {
+        EventErrorCode::LoadFailed => Refusal::Fail(error.clone()),
+        code => {
+            Refusal::Raise(Json::of(&serde_json::json!({ "message": error.message, "code": code, "id": id })))
+        }
+    })
 }
 
 fn id_part(args: &mut Arguments<'_>, what: &str) -> Result<Text, Refusal> {

@@ -197,13 +197,14 @@ impl Run {
             Call::NoHandler => return Err(self.no_handler()),
             Call::Space => reply.string(&self.job.space),
             Call::Program => reply.string(&self.job.program),
-            Call::Config => put_json(reply, self.job.config.clone(), &mut self.views)?,
-            Call::Event => put_json(reply, ambient::describe(self.job.event("ctx.event")?), &mut self.views)?,
+            Call::Config => put_json(reply, &self.job.config, &mut self.views)?,
+            Call::Event => {
+                put_json(reply, &ambient::describe(self.job.event("ctx.event")?), &mut self.views)?
+            }
             Call::Get => self.get(args, reply).await?,
             Call::GetMany => self.get_many(args, reply).await?,
             Call::List => self.list(args, reply).await?,
-            Call::NextId => self.documents.next_id(reply),
-            Call::NextValue => self.next_value(reply)?,
+            Call::More => self.next_part(reply)?,
             Call::OpenView => self.open_view(args, reply)?,
             Call::Set => self.set(args)?,
             Call::Delete => self.delete(args)?,
@@ -226,7 +227,7 @@ impl Run {
             Task::Handle(event) => {
                 reply.int(if event.source == Source::Change { 2 } else { 0 });
                 reply.string(&event.stream);
-                put_json(reply, event.payload.clone(), &mut self.views)?;
+                put_json(reply, &event.payload, &mut self.views)?;
                 reply.array(3);
             }
             Task::Derive(name) => {
@@ -242,7 +243,7 @@ impl Run {
 
     fn open_view(&mut self, args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
         let Some(view) = self.views.get(args.amount("a view")? as usize) else { return Ok(()) };
-        put_json(reply, Json::from_compact(view.text.clone()), &mut self.views)
+        put_json(reply, &Json::from_compact(view.text.clone()), &mut self.views)
     }
 
     fn set_result(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
@@ -312,7 +313,10 @@ fn short_text(args: &mut Arguments<'_>, what: &str) -> Result<tidewell_model::Te
     Ok(text.into())
 }
 
-fn put_json(reply: &mut Reply<'_>, json: Json, views: &mut Views) -> Result<(), Refusal> {
-    let malformed = || Refusal::fail(EventErrorCode::InvalidValue, "a stored value is malformed".into());
-    reply.json(&json.into_bytes(), views).ok_or_else(malformed)
+fn put_json(reply: &mut Reply<'_>, json: &Json, views: &mut Views) -> Result<(), Refusal> {
+    reply.json(json.shared_bytes(), views).ok_or_else(malformed)
+}
+
+fn malformed() -> Refusal {
+    Refusal::fail(EventErrorCode::InvalidValue, "a stored value is malformed".into())
 }

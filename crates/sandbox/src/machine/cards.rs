@@ -10,6 +10,8 @@
 //! a range of marks, and on some processors a store across the memory's end writes a part before it traps.
 //! A machine whose run is dropped after a yield, or ends with that trap, is thrown away too.
 
+use tidewell_model::prefetch::prefetch;
+
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
 
 const CARD: usize = 1 << CARD_SHIFT;
@@ -123,6 +125,11 @@ impl Snapshot {
         for (&at, block) in self.places.iter().zip(&self.blocks) {
             *memory[at as usize..].first_chunk_mut().expect("the memory is large enough") = *block;
         }
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&*self.places);
+        prefetch(&*self.blocks);
     }
 
     pub fn undo(&self, memory: &mut [u8], base: &[u8]) {

@@ -7,7 +7,7 @@ mod to_guest;
 mod views;
 
 pub use from_guest::{Arguments, Bound};
-pub use to_guest::Reply;
+pub use to_guest::{Listed, Reply};
 pub use views::Views;
 
 /// A double holds every integer up to this one. Those beyond it are `BigInt`s.

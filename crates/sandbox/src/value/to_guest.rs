@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::MAX_EXACT_INTEGER;
 use super::scan::{container_end, string_end};
@@ -12,19 +13,29 @@ use crate::abi::{SHAPE_SLOTS, Tag, VALUE_NESTING};
 /// The system wraps users' values, as in a reply's `{ context, result }`.
 const MAX_DEPTH: usize = VALUE_NESTING + 8;
 
+/// A part of a long reply ends with the document that takes it beyond this.
+const PART_BYTES: usize = 8 << 10;
+
+/// A document among many. With its id it is shown as `{ id, value }`.
+pub struct Listed<'t> {
+    pub id: Option<&'t str>,
+    pub text: Option<&'t Bytes>,
+}
+
 /// A reply to the guest: values, then containers that take them in, until one value is left.
 pub struct Reply<'a> {
     tape: &'a mut Vec<u8>,
     /// How many values the guest holds at this point of the tape, and the most that it has held.
     held: usize,
     most_held: usize,
+    is_partial: bool,
 }
 
 impl<'a> Reply<'a> {
     pub fn new(tape: &'a mut Vec<u8>) -> Self {
         tape.clear();
         tape.extend([0; 4]);
-        Self { tape, held: 0, most_held: 0 }
+        Self { tape, held: 0, most_held: 0, is_partial: false }
     }
 
     /// `last` is `End` or `Throw`. A reply without a value leaves an empty tape.
@@ -32,7 +43,7 @@ impl<'a> Reply<'a> {
         if self.held == 0 {
             return self.tape.clear();
         }
-        self.tape.push(last as u8);
+        self.tape.push(if self.is_partial { Tag::More } else { last } as u8);
         self.tape[..4].copy_from_slice(&(self.most_held as u32).to_le_bytes());
     }
 
@@ -65,20 +76,31 @@ impl<'a> Reply<'a> {
 
     /// `None` if the text is not compact JSON, which the system never stores.
     pub fn json(&mut self, text: &Bytes, views: &mut Views) -> Option<()> {
-        let mut parser = Parser {
-            reply: self,
-            views,
-            source: text,
-            unheld_bytes: text.len(),
-            small_until: 0,
-            text,
-            at: 0,
-            keys: Vec::with_capacity(32),
-            shapes: Vec::new(),
-            next_slot: 0,
-        };
-        parser.value(0)?;
-        (parser.at == text.len()).then_some(())
+        Parser::new(self, views, false).document(text)
+    }
+
+    /// Writes a part of an array of documents, of which the guest has `sent` and `rest` are to come, and
+    /// returns how many it has then. Only the guest's own memory grows with the array.
+    pub fn part<'t>(
+        &mut self,
+        sent: usize,
+        mut rest: impl ExactSizeIterator<Item = Listed<'t>>,
+        views: &mut Views,
+    ) -> Option<usize> {
+        (self.held, self.most_held) = (sent, sent);
+        let mut parser = Parser::new(self, views, true);
+        while parser.reply.tape.len() < PART_BYTES
+            && let Some(document) = rest.next()
+        {
+            parser.listed(document)?;
+        }
+        drop(parser);
+        let sent = self.held;
+        self.is_partial = rest.len() > 0;
+        if !self.is_partial {
+            self.array(sent);
+        }
+        Some(sent)
     }
 
     fn counted(&mut self, tag: Tag, count: usize) {
@@ -116,6 +138,8 @@ struct Parser<'r, 'a, 't> {
     reply: &'r mut Reply<'a>,
     views: &'r mut Views,
     source: &'t Bytes,
+    /// Later documents may share the keys of this one's outermost object.
+    is_one_of_many: bool,
     /// The text's length, until a view holds it.
     unheld_bytes: usize,
     /// Up to here the text lies in a container that was too small for a view.
@@ -123,13 +147,51 @@ struct Parser<'r, 'a, 't> {
     text: &'t [u8],
     at: usize,
     /// The keys so far of all the objects that are open.
-    keys: Vec<Key<'t>>,
+    keys: SmallVec<[Key<'t>; 32]>,
     /// The keys in each of the guest's slots, so that objects of one kind send them once.
     shapes: Vec<Vec<Key<'t>>>,
     next_slot: usize,
 }
 
-impl<'t> Parser<'_, '_, 't> {
+impl<'r, 'a, 't> Parser<'r, 'a, 't> {
+    fn new(reply: &'r mut Reply<'a>, views: &'r mut Views, is_one_of_many: bool) -> Self {
+        static NO_TEXT: Bytes = Bytes::new();
+        Self {
+            reply,
+            views,
+            source: &NO_TEXT,
+            is_one_of_many,
+            unheld_bytes: 0,
+            small_until: 0,
+            text: &[],
+            at: 0,
+            keys: SmallVec::new(),
+            shapes: Vec::new(),
+            next_slot: 0,
+        }
+    }
+
+    fn document(&mut self, text: &'t Bytes) -> Option<()> {
+        (self.source, self.text, self.unheld_bytes) = (text, text, text.len());
+        (self.at, self.small_until) = (0, 0);
+        self.value(0)?;
+        (self.at == text.len()).then_some(())
+    }
+
+    fn listed(&mut self, Listed { id, text }: Listed<'t>) -> Option<()> {
+        id.into_iter().for_each(|id| self.reply.string(id));
+        match text {
+            Some(text) => self.document(text)?,
+            None => self.reply.undefined(),
+        }
+        if id.is_none() {
+            return Some(());
+        }
+        let key = |text| Key { name: Quoted { text, is_plain: true }, has_view: false };
+        self.keys.extend([key(br#""id""#), key(br#""value""#)]);
+        self.end_object(0, 0)
+    }
+
     fn value(&mut self, depth: usize) -> Option<()> {
         match *self.text.get(self.at)? {
             b'"' => {
@@ -173,14 +235,20 @@ impl<'t> Parser<'_, '_, 't> {
 
     fn object(&mut self, depth: usize) -> Option<()> {
         let first = self.keys.len();
-        let count = self.members(b'}', |parser| {
+        self.members(b'}', |parser| {
             let name = parser.quoted()?;
             parser.at += 1;
             let has_view = parser.property(depth + 1)?;
             parser.keys.push(Key { name, has_view });
             Some(())
         })?;
+        self.end_object(first, depth)
+    }
+
+    /// Makes an object of the keys from `first` on, and as many values.
+    fn end_object(&mut self, first: usize, depth: usize) -> Option<()> {
         let keys = &self.keys[first..];
+        let count = keys.len();
         if let Some(slot) = self.shapes.iter().position(|shape| shape == keys) {
             self.reply.tape.extend([Tag::Object as u8, slot as u8]);
         } else if has_repeats(keys) {
@@ -189,8 +257,7 @@ impl<'t> Parser<'_, '_, 't> {
         } else {
             let slot = self.next_slot % SHAPE_SLOTS;
             self.next_slot += 1;
-            // The outermost object has no later one to share its keys with.
-            if depth > 0 {
+            if depth > 0 || self.is_one_of_many {
                 self.shapes.resize_with(self.shapes.len().max(slot + 1), Vec::new);
                 keys.clone_into(&mut self.shapes[slot]);
             }

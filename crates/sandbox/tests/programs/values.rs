@@ -134,3 +134,26 @@ fn a_malformed_record_fails_only_the_run_that_reads_it() {
         assert_eq!(space.handle(&code).outcome.unwrap_err().code, InvalidValue, "{text}");
     }
 }
+
+#[test]
+fn many_documents_of_mixed_kinds_come_as_each_would_alone() {
+    let mut space = Space::new();
+    for number in 0..3_000 {
+        let text = match number % 5 {
+            0 => format!(r#"{{"id":{number},"value":{{"id":"{}"}}}}"#, "é".repeat(number % 300)),
+            1 => format!(r#"{{"k{}":[{{"a":1,"a":{number}}}],"n":1.50}}"#, number % 200),
+            2 if number % 500 == 2 => format!("[{}0]", "1,".repeat(20_000)),
+            2 => number.to_string(),
+            3 => format!(r#"{{"id":{number},"value":null}}"#),
+            _ => continue,
+        };
+        space.put(&format!("d/{number:04}"), &text);
+    }
+    let body = "const ids = Array.from({ length: 3000 }, (_, i) => 'd/' + String(i).padStart(4, '0'));
+        const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+        const entries = ids.map((id) => ({ id, value: ctx.get(id) })), listed = ctx.list('d/');
+        const many = ctx.getMany(ids);
+        return [same(many, entries.map((it) => it.value)), many.length, 4 in many, ctx.getMany([]),
+            same(listed, entries.filter((it) => it.value !== undefined)), listed.length]";
+    assert_eq!(space.result(body), "[true,3000,true,[],true,2400]");
+}
