@@ -1,5 +1,6 @@
 //! The `tidewell` command.
 
+mod allocator;
 mod client;
 mod commands;
 mod dev;
@@ -22,7 +23,7 @@ use crate::commands::{
 use crate::project::Project;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Runs reactive TypeScript programs beside a replicated JSON document store.
 #[derive(Parser)]
