@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::run::Runner;
@@ -13,8 +14,10 @@ use crate::line::{Appetite, Line};
 use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
-/// How many cells one round of eviction may look at.
-const EVICTION_VISITS: usize = 20_000;
+/// How many cells eviction may look at in one round, while all the thread's spaces wait.
+const EVICTION_VISITS: usize = 2_000;
+/// After this many rounds that have freed too little, it rests until the next tick.
+const EVICTION_ROUNDS: u32 = 10;
 
 struct Slot {
     space: Space,
@@ -24,18 +27,6 @@ struct Slot {
     in_line: bool,
     appetite: Appetite,
     to_flush: bool,
-}
-
-/// A space that is woken has mostly left the processor's caches. This fetches its lines side by side, where
-/// its code would wait for one after another.
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-fn prefetch(slot: &Slot) {
-    #[cfg(target_arch = "x86_64")]
-    for line in (0..size_of::<Slot>()).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: it is only a hint, which every x86-64 processor has.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(slot).cast::<i8>().wrapping_add(line)) };
-    }
 }
 
 /// The spaces of one executor thread.
@@ -53,8 +44,8 @@ pub struct Executor<R: Runner> {
     timers: BTreeSet<(Millis, SpaceId)>,
     /// The space that eviction has got to.
     hand: SpaceId,
-    /// Eviction freed too little, and rests until the next tick.
-    eviction_spent: bool,
+    /// The rounds since the last tick in which eviction freed too little.
+    short_evictions: u32,
     /// Spaces have closed since the last tick, and their calls may still be out.
     has_orphans: bool,
 }
@@ -72,7 +63,7 @@ impl<R: Runner> Executor<R> {
             to_flush: Vec::new(),
             timers: BTreeSet::new(),
             hand: 0,
-            eviction_spent: false,
+            short_evictions: 0,
             has_orphans: false,
         }
     }
@@ -132,7 +123,7 @@ impl<R: Runner> Executor<R> {
         if let Some(wait) = self.cx.waits.tick(now.mono) {
             self.cx.stats.queue_wait = wait;
         }
-        self.eviction_spent = false;
+        self.short_evictions = 0;
     }
 
     /// Does a bounded amount of work for the space whose turn it is. False if there was nothing to do.
@@ -174,7 +165,7 @@ impl<R: Runner> Executor<R> {
 
     /// When a tick next has something to do, if ever.
     pub fn next_tick(&self) -> Option<Millis> {
-        let is_busy = self.cx.caller.in_flight() > 0 || self.eviction_spent;
+        let is_busy = self.cx.caller.in_flight() > 0 || self.short_evictions > 0;
         if is_busy { Some(self.cx.now) } else { self.timers.first().map(|&(at, _)| at) }
     }
 
@@ -246,7 +237,7 @@ impl<R: Runner> Executor<R> {
     /// Tells a space something, and gives it a turn.
     fn wake(&mut self, id: SpaceId, tell: impl FnOnce(&mut Space, &mut Context)) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
-        prefetch(slot);
+        prefetch(&**slot);
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_line, true) {
             self.line.join(id, slot.appetite);
@@ -286,7 +277,7 @@ impl<R: Runner> Executor<R> {
     fn evict(&mut self) {
         let mut visits = EVICTION_VISITS;
         let mut spaces_left = 2 * self.slots.len();
-        while !self.eviction_spent {
+        while visits > 0 && self.short_evictions < EVICTION_ROUNDS {
             let excess = self.cx.bytes_used().saturating_sub(self.cx.config.memory_budget);
             if excess == 0 || self.slots.is_empty() {
                 return;
@@ -302,7 +293,7 @@ impl<R: Runner> Executor<R> {
             self.hand = id + u64::from(finished);
             self.account(id);
             spaces_left = spaces_left.saturating_sub(1);
-            self.eviction_spent = visits == 0 || spaces_left == 0;
+            self.short_evictions += if spaces_left == 0 { EVICTION_ROUNDS } else { u32::from(visits == 0) };
         }
     }
 }

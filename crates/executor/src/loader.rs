@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq};
 
@@ -77,6 +78,8 @@ pub struct Waiter {
     pub ticket: u32,
 }
 
+pub type Waiters = SmallVec<[Waiter; 1]>;
+
 /// Where a space stood when it sent a load.
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
@@ -95,7 +98,7 @@ pub struct Batch {
 }
 
 struct Pending {
-    waiters: Vec<Waiter>,
+    waiters: Waiters,
     priority: Priority,
     queued: bool,
     failures: u32,
@@ -119,7 +122,7 @@ impl Loader {
         let (pending, is_new) = match self.pending.entry(want.clone()) {
             Entry::Occupied(entry) => (entry.into_mut(), false),
             Entry::Vacant(entry) => {
-                (entry.insert(Pending { waiters: Vec::new(), priority, queued: true, failures: 0 }), true)
+                (entry.insert(Pending { waiters: Waiters::new(), priority, queued: true, failures: 0 }), true)
             }
         };
         pending.waiters.extend(waiter);
@@ -213,7 +216,7 @@ impl Loader {
         self.retries[usize::from(pending.priority != Priority::Space)].insert((at, self.next_number), want);
     }
 
-    pub fn finish(&mut self, want: &Want) -> Vec<Waiter> {
+    pub fn finish(&mut self, want: &Want) -> Waiters {
         self.pending.remove(want).expect("a load ends once").waiters
     }
 

@@ -11,6 +11,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewell_model::DocId;
+use tidewell_model::prefetch::prefetch;
 
 use super::{Cell, CellIx};
 
@@ -61,9 +62,17 @@ impl Cells {
     pub fn find(&self, id: &str) -> Option<CellIx> {
         let hash = self.hash(id);
         let is_it = |&(other, ix): &(u32, CellIx)| {
-            other == hash && self.get(ix).is_some_and(|cell| cell.id.as_str() == id)
+            other == hash
+                && self.get(ix).inspect(|cell| prefetch(*cell)).is_some_and(|cell| cell.id.as_str() == id)
         };
         self.by_id.find(widened(hash), is_it).map(|&(_, ix)| ix)
+    }
+
+    /// Starts to fetch the cell that the id probably has, without waiting for it.
+    pub fn prefetch(&self, id: &str) {
+        let hash = self.hash(id);
+        let found = self.by_id.find(widened(hash), |&(other, _)| other == hash);
+        found.and_then(|&(_, ix)| self.get(ix)).into_iter().for_each(prefetch);
     }
 
     /// For an id that has no cell.

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use tidewell_model::load::Page;
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Seq};
 
@@ -29,6 +30,7 @@ const EDGE_BYTES: usize = 96;
 const SPAN_BYTES: usize = 128;
 /// Empty spans hold no cell whose eviction would remove them, so their number has its own bound.
 const SPANS_KEPT: usize = 1024;
+const VISITS_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Cache {
@@ -65,6 +67,16 @@ impl Cache {
 
     pub fn find(&self, id: &str) -> Option<CellIx> {
         self.cells.find(id)
+    }
+
+    /// For cells that are about to be used in turn.
+    pub fn prefetch_ids(&self, ids: &[DocId]) {
+        ids.iter().for_each(|id| self.cells.prefetch(id));
+    }
+
+    /// See [`Self::prefetch_ids`].
+    pub fn prefetch(&self, ix: CellIx) {
+        self.cells.get(ix).into_iter().for_each(prefetch);
     }
 
     pub fn intern(&mut self, id: &DocId) -> CellIx {
@@ -193,6 +205,7 @@ impl Cache {
             }
             *visits -= 1;
             self.hand += 1;
+            self.prefetch(CellIx((self.hand + VISITS_AHEAD) as u32));
             self.visit(CellIx(self.hand as u32 - 1), held);
         }
         self.hand = 0;

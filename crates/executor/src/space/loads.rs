@@ -13,7 +13,7 @@ use tidewell_model::{EventError, EventErrorCode, Seq, mark};
 use super::{Ending, Space, Start, arrival};
 use crate::cache::{CellIx, JobId};
 use crate::context::{Context, Purpose};
-use crate::loader::{Asked, Batch, Priority, Waiter, Want};
+use crate::loader::{Asked, Batch, Priority, Waiter, Waiters, Want};
 use crate::size::Size;
 
 /// A store's reader answers no other space while it reads a batch.
@@ -125,6 +125,11 @@ impl Space {
     }
 
     pub(super) fn apply_loaded(&mut self, cx: &mut Context, batch: Batch, reply: LoadReply) {
+        for want in &batch.wants {
+            if let Want::Doc(ix) = want {
+                self.cache.prefetch(*ix);
+            }
+        }
         for (want, loaded) in batch.wants.into_iter().zip(reply.loaded) {
             self.take_answer(cx, want, loaded, (reply.seq, reply.last_wave), batch.asked);
         }
@@ -237,7 +242,7 @@ impl Space {
         self.end_load(want).into_iter().for_each(|waiter| self.on_load_settled(waiter, bytes));
     }
 
-    fn end_load(&mut self, want: &Want) -> Vec<Waiter> {
+    fn end_load(&mut self, want: &Want) -> Waiters {
         if let Want::Doc(ix) = want {
             self.cache.unpin(*ix);
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_model::event::{Event, Source};
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, EventError, EventErrorCode, Name, mark};
@@ -199,7 +200,10 @@ impl Space {
         let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
         let program =
             self.programs.get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
+        prefetch(program);
+        prefetch(program.config.as_bytes());
         let Target::Handler(event) = target else { return Ok(program) };
+        prefetch(event.payload.as_bytes());
         let exists = match event.source {
             Source::Change => program.manifest.triggers.contains(&event.stream),
             _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
@@ -218,10 +222,12 @@ impl Space {
     ) -> Option<Arc<Code>> {
         let job = self.jobs.get_mut(&id).expect("the job has not ended");
         let mut loads = Vec::new();
-        job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.codes.get(&hash));
-        if job.code.is_none() {
-            job.code = runner.known_code(&hash).inspect(|code| cx.codes.insert(code.clone()));
-        }
+        job.code = job
+            .code
+            .take()
+            .filter(|code| code.hash == hash)
+            .or_else(|| runner.known_code(&hash))
+            .or_else(|| cx.codes.get(&hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
         }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits};
@@ -21,6 +22,7 @@ use crate::size::Size;
 
 /// A range is loaded a little beyond what was asked for, since runs may have deleted some of it.
 const LEAST_PAGE: usize = 32;
+const READS_AHEAD: usize = 32;
 
 type Listing = Vec<(DocId, DerivedValue)>;
 
@@ -224,14 +226,20 @@ impl View<'_> {
 impl Host for View<'_> {
     fn get(&mut self, id: &DocId) -> Result<Value, Blocked> {
         let value = self.read(id);
+        if let Ok(Some(Ok(text))) = &value {
+            prefetch(text.as_bytes());
+        }
         self.check_limits().and(value)
     }
 
     fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Value>, Blocked> {
         let mut values = Vec::with_capacity(ids.len());
-        for id in ids {
-            values.extend(self.read(id));
-            self.check_limits()?;
+        for ids in ids.chunks(READS_AHEAD) {
+            self.cache.prefetch_ids(ids);
+            for id in ids {
+                values.extend(self.read(id));
+                self.check_limits()?;
+            }
         }
         if values.len() == ids.len() { Ok(values) } else { Err(Blocked) }
     }

@@ -8,7 +8,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{EventError, EventErrorCode, mark};
+use tidewell_model::{DocId, EventError, EventErrorCode, Name, mark};
 
 use super::Space;
 use super::job::{Losses, Task, Wait};
@@ -16,6 +16,9 @@ use super::run::failed;
 use crate::cache::{CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
+
+/// How many derived values, with how many inputs each, may tell what their program's handler will read.
+const FEW_TO_GUESS_FROM: usize = 4;
 
 pub static CYCLE: LazyLock<DerivedValue> = LazyLock::new(|| {
     Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "the derived value depends on itself")))
@@ -30,10 +33,25 @@ impl Space {
         wants.iter().for_each(|want| self.load(want.clone(), priority, Some(waiter)));
         let job = self.job(id);
         job.wait = Wait::Loads { left: wants.len(), wants };
-        if let (true, Task::Derive(cell) | Task::Private { cell, .. }) = (is_first_wait, &job.task) {
-            let cell = *cell;
-            self.read_ahead(id, cell);
+        match &job.task {
+            &(Task::Derive(cell) | Task::Private { cell, .. }) if is_first_wait => self.read_ahead(id, cell),
+            Task::Handle(event) if is_first_wait => {
+                let program = event.program.clone();
+                self.read_ahead_for_handler(id, &program);
+            }
+            _ => {}
         }
+    }
+
+    /// A handler mostly works on what its program's derived values read, and those will need it next.
+    fn read_ahead_for_handler(&mut self, id: JobId, name: &Name) {
+        let Some(program) = self.programs.get(name) else { return };
+        let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
+        let cells = derived.filter_map(|derived| self.cache.find(&DocId::derived(name, derived)));
+        let is_small = |ix: &CellIx| {
+            self.cache[*ix].node.as_ref().is_some_and(|node| node.inputs.len() <= FEW_TO_GUESS_FROM)
+        };
+        cells.filter(is_small).collect::<Vec<_>>().into_iter().for_each(|cell| self.read_ahead(id, cell));
     }
 
     /// A derived value will most likely read what it read last time.
