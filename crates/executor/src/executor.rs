@@ -10,7 +10,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
-use crate::line::{Appetite, Line};
+use crate::line::{Appetite, Line, Standing};
 use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
@@ -132,16 +132,14 @@ impl<R: Runner> Executor<R> {
         let Some(turn) = self.line.next() else { return self.cx.litter.pop().is_some() };
         let id = turn.space;
         if let Some(slot) = self.slots.get_mut(&id) {
-            for step in 1.. {
-                let before = self.engine.runner.time_spent();
-                slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
-                slot.appetite.record(self.engine.runner.time_spent() - before);
-                if !slot.in_line || step >= slot.appetite.steps_in_a_turn(slot.space.arrears()) {
-                    break;
-                }
-            }
+            let before = self.engine.runner.time_spent();
+            slot.in_line = slot.space.work(&mut self.cx, &mut self.engine);
+            let runs_took = self.engine.runner.time_spent() - before;
+            slot.appetite.record(runs_took);
+            self.line.charge(&turn, runs_took);
             if slot.in_line {
-                self.line.again(turn, slot.appetite, slot.space.has_long_run());
+                let (has_long_run, arrears) = (slot.space.has_long_run(), slot.space.arrears());
+                self.line.again(turn, Standing { appetite: slot.appetite, has_long_run, arrears });
             }
             self.account(id);
         }

@@ -1,9 +1,13 @@
 //! Advances the engine's epoch, which is what interrupts the guest, and sleeps while nothing runs.
 //!
 //! A runner raises its flag and then reads `asleep`; the thread raises `asleep` and then reads the
-//! flags. So one of the two sees the other, and no run goes without ticks.
+//! flags. So one of the two sees the other, and no run goes without ticks. Waking it costs a runner more
+//! than a small run does, so it stays up for as long as runs keep starting.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Relaxed, Release, SeqCst},
+};
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -25,10 +29,14 @@ struct State {
     stopped: AtomicBool,
 }
 
-/// Whether one runner is in the guest. Aligned so that runners share no cache line.
+/// What one runner does. Aligned so that runners share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
-pub struct Flag(AtomicBool);
+pub struct Flag {
+    is_running: AtomicBool,
+    /// Since the last tick.
+    has_run: AtomicBool,
+}
 
 impl Ticker {
     pub fn start(engine: &Engine) -> std::io::Result<Self> {
@@ -49,12 +57,13 @@ impl Ticker {
 
     /// The epoch advances for as long as `work` takes.
     pub fn during<T>(&self, flag: &Flag, work: impl FnOnce() -> T) -> T {
-        flag.0.store(true, SeqCst);
+        flag.has_run.store(true, Relaxed);
+        flag.is_running.store(true, SeqCst);
         if self.state.asleep.load(SeqCst) {
             self.thread.unpark();
         }
         let result = work();
-        flag.0.store(false, SeqCst);
+        flag.is_running.store(false, Release);
         result
     }
 }
@@ -70,7 +79,9 @@ impl State {
     fn tick(&self, engine: &Engine) {
         while !self.stopped.load(SeqCst) {
             self.asleep.store(true, SeqCst);
-            if !self.flags.lock().iter().filter_map(Weak::upgrade).any(|flag| flag.0.load(SeqCst)) {
+            let is_active =
+                |flag: Arc<Flag>| flag.has_run.swap(false, Relaxed) | flag.is_running.load(SeqCst);
+            if !self.flags.lock().iter().filter_map(Weak::upgrade).any(is_active) {
                 thread::park();
             }
             self.asleep.store(false, SeqCst);
