@@ -8,7 +8,7 @@ mod input;
 mod local;
 mod output;
 mod project;
-mod records;
+mod signing;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

@@ -3,13 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::{CodeHash, Json, Name, Seq, limits};
+use tidewell_model::{CodeHash, Name, limits};
 use ureq::http::Method;
 
-use crate::client::{Client, InSpace, Request};
-use crate::project::{Project, Source};
+use super::connection::InSpace;
+use crate::client::Client;
+use crate::project::{Deployed, Program, Project, Source};
 use crate::{input, output};
 
 #[derive(clap::Args)]
@@ -65,49 +66,6 @@ impl Deploy {
             config: config.transpose()?,
             accept_from: senders.map(|all| all.filter(|it| !it.is_empty()).map(String::from).collect()),
         })
-    }
-}
-
-/// A program as it is to be deployed. What is `None` stays as it is.
-pub struct Program {
-    pub space: Name,
-    pub name: Name,
-    pub source: Source,
-    pub config: Option<Json>,
-    pub accept_from: Option<Vec<String>>,
-}
-
-#[derive(Deserialize)]
-pub struct Deployed {
-    code: String,
-    seq: Seq,
-}
-
-impl Program {
-    pub fn body(&self, source: String) -> Json {
-        #[derive(Serialize)]
-        #[serde(rename_all = "camelCase")]
-        struct Body<'a> {
-            source: String,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            config: &'a Option<Json>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            accept_from: &'a Option<Vec<String>>,
-        }
-        Json::of(&Body { source, config: &self.config, accept_from: &self.accept_from })
-    }
-
-    pub fn send(&self, client: &Client, body: Json) -> Result<Deployed> {
-        let path = format!("/v1/spaces/{}/programs/{}", self.space, self.name);
-        client.call(&Request::new(Method::PUT, path).body(body.into_bytes()))?.parse()
-    }
-
-    pub fn report(&self, Deployed { code, seq }: &Deployed, as_json: bool) -> Result<()> {
-        let Self { space, name, .. } = self;
-        if as_json {
-            return output::line(json!({ "space": space, "program": name, "code": code, "seq": seq }));
-        }
-        output::line(format!("Deployed {space}/{name} with code {code:.12}"))
     }
 }
 

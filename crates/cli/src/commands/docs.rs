@@ -8,7 +8,8 @@ use serde_json::value::RawValue;
 use tidewell_model::{DocId, Json, Seq, limits};
 use ureq::http::Method;
 
-use crate::client::{InSpace, Request, encode, fresh_key};
+use super::connection::InSpace;
+use crate::client::{Request, encode, fresh_key};
 use crate::{input, output};
 
 const PAGE_DOCS: usize = 5_000;

@@ -8,7 +8,8 @@ use serde_json::value::RawValue;
 use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
-use crate::client::{Client, InSpace, Refusal, Request, encode};
+use super::connection::InSpace;
+use crate::client::{Client, Refusal, Request, encode};
 use crate::output;
 
 #[derive(clap::Args)]

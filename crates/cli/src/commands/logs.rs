@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::{Json, Name, UnixMs};
 use ureq::http::Method;
 
-use crate::client::{Client, InSpace, Request};
+use super::connection::InSpace;
+use crate::client::{Client, Request};
 use crate::output;
 
 const POLL: Duration = Duration::from_millis(500);

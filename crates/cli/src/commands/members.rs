@@ -9,8 +9,9 @@ use serde_json::json;
 use tidewell_model::Name;
 use ureq::http::Method;
 
-use super::status::Cluster;
-use crate::client::{Connection, Request};
+use super::connection::Connection;
+use crate::client::Request;
+use crate::client::cluster::Cluster;
 use crate::{local, output};
 
 const DRAIN_POLL: Duration = Duration::from_millis(250);

@@ -1,5 +1,6 @@
 //! The commands of daily work.
 
+mod connection;
 pub mod deploy;
 pub mod docs;
 pub mod failures;

@@ -8,7 +8,8 @@ use serde_json::value::RawValue;
 use tidewell_model::{Name, limits};
 use ureq::http::Method;
 
-use crate::client::{Connection, NoAnswer, Refusal, Reply, Request, fresh_key};
+use super::connection::Connection;
+use crate::client::{NoAnswer, Refusal, Reply, Request, fresh_key};
 use crate::{input, output};
 
 /// A longer wait is made of several requests under the same key.

@@ -6,7 +6,8 @@ use serde_json::value::RawValue;
 use tidewell_model::Name;
 use ureq::http::Method;
 
-use crate::client::{Client, InSpace};
+use super::connection::InSpace;
+use crate::client::Client;
 use crate::output;
 
 #[derive(clap::Args)]

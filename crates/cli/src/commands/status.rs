@@ -5,7 +5,9 @@ use serde::Deserialize;
 use tidewell_model::Name;
 use ureq::http::Method;
 
-use crate::client::{Connection, Request};
+use super::connection::Connection;
+use crate::client::Request;
+use crate::client::cluster::{Cluster, Node};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -15,28 +17,6 @@ pub struct Status {
     space: Option<Name>,
     #[command(flatten)]
     connection: Connection,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Cluster {
-    pub nodes: Vec<Node>,
-    shards: u64,
-    pub under_replicated: u64,
-    changing: u64,
-}
-
-#[derive(Deserialize)]
-pub struct Node {
-    pub name: String,
-    role: String,
-    machine: String,
-    pub url: String,
-    pub up: bool,
-    draining: bool,
-    shards: u64,
-    leads: u64,
-    spaces: u64,
 }
 
 #[derive(Deserialize)]

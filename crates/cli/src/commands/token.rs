@@ -1,16 +1,17 @@
 //! `tidewell token`.
 
-use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ArgGroup;
 use serde_json::json;
-use tidewell_gateway::{Claims, Rights, TokenKey};
+use tidewell_gateway::{Claims, Rights};
 use tidewell_model::Name;
 
 use crate::local::{self, Folder};
 use crate::output;
+use crate::signing::{expiry, read_key};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("kind").required(true).args(["space", "admin", "signing_key"])))]
@@ -66,13 +67,4 @@ impl Token {
         });
         output::line(if self.json { json!({ "token": token, "exp": expires_at }).to_string() } else { token })
     }
-}
-
-pub fn read_key(secret_file: &Path) -> Result<TokenKey> {
-    Ok(TokenKey::from_cluster_secret(&tidewell_node::read_secret(secret_file)?))
-}
-
-/// The first whole second since 1970 by which `lifetime` has passed.
-pub fn expiry(lifetime: Duration) -> Result<u64> {
-    Ok(UNIX_EPOCH.elapsed()?.saturating_add(lifetime).as_secs_f64().ceil() as u64)
 }

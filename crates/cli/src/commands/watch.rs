@@ -9,8 +9,9 @@ use serde::Deserialize;
 use tidewell_model::{DocId, Seq};
 use ureq::http::Method;
 
+use super::connection::InSpace;
 use super::docs::Doc;
-use crate::client::{InSpace, NoAnswer, Refusal, encode};
+use crate::client::{NoAnswer, Refusal, encode};
 use crate::output;
 
 /// Three of a node's heartbeats.

@@ -2,26 +2,36 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
-use super::{Dev, POLL};
-use crate::local::{ClusterFile, Folder};
+use crate::local::{ClusterFile, Folder, Layout};
+
+const START_POLL: Duration = Duration::from_millis(15);
+
+pub struct Setup<'a> {
+    pub dir: &'a Path,
+    pub first_port: u16,
+    pub origins: &'a [String],
+    pub hosts: &'a [String],
+}
 
 /// Dropping it stops it.
 pub struct Cluster(Child);
 
 impl Cluster {
     /// Returns once it serves.
-    pub fn start(dev: &Dev, origins: &[String], stopped: &dyn Fn() -> bool) -> Result<(Self, ClusterFile)> {
-        let mut cluster = Self(command(dev, origins)?.spawn().context("cannot start the cluster")?);
+    pub fn start(setup: Setup<'_>, stopped: &dyn Fn() -> bool) -> Result<(Self, ClusterFile)> {
+        let mut cluster = Self(command(setup)?.spawn().context("cannot start the cluster")?);
         let output = cluster.0.stdout.take().expect("it is piped");
         let reader = std::thread::spawn(|| BufReader::new(output).lines().next());
         while !reader.is_finished() {
             ensure!(!stopped(), "interrupted");
-            std::thread::sleep(POLL / 10);
+            std::thread::sleep(START_POLL);
         }
         let announcement = reader.join().ok().flatten().context("the cluster did not start")??;
         Ok((cluster, serde_json::from_str(&announcement)?))
@@ -35,15 +45,15 @@ impl Cluster {
     }
 }
 
-fn command(dev: &Dev, origins: &[String]) -> Result<Command> {
+fn command(Setup { dir, first_port, origins, hosts }: Setup<'_>) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["cluster", "up", "--json", "--threads", "2", "--port", &(dev.port + 1).to_string()]);
-    command.arg("--dir").arg(&dev.dir).stdin(Stdio::null()).stdout(Stdio::piped());
-    if Folder::new(&dev.dir)?.read_layout()?.is_none() {
+    command.args(["cluster", "up", "--json", "--threads", "2", "--port", &first_port.to_string()]);
+    command.arg("--dir").arg(dir).stdin(Stdio::null()).stdout(Stdio::piped());
+    if Layout::read(&Folder::new(dir)?)?.is_none() {
         command.args(["--stores", "1", "--executors", "1"]);
     }
     command.args(origins.iter().map(|origin| format!("--allow-origin={origin}")));
-    command.args(dev.allow_host.iter().map(|host| format!("--allow-host={host}")));
+    command.args(hosts.iter().map(|host| format!("--allow-host={host}")));
     // SAFETY: between fork and exec this makes one system call, and allocates nothing.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::TERM))?)) };
     Ok(command)

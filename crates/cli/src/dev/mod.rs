@@ -17,15 +17,15 @@ use clap::value_parser;
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, Setup};
 use self::files::Files;
 use self::page::Page;
 use self::session::Session;
 use crate::client::Client;
-use crate::commands::token::read_key;
 use crate::local::{self, Folder};
 use crate::output;
 use crate::project::Project;
+use crate::signing::read_key;
 
 const POLL: Duration = Duration::from_millis(150);
 
@@ -69,7 +69,9 @@ impl Dev {
             .with_context(|| format!("cannot use port {}; --port chooses another", self.port))?;
         let mut origins = page::own_origins(self.port).to_vec();
         origins.extend(self.allow_origin.clone());
-        let (mut cluster, access) = Cluster::start(self, &origins, stopped)?;
+        let setup =
+            Setup { dir: &self.dir, first_port: self.port + 1, origins: &origins, hosts: &self.allow_host };
+        let (mut cluster, access) = Cluster::start(setup, stopped)?;
         let key = read_key(&Folder::new(&self.dir)?.secret_path())?;
         let page = Page::serve(listener, origins.clone(), access.urls(), key, project)?;
 

@@ -25,13 +25,13 @@ use tidewell_model::{Json, Name};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use super::POLL;
 use super::assets::{self, Asset};
-use crate::commands::token::expiry;
 use crate::project::Project;
+use crate::signing::expiry;
 
 const LOOPBACK_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "[::1]"];
 const PAGE_RIGHTS: &str = "read,write,post";
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(15 * 60);
 
 type Refusal = (StatusCode, String);
@@ -109,7 +109,7 @@ impl Page {
 async fn accept(listener: tokio::net::TcpListener, site: Arc<Site>) {
     loop {
         let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(POLL).await;
+            tokio::time::sleep(ACCEPT_RETRY).await;
             continue;
         };
         let site = site.clone();

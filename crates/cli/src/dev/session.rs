@@ -8,10 +8,9 @@ use tidewell_model::{Json, Name};
 
 use super::page::Page;
 use crate::client::Client;
-use crate::commands::deploy::Program;
 use crate::commands::{failures, logs};
 use crate::output;
-use crate::project::Project;
+use crate::project::{Program, Project};
 
 pub struct Session {
     client: Client,

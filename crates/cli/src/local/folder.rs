@@ -2,61 +2,19 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::net::TcpStream;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, test_kill_process};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tidewell_model::cluster::Role;
 
-use super::layout::Layout;
+use super::cluster_file::{ClusterFile, Node};
 
+pub const DEFAULT_DIR: &str = ".tidewell";
 const CLUSTER_FILE: &str = "cluster.json";
-const LAYOUT_FILE: &str = "layout.json";
 const MEMBERS_LOCK: &str = "members.lock";
 const SECRET_FILE: &str = "secret";
-
-/// `cluster.json`: how to reach the nodes, and how to start one again.
-#[derive(Serialize, Deserialize)]
-pub struct ClusterFile {
-    pub token: String,
-    pub nodes: Vec<Node>,
-}
-
-impl ClusterFile {
-    pub fn urls(&self) -> Vec<String> {
-        self.nodes.iter().map(|node| node.url.clone()).collect()
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Node {
-    pub name: String,
-    pub role: Role,
-    pub url: String,
-    pub pid: u32,
-    pub data: PathBuf,
-    pub command: Vec<String>,
-}
-
-impl Node {
-    pub fn process(&self) -> Option<Pid> {
-        Pid::from_raw(self.pid.cast_signed())
-    }
-
-    /// Its port must answer too, since its process id may have passed to another program.
-    pub fn is_running(&self) -> bool {
-        self.process().is_some_and(|pid| test_kill_process(pid).is_ok()) && self.answers()
-    }
-
-    pub fn answers(&self) -> bool {
-        TcpStream::connect(self.url.trim_start_matches("http://")).is_ok()
-    }
-}
 
 /// Its paths are absolute.
 pub struct Folder(PathBuf);
@@ -128,14 +86,6 @@ impl Folder {
         self.write(SECRET_FILE, &secret)
     }
 
-    pub fn read_layout(&self) -> Result<Option<Layout>> {
-        self.read(LAYOUT_FILE)
-    }
-
-    pub fn write_layout(&self, layout: &Layout) -> Result<()> {
-        self.write(LAYOUT_FILE, &serde_json::to_string(layout)?)
-    }
-
     pub fn read_cluster_file(&self) -> Result<ClusterFile> {
         self.read(CLUSTER_FILE)?.with_context(|| {
             format!(
@@ -159,7 +109,7 @@ impl Folder {
         }
     }
 
-    fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    pub(super) fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let path = self.0.join(name);
         let parsed = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -169,7 +119,7 @@ impl Folder {
     }
 
     /// The file appears whole or not at all, and only its owner may read it.
-    fn write(&self, name: &str, text: &str) -> Result<()> {
+    pub(super) fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
         let write = || {
             let mut file = NamedTempFile::new_in(&self.0)?;

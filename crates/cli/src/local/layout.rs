@@ -7,8 +7,10 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::Role;
 
-use super::folder::{Folder, Node};
+use super::cluster_file::Node;
+use super::folder::Folder;
 
+const FILE: &str = "layout.json";
 /// One for clients, then one for other nodes.
 const PORTS_PER_NODE: usize = 2;
 
@@ -47,6 +49,14 @@ fn role_of(name: &str) -> Role {
 }
 
 impl Layout {
+    pub fn read(folder: &Folder) -> Result<Option<Self>> {
+        folder.read(FILE)
+    }
+
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        folder.write(FILE, &serde_json::to_string(self)?)
+    }
+
     /// All that were ever there, in the order of their ports.
     fn names(&self) -> Vec<String> {
         let numbered = |role, count| (1..=count).map(move |number| format!("{}-{number}", label(role)));

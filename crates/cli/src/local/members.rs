@@ -6,10 +6,11 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewell_model::cluster::Role;
 
-use super::folder::{ClusterFile, Folder, Node};
+use super::cluster_file::{ClusterFile, Node};
+use super::folder::{DEFAULT_DIR, Folder};
 use super::layout::Layout;
 use super::processes::Processes;
-use super::{DEFAULT_DIR, readiness};
+use super::readiness;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ fn open(folder: &Folder) -> Result<(std::fs::File, ClusterFile, Layout)> {
     // For its error, which says more than a missing lock file would.
     folder.read_cluster_file()?;
     let lock = folder.lock_members()?;
-    Ok((lock, folder.read_cluster_file()?, folder.read_layout()?.context("layout.json is missing")?))
+    Ok((lock, folder.read_cluster_file()?, Layout::read(folder)?.context("layout.json is missing")?))
 }
 
 /// Every node's command gets the present stores as its seeds.
@@ -72,6 +73,6 @@ fn save(folder: &Folder, cluster: ClusterFile, layout: &Layout) -> Result<()> {
     for node in &mut nodes {
         node.pid = cluster.nodes.iter().find(|old| old.name == node.name).map_or(0, |old| old.pid);
     }
-    folder.write_layout(layout)?;
+    layout.write(folder)?;
     folder.write_cluster_file(&ClusterFile { nodes, ..cluster })
 }

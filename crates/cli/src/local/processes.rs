@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::folder::Node;
+use super::cluster_file::Node;
 
 /// How long nodes get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(8);

@@ -7,10 +7,10 @@ use anyhow::{Result, bail, ensure};
 use tidewell_model::cluster::Role;
 use ureq::http::Method;
 
-use super::folder::{ClusterFile, Node};
+use super::cluster_file::{ClusterFile, Node};
 use super::processes::Processes;
+use crate::client::cluster::Cluster;
 use crate::client::{Client, Reply, Request};
-use crate::commands::status::Cluster;
 use crate::output;
 
 const START_TIMEOUT: Duration = Duration::from_secs(300);

@@ -2,6 +2,7 @@
 
 mod bundler;
 pub mod init;
+mod program;
 mod source;
 
 use std::collections::BTreeMap;
@@ -13,8 +14,8 @@ use serde_json::value::RawValue;
 use tidewell_model::{Json, Name, limits};
 
 pub use self::bundler::Bundler;
+pub use self::program::{Deployed, Program};
 pub use self::source::Source;
-use crate::commands::deploy::Program;
 use crate::input;
 
 pub const FILE: &str = "tidewell.json";

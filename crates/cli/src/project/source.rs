@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use super::Bundler;
+use super::bundler::Bundler;
 use crate::client::Refusal;
 use crate::input;
 

@@ -1,17 +1,17 @@
-//! `tidewell import` and `export`.
+//! `tidewell import`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::{DocId, Json};
 use ureq::http::Method;
 
-use super::docs::each_page;
-use crate::client::{InSpace, fresh_key};
-use crate::records::{self, Record};
+use super::records::{self, Record};
+use crate::client::fresh_key;
+use crate::commands::connection::InSpace;
 use crate::{input, output};
 
 /// Well under a commit's limits, so that an import does not hold up the space's events.
@@ -70,45 +70,4 @@ fn commit(batch: &[Record]) -> Vec<u8> {
     }
     let set = batch.iter().map(|record| (&record.id, &record.value)).collect();
     Json::of(&Commit { set }).into_bytes().into()
-}
-
-#[derive(clap::Args)]
-#[command(after_help = "Example: tidewell export --space demo > demo.jsonl")]
-pub struct Export {
-    /// Only documents whose ids start with this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
-    #[command(flatten)]
-    place: InSpace,
-}
-
-impl Export {
-    pub fn run(self) -> Result<()> {
-        ensure!(
-            !self.prefix.starts_with('@'),
-            "derived values cannot be imported; see them with `tidewell list`"
-        );
-        let progress = output::progress("Exporting", None);
-        let mut seqs = None;
-        each_page(&self.place, &self.prefix, None, usize::MAX, |page| {
-            seqs.get_or_insert((page.seq, page.seq)).1 = page.seq;
-            progress.inc(page.docs.len() as u64);
-            progress.suspend(|| {
-                page.docs.iter().try_for_each(|doc| {
-                    output::line(format!(
-                        r#"{{"id":{},"value":{}}}"#,
-                        Json::of(&doc.id),
-                        Json::of(&doc.value)
-                    ))
-                })
-            })
-        })?;
-        drop(progress);
-        if let Some((first, last)) = seqs.filter(|(first, last)| first != last) {
-            eprintln!(
-                "warning: the space moved from seq {first} to {last} meanwhile, so this is not one snapshot"
-            );
-        }
-        Ok(())
-    }
 }

@@ -1,0 +1,25 @@
+//! The answer to `GET /v1/cluster`.
+
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub shards: u64,
+    pub under_replicated: u64,
+    pub changing: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub machine: String,
+    pub url: String,
+    pub up: bool,
+    pub draining: bool,
+    pub shards: u64,
+    pub leads: u64,
+    pub spaces: u64,
+}

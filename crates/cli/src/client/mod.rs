@@ -1,0 +1,126 @@
+//! The commands' client of the HTTP API. It never turns a user's JSON into numbers, so none is rounded.
+
+pub mod cluster;
+mod reply;
+mod request;
+
+use std::cell::Cell;
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use ureq::Agent;
+use ureq::tls::{RootCerts, TlsConfig};
+
+pub use self::reply::{NoAnswer, Refusal, Reply};
+pub use self::request::{Request, encode, fresh_key};
+
+/// How long a request that is safe to repeat is tried.
+const PATIENCE: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than a node holds any request that the commands make.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Client {
+    agent: Agent,
+    urls: Vec<String>,
+    authorization: String,
+    /// The node that last answered, or the next to try.
+    current: Cell<usize>,
+}
+
+impl Client {
+    pub fn new(urls: Vec<String>, token: &str) -> Result<Self> {
+        anyhow::ensure!(!urls.is_empty(), "the cluster has no nodes");
+        if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://"))
+        {
+            bail!("{url:?} is not a node's URL, such as http://127.0.0.1:7400");
+        }
+        tidewell_node::install_cryptography();
+        let config = Agent::config_builder()
+            .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
+            .http_status_as_error(false)
+            .proxy(None)
+            .max_redirects(0)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_global(Some(ATTEMPT_TIMEOUT));
+        let authorization = format!("Bearer {token}");
+        Ok(Self { agent: config.build().into(), urls, authorization, current: Cell::new(0) })
+    }
+
+    /// Sends a request, and fails unless it succeeds.
+    pub fn call(&self, request: &Request) -> Result<Reply> {
+        self.send(request)?.success()
+    }
+
+    /// Tries node after node until one gives a final answer, but only while that is safe.
+    pub fn send(&self, request: &Request) -> Result<Reply> {
+        let deadline = Instant::now() + PATIENCE;
+        let (mut refusals, mut may_have_arrived) = (0, false);
+        loop {
+            let url = &self.urls[self.current.get()];
+            let failure = match self.attempt(url, request) {
+                Ok(reply) if !matches!(reply.status, 429 | 502..=504) => return Ok(reply),
+                Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
+                Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
+                Err(error @ (ureq::Error::Http(_) | ureq::Error::BadUri(_) | ureq::Error::HostNotFound)) => {
+                    return Err(anyhow!(error).context(format!("cannot send a request to {url}")));
+                }
+                Err(ureq::Error::Io(error))
+                    if error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>()) =>
+                {
+                    let hint = "SSL_CERT_FILE can name the certificates to trust";
+                    return Err(anyhow!(error).context(format!("no secure connection to {url}; {hint}")));
+                }
+                Err(error) => Some(anyhow!(error).context(url.clone())),
+            };
+            self.try_another_node();
+            may_have_arrived |= failure.is_some();
+            if !may_have_arrived {
+                refusals += 1;
+                if refusals == self.urls.len() {
+                    bail!("nothing listens at {}; is the cluster running?", self.urls.join(", "));
+                }
+            } else if request.may_repeat() && Instant::now() < deadline {
+                std::thread::sleep(RETRY_PAUSE);
+            } else {
+                return Err(failure.unwrap_or_else(|| anyhow!("nothing listens at {url}")).context(NoAnswer));
+            }
+        }
+    }
+
+    pub fn fall_back_on(&mut self, urls: impl IntoIterator<Item = String>) {
+        self.urls.extend(urls);
+    }
+
+    pub fn try_another_node(&self) {
+        self.current.set((self.current.get() + 1) % self.urls.len());
+    }
+
+    /// Asks one node, once.
+    pub fn attempt(&self, url: &str, request: &Request) -> Result<Reply, ureq::Error> {
+        let mut head = ureq::http::Request::builder()
+            .method(&request.method)
+            .uri(format!("{url}{}", request.path))
+            .header("authorization", &self.authorization);
+        if let Some(key) = &request.key {
+            head = head.header("idempotency-key", key);
+        }
+        if let Some(version) = request.if_match {
+            head = head.header("if-match", format!("\"{version}\""));
+        }
+        let mut sent = head.body(&request.body)?;
+        if request.is_endless {
+            let config = self.agent.configure_request(sent).timeout_global(None);
+            sent = config.timeout_recv_response(Some(ATTEMPT_TIMEOUT)).build();
+        }
+        let (head, mut body) = self.agent.run(sent)?.into_parts();
+        let status = head.status.as_u16();
+        Ok(if request.is_endless && status == 200 {
+            Reply { status, text: String::new(), stream: Some(body.into_reader()) }
+        } else {
+            Reply { status, text: body.with_config().read_to_string()?, stream: None }
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! A node's answer, and the errors that it or its absence stands for.
+
+use std::fmt::{self, Display};
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+/// A node's answer that is not to be retried.
+pub struct Reply {
+    pub status: u16,
+    pub text: String,
+    /// In place of the text, if an endless request succeeds.
+    pub stream: Option<ureq::BodyReader<'static>>,
+}
+
+impl Reply {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_str(&self.text)
+            .with_context(|| format!("the answer (HTTP {}) does not look like tidewell's", self.status))
+    }
+
+    /// Fails with the [`Refusal`] that it holds, if any.
+    pub fn success(self) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Body {
+            error: Refusal,
+        }
+        if self.status < 300 { Ok(self) } else { Err(self.parse::<Body>()?.error.into()) }
+    }
+}
+
+/// The error of a request or an event, as the API gives it.
+#[derive(Debug, Deserialize)]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+    pub stack: Option<String>,
+    pub file: Option<String>,
+    pub line: Option<u32>,
+    pub column: Option<u32>,
+}
+
+impl Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)?;
+        match (self.code.as_str(), &self.stack) {
+            ("unauthorized" | "forbidden", _) => f.write_str("; `tidewell token` signs tokens"),
+            (_, Some(stack)) => write!(f, "\n{}", stack.trim_end()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+/// No answer came, so a write may or may not have taken effect.
+#[derive(Debug)]
+pub struct NoAnswer;
+
+impl Display for NoAnswer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the cluster gave no final answer, so a write may or may not have taken effect")
+    }
+}

@@ -1,0 +1,66 @@
+//! A request, and what makes it safe to send again.
+
+use std::fmt::Display;
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use ureq::http::Method;
+
+pub struct Request {
+    pub(super) method: Method,
+    pub(super) path: String,
+    pub(super) body: Vec<u8>,
+    pub(super) key: Option<String>,
+    pub(super) if_match: Option<u64>,
+    pub(super) is_endless: bool,
+    is_repeatable: bool,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            body: Vec::new(),
+            key: None,
+            if_match: None,
+            is_endless: false,
+            is_repeatable: false,
+        }
+    }
+
+    pub fn body(self, body: impl Into<Vec<u8>>) -> Self {
+        Self { body: body.into(), ..self }
+    }
+
+    /// With a key, a write takes effect once however often it is sent.
+    pub fn key(self, key: String) -> Self {
+        Self { key: Some(key), ..self }
+    }
+
+    pub fn if_match(self, version: Option<u64>) -> Self {
+        Self { if_match: version, ..self }
+    }
+
+    /// The body of its answer is to be read as it arrives.
+    pub fn endless(self) -> Self {
+        Self { is_endless: true, ..self }
+    }
+
+    /// Sending it again does no harm.
+    pub fn repeatable(self) -> Self {
+        Self { is_repeatable: true, ..self }
+    }
+
+    pub(super) fn may_repeat(&self) -> bool {
+        self.method == Method::GET || self.key.is_some() || self.is_repeatable
+    }
+}
+
+pub fn fresh_key() -> String {
+    uuid::Uuid::now_v7().to_string()
+}
+
+/// Text as one part of a path or query.
+pub fn encode(text: &str) -> impl Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

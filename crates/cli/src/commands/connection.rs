@@ -1,0 +1,67 @@
+//! The options that say which cluster and space a command works on.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tidewell_model::Name;
+use ureq::http::Method;
+
+use crate::client::{Client, Request};
+use crate::local::{self, Folder};
+
+/// Which cluster to talk to, and how to print.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection and output")]
+pub struct Connection {
+    /// Nodes' URLs, separated by commas [default: those of the local cluster in --dir]
+    #[arg(long, env = "TIDEWELL_URL", value_delimiter = ',', global = true)]
+    url: Vec<String>,
+    /// The token to send [default: the admin token of the local cluster]
+    #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// The folder of a local cluster
+    #[arg(long, default_value = local::DEFAULT_DIR, global = true)]
+    dir: PathBuf,
+    /// Print JSON, one value a line
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Connection {
+    /// The folder, if the cluster is a local one.
+    pub fn local_dir(&self) -> Option<&std::path::Path> {
+        self.url.iter().all(|url| url.trim().is_empty()).then_some(&self.dir)
+    }
+
+    pub fn open(&self) -> Result<Client> {
+        let token = self.token.as_deref().map(str::trim).filter(|token| !token.is_empty());
+        let urls = self.url.iter().map(|url| url.trim().trim_end_matches('/').to_owned());
+        let urls: Vec<_> = urls.filter(|url| !url.is_empty()).collect();
+        if urls.is_empty() {
+            let cluster = Folder::new(&self.dir)?.read_cluster_file()?;
+            return Client::new(cluster.urls(), token.unwrap_or(&cluster.token));
+        }
+        // The local admin token is not sent to a URL that may be another cluster's.
+        Client::new(
+            urls,
+            token.context("a URL needs a token: set TIDEWELL_TOKEN to one from `tidewell token`")?,
+        )
+    }
+}
+
+/// A connection, and the space that a command works in.
+#[derive(clap::Args)]
+pub struct InSpace {
+    /// The space to work in. In a project's folder, the project's by default
+    #[arg(long, short, env = "TIDEWELL_SPACE")]
+    pub space: Name,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+impl InSpace {
+    pub fn request(&self, method: Method, path: impl Display) -> Request {
+        Request::new(method, format!("/v1/spaces/{}/{path}", self.space))
+    }
+}

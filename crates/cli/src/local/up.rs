@@ -1,0 +1,169 @@
+//! `tidewell cluster up`.
+
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::value_parser;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tidewell_gateway::{AllowedOrigin, Claims};
+
+use super::cluster_file::{ClusterFile, Node};
+use super::folder::{DEFAULT_DIR, Folder};
+use super::layout::Layout;
+use super::processes::Processes;
+use super::readiness;
+use crate::output;
+use crate::signing::{expiry, read_key};
+
+const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+const RUNNING_POLL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[command(after_help = "Run again on the same folder, it reopens the data, with the same nodes and ports.")]
+pub struct Up {
+    /// Where the data, the secret, the logs and cluster.json go
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// How many store nodes. Fewer than three keep fewer copies [default: 3]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
+    stores: Option<u16>,
+    /// How many executor nodes [default: 2]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
+    executors: Option<u16>,
+    /// The first port. Each node takes two [default: 7400]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// How many cores each node plans threads for [default: twice its share of the cores, at most 8]
+    #[arg(long)]
+    threads: Option<NonZeroU16>,
+    /// Each node's budget for caches and buffers, as in 512MiB
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// The most that one space may store [default: a fifth of the disk]
+    #[arg(long, value_name = "SIZE")]
+    space_size: Option<ByteSize>,
+    /// How long idempotency keys and outcomes are kept [default: 24h]
+    #[arg(long, value_name = "DURATION")]
+    retention: Option<humantime::Duration>,
+    /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it
+    #[arg(long = "allow-origin", value_name = "ORIGIN")]
+    allowed_origins: Vec<AllowedOrigin>,
+    /// A host that programs may send HTTP requests to, on any port unless one is given; repeat it
+    #[arg(long = "allow-host", value_name = "HOST[:PORT]")]
+    allowed_hosts: Vec<String>,
+    /// Let the admin token inject faults through /v1/faults
+    #[arg(long)]
+    allow_faults: bool,
+    /// Print cluster.json on one line once the cluster serves
+    #[arg(long)]
+    json: bool,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let stop = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, stop.clone())?;
+        }
+        let folder = Folder::new(&self.dir)?;
+        let _lock = folder.lock()?;
+        let cluster = self.prepare(&folder)?;
+        self.supervise(&folder, cluster, &|| stop.load(Ordering::Relaxed))
+    }
+
+    /// Changes nothing in the folder until it is sure that no earlier nodes still run.
+    fn prepare(&self, folder: &Folder) -> Result<ClusterFile> {
+        let earlier = Layout::read(folder)?;
+        let layout = self.layout(earlier.clone())?;
+        earlier.map_or(Ok(()), |_| folder.check_no_nodes_run())?;
+        layout.check_ports(|_| true)?;
+        folder.remove_cluster_file()?;
+        folder.ensure_secret()?;
+        layout.write(folder)?;
+        let token = read_key(&folder.secret_path())?.sign(&Claims::admin(expiry(ADMIN_TOKEN_LIFETIME)?));
+        Ok(ClusterFile { token, nodes: layout.nodes(folder)? })
+    }
+
+    fn layout(&self, earlier: Option<Layout>) -> Result<Layout> {
+        let (is_new, usual) = (earlier.is_none(), earlier.unwrap_or_default());
+        let stores = self.stores.unwrap_or(usual.stores);
+        ensure!(
+            is_new || stores == usual.stores,
+            "the data in {} lies on {} stores: leave out --stores, or choose another --dir",
+            self.dir.display(),
+            usual.stores
+        );
+        let executors = self.executors.unwrap_or(usual.executors);
+        Ok(Layout {
+            stores,
+            executors,
+            port: self.port.unwrap_or(usual.port),
+            flags: self.node_flags(stores + executors),
+            ..usual
+        })
+    }
+
+    fn node_flags(&self, nodes: u16) -> Vec<String> {
+        let mut flags: Vec<(&str, String)> = Vec::new();
+        flags.push((
+            "--threads",
+            self.threads.map_or_else(|| cores_of_a_node(nodes), |given| given.get().into()).to_string(),
+        ));
+        flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
+        flags.extend(self.space_size.map(|size| ("--space-size", size.as_u64().to_string())));
+        flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
+        flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
+        flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));
+        let mut command = Vec::new();
+        command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
+        command.extend(self.allow_faults.then(|| "--allow-faults".into()));
+        command
+    }
+
+    fn supervise(&self, folder: &Folder, mut cluster: ClusterFile, stopped: &dyn Fn() -> bool) -> Result<()> {
+        let mut processes = Processes::default();
+        for node in &mut cluster.nodes {
+            node.pid = processes.start(node, folder.log_path(&node.name))?;
+        }
+        readiness::wait_until_ready(&cluster, &mut processes, stopped)?;
+        if !stopped() {
+            folder.write_cluster_file(&cluster)?;
+            self.announce(&cluster)?;
+        }
+        while !stopped() {
+            // Ctrl-C reaches the nodes too, and their ends are then no news.
+            if let Some(ended) = processes.take_ended()?.filter(|_| !stopped()) {
+                eprintln!("{ended}; unless it was retired, the `command` in cluster.json starts it again");
+            }
+            sleep(RUNNING_POLL);
+        }
+        let added =
+            folder.running_nodes().into_iter().filter(|it| cluster.nodes.iter().all(|own| own.pid != it.pid));
+        processes.stop_with(added.collect());
+        Ok(())
+    }
+
+    fn announce(&self, cluster: &ClusterFile) -> Result<()> {
+        if self.json {
+            return output::line(serde_json::to_string(cluster)?);
+        }
+        let row = |node: &Node| [node.name.clone(), node.url.clone(), format!("pid {}", node.pid)];
+        output::table(cluster.nodes.iter().map(row))?;
+        output::line(format!(
+            "The cluster serves, with its data and logs in {}. Ctrl-C stops it.",
+            self.dir.display()
+        ))
+    }
+}
+
+/// The nodes share this machine, and threads that queue for its cores cost more than they add.
+fn cores_of_a_node(nodes: u16) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (2 * cores).div_ceil(nodes.into()).min(cores).min(8)
+}
