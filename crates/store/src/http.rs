@@ -17,10 +17,12 @@ pub struct HttpJob {
 }
 
 /// Names an attempt.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HttpTicket {
     pub space: Name,
     pub(crate) key: (UnixMs, Seq),
+    /// As the attempt carried them. The stored ones may have been replaced or deleted by its end.
+    pub(crate) secrets: Vec<Secret>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

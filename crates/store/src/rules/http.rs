@@ -4,6 +4,7 @@
 //! an answer is recorded, so it is sent at least once; and the write that deletes the row queues the
 //! reply, so that happens once.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
@@ -15,7 +16,7 @@ use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, 
 use super::Edit;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey, SECRETS};
 use crate::format::{Span, pair_in};
-use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::problem::{Problem, Result};
 use crate::{HttpJob, HttpResult, HttpTicket};
 
 const FIRST_BACKOFF: Millis = 250;
@@ -31,11 +32,12 @@ pub struct Attempts {
     pub next_in: Option<Millis>,
 }
 
-fn secrets_of(request: &HttpRequest) -> impl Iterator<Item = &Name> {
-    request.headers.iter().map(|(_, value)| value).chain([&request.url]).filter_map(|part| match part {
-        MaybeSecret::Secret(name) => Some(name),
-        MaybeSecret::Plain(_) => None,
-    })
+/// A server may echo a secret, and an error may quote part of a URL.
+fn redact(text: String, secrets: &[Secret]) -> String {
+    let mut secrets: Vec<_> = secrets.iter().map(|secret| &secret.0).filter(|it| !it.is_empty()).collect();
+    // One may be a part of another.
+    secrets.sort_by_key(|secret| Reverse(secret.len()));
+    secrets.into_iter().fold(text, |text, secret| text.replace(secret, "[secret]"))
 }
 
 impl Edit<'_> {
@@ -115,9 +117,11 @@ impl Edit<'_> {
     }
 
     fn prepare(&self, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
-        let fill = |part: &MaybeSecret| match part {
+        let mut secrets = Vec::new();
+        let mut fill = |part: &MaybeSecret| match part {
             MaybeSecret::Plain(text) => Ok(Secret(text.clone())),
             MaybeSecret::Secret(name) => (self.stored.get(&SECRETS, name)?)
+                .inspect(|secret| secrets.push(secret.clone()))
                 .ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}"))),
         };
         let id = EventId::Local { space: self.space().clone(), seq: key.1 };
@@ -127,28 +131,15 @@ impl Edit<'_> {
         {
             headers.push((name.clone(), fill(value)?));
         }
-        let ticket = HttpTicket { space: self.space().clone(), key };
-        Ok(HttpJob {
-            ticket,
-            method: request.method.clone(),
-            url: fill(&request.url)?,
-            headers,
-            body: request.body.clone(),
-        })
+        let url = fill(&request.url)?;
+        let ticket = HttpTicket { space: self.space().clone(), key, secrets };
+        Ok(HttpJob { ticket, method: request.method.clone(), url, headers, body: request.body.clone() })
     }
 
     /// Records how an attempt ended, unless another's end has been recorded first.
-    pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
+    pub fn finish_request(&mut self, key: RequestKey, secrets: &[Secret], result: HttpResult) -> Result<()> {
         let Some(pending) = self.stored.get(&REQUESTS, &key)? else { return Ok(()) };
-        // A server may echo a secret, and an error may quote part of a URL.
-        let mut secrets = Vec::new();
-        for name in secrets_of(&pending.request) {
-            secrets.extend(
-                absent_if_malformed(self.stored.get(&SECRETS, name))?.filter(|secret| !secret.0.is_empty()),
-            );
-        }
-        let redact =
-            |text: String| secrets.iter().fold(text, |text, secret| text.replace(&secret.0, "[secret]"));
+        let redact = |text| redact(text, secrets);
         let cause = |message| match &pending.request.url {
             MaybeSecret::Secret(name) => format!("the request to the secret URL {name:?} failed"),
             MaybeSecret::Plain(_) => redact(message),

@@ -58,6 +58,18 @@ fn a_request_is_resent_by_a_new_leader_under_one_key_and_answered_once() {
 }
 
 #[test]
+fn a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_answer() {
+    for value in [Some(Secret("another".into())), None] {
+        let world = &mut requesting(1);
+        world.ok("a", Request::SetSecret { name: name("token"), value });
+        let job = world.http.remove(0);
+        answer(world, job, 200);
+        let reply = world.pending("a")[0].payload.to_string();
+        assert!(reply.contains("got [secret]") && !reply.contains("hunter2"), "{reply}");
+    }
+}
+
+#[test]
 fn a_failing_server_is_retried_with_backoff_for_an_hour() {
     let world = &mut requesting(1);
     let (start, mut tries) = (world.now.wall, 0);
