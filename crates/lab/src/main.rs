@@ -26,6 +26,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Errors' backtraces are never shown, and each would be taken under a lock that all threads share.
+    // SAFETY: no other thread has been started.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
     let outcome = match Command::parse() {
         Command::Bench(args) => bench::run(&args),
         Command::Chaos(args) => chaos::run(&args),

@@ -1,31 +1,39 @@
 //! Waiting for something that a backlog may hold up.
 //!
-//! It has two minutes, like all else. Some simulated spaces are offered more than they can handle, and those may
-//! take longer, but only if the backlog is being worked off all along. A cluster that stands still gets no more time.
+//! It has two minutes, like all else. Some simulated spaces are offered more than they can handle, and a wait
+//! for those goes on only while all of this holds:
+//!
+//! - No line, which is one program's events or the effects for one target, has stood still since the wait began.
+//! - Some space is still working off a backlog so large that it needs this long at [`FLOOR_RATE`].
+//! - No other space has an event that has been waiting.
+//!
+//! So whatever outlasts the two minutes and passes has had no stall, and no work slower than that rate.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, bail, ensure};
 use futures_util::future::{try_join, try_join_all};
+use serde::Deserialize;
 use tidewell_model::Text;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::dice::ROOMS;
 use super::{PATIENCE, POLL, until};
-use crate::client::{Client, Limits};
+use crate::client::{Client, Limits, Method, Request};
 
 /// How often the spaces are looked at.
-const PERIOD: Duration = Duration::from_secs(5);
+const PERIOD: Duration = Duration::from_secs(1);
 /// So that a node which is out does not take up a whole look.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How much of a wait that outlasts the patience may have been idle.
-const MOST_IDLE: Duration = Duration::from_secs(30);
-const LONGEST: Duration = Duration::from_secs(900);
+/// Longer than an election and the move of a lease together.
+const STALL: Duration = Duration::from_secs(10);
+/// Events and effects of a backlog a second. Each leads to about two runs.
+const FLOOR_RATE: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadline {
     Fixed,
-    /// It is put off by steady work on a backlog.
+    /// It is put off by steady work on a large backlog.
     Extensible,
 }
 
@@ -40,6 +48,7 @@ pub async fn until_worked_off(
     if deadline == Deadline::Fixed {
         return until(what, holds).await;
     }
+    let began = Instant::now();
     let wait = async {
         while !holds().await? {
             sleep(POLL).await;
@@ -49,64 +58,125 @@ pub async fn until_worked_off(
     tokio::select! {
         biased;
         outcome = wait => outcome,
-        (waited, idle) = run_out_of_time(client, spaces) => bail!("waited {waited:?} for {what}, {idle:?} of it idle"),
+        reason = run_out_of_time(client, spaces) => bail!("waited {:?} for {what}, and {reason}", began.elapsed()),
     }
 }
 
-async fn run_out_of_time(client: &Client, spaces: &[Text]) -> (Duration, Duration) {
+async fn run_out_of_time(client: &Client, spaces: &[Text]) -> Error {
     let client = client.limited(Limits { attempt_timeout: ATTEMPT_TIMEOUT, ..Limits::default() });
     let (began, mut account) = (Instant::now(), Account::default());
-    while !account.is_overdue(began.elapsed()) {
+    let stall = loop {
         sleep(PERIOD).await;
-        let looks = try_join_all(spaces.iter().map(|space| look_at(&client, space)));
-        if let Ok(Ok(looks)) = timeout(PERIOD, looks).await {
-            account.add(began.elapsed(), looks);
+        let looks = timeout(STALL, try_join_all(spaces.iter().map(|space| look_at(&client, space)))).await;
+        let Ok(Ok(looks)) = looks else { break Error::msg("a space did not answer") };
+        if let Err(stall) = account.add(began.elapsed(), looks) {
+            break stall;
         }
-    }
-    (began.elapsed(), account.idle(began.elapsed()))
+        if let Err(overdue) = account.excuse(began.elapsed()) {
+            return overdue;
+        }
+    };
+    sleep(PATIENCE.saturating_sub(began.elapsed())).await;
+    stall
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Debug, Default)]
 struct Look {
+    space: Text,
     backlog: u64,
-    /// How many have committed.
-    runs: u64,
+    longest_wait: Duration,
+    lines: Vec<Line>,
 }
 
-async fn look_at(client: &Client, space: &str) -> Result<Look> {
-    let counts = ROOMS.map(|room| format!("{room}/count"));
-    let (status, counts) = try_join(client.status(space), client.read(space, &counts)).await?;
+#[derive(Clone, Debug, Deserialize)]
+struct Line {
+    /// A program, or a target space.
+    #[serde(alias = "program", alias = "space")]
+    name: Text,
+    pending: u64,
+    /// Only a program's is known.
+    oldest: Option<Oldest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Oldest {
+    id: Text,
+}
+
+async fn look_at(client: &Client, space: &Text) -> Result<Look> {
+    #[derive(Deserialize)]
+    struct Queue {
+        programs: Vec<Line>,
+        targets: Vec<Line>,
+    }
+    let queue = Request::in_space(Method::GET, space, "queue");
+    let (status, queue): (_, Queue) = try_join(client.status(space), client.call(&queue)).await?;
     Ok(Look {
-        backlog: status.pending_events,
-        runs: counts.docs.iter().filter_map(|doc| doc.value.as_u64()).sum(),
+        space: space.clone(),
+        backlog: status.pending_events + status.pending_effects,
+        longest_wait: Duration::from_millis(status.oldest_pending_ms),
+        lines: [queue.programs, queue.targets].concat(),
     })
 }
 
-/// Time counts as busy if the space with the longest backlog commits a run a second in it.
+/// All times are since the wait began.
 #[derive(Default)]
-struct Account {
-    busy: Duration,
-    looked_at: Duration,
-    looks: Vec<Look>,
+struct Account(BTreeMap<Text, Progress>);
+
+#[derive(Default)]
+struct Progress {
+    last: Look,
+    /// When each line last moved, or appeared.
+    moved_at: BTreeMap<Text, Duration>,
+    /// In the first two minutes, so that a backlog which keeps growing does not keep buying time.
+    largest_backlog: u64,
+    had_work_at: Duration,
 }
 
 impl Account {
-    fn add(&mut self, waited: Duration, looks: Vec<Look>) {
-        let period = waited - self.looked_at;
-        let fullest = self.looks.iter().zip(&looks).max_by_key(|(_, now)| now.backlog);
-        if fullest.is_some_and(|(before, now)| now.backlog > 0 && now.runs >= before.runs + period.as_secs())
-        {
-            self.busy += period;
+    /// Fails at a stall.
+    fn add(&mut self, now: Duration, looks: Vec<Look>) -> Result<()> {
+        looks.into_iter().try_for_each(|look| self.0.entry(look.space.clone()).or_default().add(now, look))
+    }
+
+    /// Fails if the wait may not go on.
+    fn excuse(&self, now: Duration) -> Result<()> {
+        if now < PATIENCE {
+            return Ok(());
         }
-        (self.looked_at, self.looks) = (waited, looks);
+        let (excused, others): (Vec<_>, Vec<_>) = self.0.values().partition(|space| space.is_excused(now));
+        let backlogs = Vec::from_iter(self.0.values().map(|space| space.largest_backlog));
+        ensure!(!excused.is_empty(), "backlogs of {backlogs:?} need no more time");
+        for Progress { last: Look { space, longest_wait, .. }, .. } in others {
+            ensure!(*longest_wait < STALL, "an event in {space} has waited for {longest_wait:?}");
+        }
+        Ok(())
+    }
+}
+
+impl Progress {
+    fn add(&mut self, now: Duration, look: Look) -> Result<()> {
+        let moved_at = look.lines.iter().map(|line| {
+            let before = self.last.lines.iter().find(|before| before.name == line.name);
+            let stands = before.is_some_and(|it| it.oldest == line.oldest && it.pending <= line.pending);
+            (line.name.clone(), if stands { self.moved_at[&line.name] } else { now })
+        });
+        self.moved_at = moved_at.collect();
+        for (line, &since) in &self.moved_at {
+            ensure!(now - since < STALL, "{line} in {} stood still from {since:?} to {now:?}", look.space);
+        }
+        if now < PATIENCE {
+            self.largest_backlog = self.largest_backlog.max(look.backlog);
+        }
+        if look.backlog > 0 {
+            self.had_work_at = now;
+        }
+        self.last = look;
+        Ok(())
     }
 
-    fn idle(&self, waited: Duration) -> Duration {
-        waited - self.busy
-    }
-
-    fn is_overdue(&self, waited: Duration) -> bool {
-        waited >= LONGEST || (waited >= PATIENCE && self.idle(waited) > MOST_IDLE)
+    fn is_excused(&self, now: Duration) -> bool {
+        now < Duration::from_secs(self.largest_backlog) / FLOOR_RATE && now - self.had_work_at < STALL
     }
 }
 
@@ -114,26 +184,61 @@ impl Account {
 mod tests {
     use super::*;
 
-    /// When the wait for two spaces is given up, given each one's backlog and runs over time.
-    fn given_up_after(state_at: impl Fn(u64) -> [(u64, u64); 2]) -> u64 {
+    /// A space whose one program had `events` when the wait began, and has `handled` some.
+    fn space(name: &str, second: u64, events: u64, handled: u64) -> Look {
+        let pending = events.saturating_sub(handled);
+        let oldest = Some(Oldest { id: handled.to_string().into() });
+        let lines = Vec::from_iter((pending > 0).then_some(Line { name: "a.0".into(), pending, oldest }));
+        let longest_wait = Duration::from_secs(if pending > 0 { second } else { 0 });
+        Look { space: name.into(), backlog: pending, longest_wait, lines }
+    }
+
+    /// It needs 400 s, and may take 500 s.
+    fn busy(second: u64) -> Look {
+        space("busy", second, 2_000, 5 * second)
+    }
+
+    fn with_line(mut look: Look, name: &str, oldest: Option<&str>) -> Look {
+        look.lines.push(Line {
+            name: name.into(),
+            pending: 1,
+            oldest: oldest.map(|id| Oldest { id: id.into() }),
+        });
+        look
+    }
+
+    /// The second in which a wait for something that never comes is given up.
+    fn given_up_at(looks_at: impl Fn(u64) -> Vec<Look>) -> u64 {
         let mut account = Account::default();
-        let is_overdue = |&seconds: &u64| {
-            let looks = state_at(seconds).map(|(backlog, runs)| Look { backlog, runs });
-            account.add(Duration::from_secs(seconds), looks.into());
-            account.is_overdue(Duration::from_secs(seconds))
+        let ends = |&second: &u64| {
+            let now = Duration::from_secs(second);
+            account.add(now, looks_at(second)).and_then(|()| account.excuse(now)).is_err()
         };
-        (5..).step_by(5).find(is_overdue).unwrap()
+        (0..).find(ends).unwrap().max(PATIENCE.as_secs())
     }
 
     #[test]
-    fn only_steady_work_on_the_longest_backlog_earns_more_than_two_minutes() {
-        assert_eq!(given_up_after(|_| [(1, 0), (2, 0)]), 120);
-        assert_eq!(given_up_after(|time| [(1, 0), (2, time / 2)]), 120);
-        assert_eq!(given_up_after(|time| [(1, 100 * time), (2, 0)]), 120);
-        assert_eq!(given_up_after(|time| [(0, 100 * time), (0, 100 * time)]), 120);
-        assert_eq!(given_up_after(|time| [(1, 0), (2, 100 * time.min(60))]), 120);
-        assert_eq!(given_up_after(|time| [(1, 0), (2, 100 * time.saturating_sub(60))]), 120);
-        assert_eq!(given_up_after(|time| [(1, 0), (2, 10 * time.min(200))]), 230);
-        assert_eq!(given_up_after(|time| [(1, 0), (2, 10 * time)]), 900);
+    fn a_large_backlog_has_the_time_that_it_needs_at_the_floor_rate_and_only_while_it_lasts() {
+        assert_eq!(given_up_at(|second| vec![busy(second)]), 409);
+        assert_eq!(given_up_at(|second| vec![space("slow", second, 2_000, second)]), 500);
+        assert_eq!(given_up_at(|second| vec![space("small", second, 480, second)]), 120);
+        assert_eq!(given_up_at(|second| vec![space("growing", second, 10 * second, second)]), 268);
+    }
+
+    #[test]
+    fn a_stall_at_any_time_forfeits_all_beyond_two_minutes() {
+        let stalls_at = |from: u64| {
+            let handled = move |second: u64| 50 * (second.min(from) + second.saturating_sub(from + 10));
+            given_up_at(|second| vec![space("busy", second, 20_000, handled(second))])
+        };
+        assert_eq!([0, 50, 200].map(stalls_at), [120, 120, 210]);
+    }
+
+    #[test]
+    fn no_stall_or_crawl_hides_behind_a_backlog() {
+        assert_eq!(given_up_at(|second| vec![busy(second), space("stalled", second, 1, 0)]), 120);
+        assert_eq!(given_up_at(|second| vec![busy(second), space("crawling", second, 30, second / 5)]), 120);
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), "a.1", Some("stalled"))]), 120);
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), "target", None)]), 120);
     }
 }

@@ -13,7 +13,7 @@ use super::recorder::Recorder;
 use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
 };
-use crate::check::script::{self, COMMIT_RECEIPTS, Script, Tag, Upgrade};
+use crate::check::script::{self, COMMIT_RECEIPTS, SECRET, Script, Tag, Upgrade, secret_value};
 use crate::client::{Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
@@ -28,8 +28,6 @@ pub enum Effort {
     Once,
     /// Attempts under one key, at node after node, each with more patience than the last.
     Retrying,
-    /// The same, but never at this node, which is known to be out.
-    RetryingAround(usize),
 }
 
 pub struct Clients {
@@ -61,11 +59,7 @@ impl Clients {
         let started = Instant::now();
         loop {
             let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
-            let mut node = self.client.next_node();
-            if effort == Effort::RetryingAround(node) {
-                node = (node + 1) % self.client.node_count();
-            }
-            let attempt = timeout(patience, self.client.send(node, request));
+            let attempt = timeout(patience, self.client.send(self.client.next_node(), request));
             if let Ok(Ok(response)) = attempt.await
                 && !response.is_retryable()
             {
@@ -97,6 +91,19 @@ impl Clients {
         parsed
     }
 
+    /// Of several attempts, another may be taken when there is room.
+    fn note_refusal(
+        &self,
+        (space, sent): (&str, Micros),
+        tag: Tag,
+        effort: Effort,
+        response: &Option<Response>,
+    ) {
+        if effort == Effort::Once && says_full(response) {
+            self.recorder.record(space, sent, Entry::Refused(tag));
+        }
+    }
+
     pub async fn post(
         &self,
         space: &str,
@@ -109,6 +116,7 @@ impl Clients {
         let request = request.json(&json!(script)).wait(wait);
         let sent = self.recorder.now();
         let response = self.exchange(&request, effort).await;
+        self.note_refusal((space, sent), script.tag, effort, &response);
         let answer = self.understand((space, sent, &request), response, accepted);
         let entry = Entry::Post { program: program.into(), script: script.clone(), answer: answer.clone() };
         self.recorder.record(space, sent, entry);
@@ -125,6 +133,7 @@ impl Clients {
             .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
         let sent = self.recorder.now();
         let response = self.exchange(&request, effort).await;
+        self.note_refusal((space, sent), commit.tag, effort, &response);
         let answer = self.understand((space, sent, &request), response, |it| commit_answer(it, 412));
         let answer = answer.unwrap_or(CommitAnswer::Unknown);
         self.recorder.record(space, sent, Entry::Commit { commit, answer });
@@ -155,26 +164,42 @@ impl Clients {
         let release = self.new_tag();
         let request = Request::in_space(Method::PUT, space, format_args!("programs/{program}"))
             .json(&script::deployment(program, release));
-        let sent = self.recorder.now();
-        let response = self.send_once(&request).await;
-        let seq = self.understand((space, sent, &request), response, seq_in);
-        self.recorder.record(space, sent, Entry::Deploy { program: program.into(), release, seq });
-        seq.is_some()
+        let entry = |seq| Entry::Deploy { program: program.into(), release, seq };
+        self.send_once(space, &request, seq_in, entry).await.is_some()
     }
 
     pub async fn upgrade(&self, space: &str, upgrade: Upgrade) {
         let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body());
-        let sent = self.recorder.now();
-        let response = self.send_once(&request).await;
-        let answer = self.understand((space, sent, &request), response, |it| commit_answer(it, 404));
-        let answer = answer.unwrap_or(CommitAnswer::Unknown);
-        self.recorder.record(space, sent, Entry::Upgrade { upgrade, answer });
+        let entry =
+            |answer: Option<_>| Entry::Upgrade { upgrade, answer: answer.unwrap_or(CommitAnswer::Unknown) };
+        self.send_once(space, &request, |it| commit_answer(it, 404), entry).await;
     }
 
-    /// With all of the client's patience, since what has no answer is hard to check.
-    async fn send_once(&self, request: &Request) -> Option<Response> {
+    /// Gives the space's secret a new value, in one attempt, and says whether that was acknowledged.
+    pub async fn replace_secret(&self, space: &str) -> bool {
+        let value = secret_value(self.new_tag());
+        let request =
+            Request::in_space(Method::PUT, space, format_args!("secrets/{SECRET}")).json(&json!(value));
+        self.send_once(space, &request, seq_in, |seq| Entry::Secret { value, seq }).await.is_some()
+    }
+
+    /// With all of the client's patience, since what has no answer is hard to check. What a full space refuses
+    /// gets no entry, so the checker takes it for never done.
+    async fn send_once<T: Copy>(
+        &self,
+        space: &str,
+        request: &Request,
+        parse: impl FnOnce(&Response) -> Option<T>,
+        entry: impl FnOnce(Option<T>) -> Entry,
+    ) -> Option<T> {
+        let sent = self.recorder.now();
         let response = self.client.send(self.client.next_node(), request).await.ok();
-        response.filter(|response| !response.is_retryable())
+        let is_refused = says_full(&response);
+        let answer = self.understand((space, sent, request), response.filter(|it| !it.is_retryable()), parse);
+        if !is_refused {
+            self.recorder.record(space, sent, entry(answer));
+        }
+        answer
     }
 
     /// Records the space's failures, then dismisses the undeliverable ones and retries the rest.
@@ -221,6 +246,10 @@ impl Clients {
 
 fn keyed(request: Request, tag: Tag, effort: Effort) -> Request {
     if effort == Effort::Once { request } else { request.key(format!("tag-{tag}")) }
+}
+
+fn says_full(response: &Option<Response>) -> bool {
+    response.as_ref().is_some_and(|response| response.status == 413)
 }
 
 fn seq_in(response: &Response) -> Option<Seq> {

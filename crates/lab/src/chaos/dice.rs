@@ -132,7 +132,13 @@ impl<'a> Dice<'a> {
 
     fn call(&mut self, url: Text) -> Call {
         let mishaps = if self.percent(30) { self.rng.random_range(1..=MOST_MISHAPS) } else { 0 };
-        Call { tag: self.clients.new_tag(), url, mishaps, wants_reply: self.percent(70) }
+        Call {
+            tag: self.clients.new_tag(),
+            url,
+            mishaps,
+            wants_reply: self.percent(70),
+            with_secret: self.percent(50),
+        }
     }
 
     pub fn upgrade(&mut self, room: &str) -> Upgrade {

@@ -56,8 +56,8 @@ async fn serve(listener: Arc<TcpListener>, outside: Arc<Outside>) {
 /// An error ends the connection.
 async fn answer(outside: Arc<Outside>, request: Request<Incoming>) -> Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
-    let key = head.headers.get("idempotency-key").and_then(|key| key.to_str().ok());
-    let treatment = outside.treat(key, &body.collect().await?.to_bytes());
+    let body = body.collect().await?.to_bytes();
+    let treatment = outside.treat(|name| head.headers.get(name)?.to_str().ok(), &body);
     tokio::time::sleep(treatment.delay).await;
     Ok(Response::builder().status(treatment.status.context("it hangs up")?).body(treatment.body.into())?)
 }

@@ -4,6 +4,7 @@ mod backlog;
 mod clients;
 mod dice;
 mod faults;
+mod growth;
 mod injected;
 mod injector;
 mod links;
@@ -36,7 +37,7 @@ pub use self::trial::{Load, Trial};
 pub use self::workload::burst;
 
 /// A cluster that has healed and still makes no headway for this long is stuck.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Waits for a condition.

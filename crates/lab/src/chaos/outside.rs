@@ -1,5 +1,5 @@
 //! The server that programs' HTTP requests go to. It records every attempt, is often slow, fails as many
-//! as a call asks it to, and gives each of the others an answer of its own.
+//! as a call asks it to, and gives each of the others an answer of its own, which repeats any secret that came with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clients::Clients;
 use crate::check::history::{Attempt, Entry};
-use crate::check::script::{CallBody, Tag, mix};
+use crate::check::script::{CallBody, SECRET, Tag, mix};
 
 const SLOWEST_MS: u64 = 1_500;
 
@@ -35,7 +35,8 @@ impl Outside {
         Self { clients, failed: Mutex::default() }
     }
 
-    pub fn treat(&self, key: Option<&str>, body: &[u8]) -> Treatment {
+    pub fn treat<'a>(&self, header: impl Fn(&str) -> Option<&'a str>, body: &[u8]) -> Treatment {
+        let (key, secret) = (header("idempotency-key"), header(SECRET));
         let (recorder, number) = (&self.clients.recorder, self.clients.new_tag());
         let Some((key, call)) = key.zip(serde_json::from_slice::<CallBody>(body).ok()) else {
             let request = format!("to the outside, under {key:?}: {}", String::from_utf8_lossy(body));
@@ -51,13 +52,19 @@ impl Outside {
         let statuses = if fails { [None, Some(429), Some(503)] } else { [Some(200), Some(201), Some(404)] };
         let status = *statuses.choose(&mut rng).expect("there are statuses");
         let answer = status.filter(|_| !fails).map(|status| mix(status.into(), Some(number)));
-        let attempt = Attempt { tag: call.tag, stamp: call.stamp, key: key.into(), answer };
+        let attempt = Attempt {
+            tag: call.tag,
+            stamp: call.stamp,
+            key: key.into(),
+            secret: secret.map(Into::into),
+            answer,
+        };
         recorder.record(&call.space, recorder.now(), Entry::Attempt(attempt));
         let slowest = if rng.random_ratio(1, 5) { SLOWEST_MS } else { 30 };
         Treatment {
             delay: Duration::from_millis(rng.random_range(1..=slowest)),
             status,
-            body: number.to_string(),
+            body: format!("{number}{}", secret.unwrap_or_default()),
         }
     }
 

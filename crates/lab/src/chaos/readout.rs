@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde_json::from_value;
 use tidewell_model::Text;
 
 use super::clients::{Clients, Effort};
 use super::dice::{LONGEST_DELAY_MS, ROOMS};
 use super::{Deadline, until, until_worked_off};
-use crate::check::history::{Entry, Failure, SeenDoc, Selection};
+use crate::check::history::{Entry, Failure, SPACE_FULL, SeenDoc, Selection};
 use crate::check::script::{COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, program_name};
 use crate::client::SpaceStatus;
 
@@ -24,6 +24,11 @@ pub async fn read_out(clients: &Clients, deadline: Deadline) -> Result<()> {
         for_each_space(clients, outlast_delays).await?;
         drain(clients, deadline).await?;
         let before = for_each_space(clients, contents).await?;
+        // A full space may have failed replies and triggers, which the checker expects to have run.
+        if before.iter().flat_map(|(_, failures)| failures).any(|failure| failure.code == SPACE_FULL) {
+            join_all(clients.spaces.iter().map(|space| clients.sweep_failures(space))).await;
+            continue;
+        }
         let receipts = for_each_space(clients, receipts).await?;
         // A request that a client gave up on may still have arrived meanwhile.
         if !is_drained(clients).await? || before != for_each_space(clients, contents).await? {

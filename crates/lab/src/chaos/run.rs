@@ -1,6 +1,5 @@
 //! The `chaos` command.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,18 +11,16 @@ use rand_chacha::ChaCha8Rng;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
+use super::growth::Growth;
 use super::{Injector, Kind, Load, Mock, Recorder, Round, Trial, end_load_faults};
 use crate::check::check;
-use crate::check::history::{Entry, Record};
+use crate::check::history::Record;
 use crate::client::Client;
 use crate::local::{self, LocalCluster};
 
 const HISTORY: &str = "history.jsonl";
 const LONGEST_CALM_MS: u64 = 4_000;
-/// The columns of the table of memory and disk use.
-const PERIODS: usize = 6;
 const WORKERS: usize = 4;
-const MIB: u64 = 1 << 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -84,7 +81,7 @@ async fn judge(args: &Args) -> Result<()> {
         }
         _ => run_locally(args, dir, recorder).await?,
     };
-    print_samples(&history);
+    print!("{}", Growth::in_history(&history));
     println!("{}", check(&history).into_result()?);
     Ok(())
 }
@@ -142,22 +139,4 @@ fn start_beside(words: &[String], cluster: &LocalCluster) -> Result<Option<Child
     let mut command = Command::new(std::env::current_exe()?);
     command.args(words).args(cluster.nodes.iter().flat_map(|node| ["--url", &node.url]));
     Ok(Some(command.env("TIDEWELL_TOKEN", &cluster.token).kill_on_drop(true).spawn()?))
-}
-
-/// Shows whether each node's memory and folders level off.
-fn print_samples(history: &[Record]) {
-    let is_sample = |record: &&Record| matches!(record.entry, Entry::Sample { .. });
-    let end = history.iter().rfind(is_sample).map_or(0, |record| record.sent) + 1;
-    let mut peaks: BTreeMap<(&str, &str), [u64; PERIODS]> = BTreeMap::new();
-    for record in history {
-        let Entry::Sample { node, bytes } = &record.entry else { continue };
-        let period = (record.sent * PERIODS as u64 / end) as usize;
-        for (what, bytes) in bytes {
-            let peak = &mut peaks.entry((what, node)).or_default()[period];
-            *peak = (bytes / MIB).max(*peak);
-        }
-    }
-    for ((what, node), peaks) in peaks {
-        println!("{what} of {node}, peak MiB in successive periods: {peaks:?}");
-    }
 }

@@ -51,6 +51,7 @@ impl Workload {
 async fn furnish(clients: &Clients, space: &str, seed: u64) -> Result<()> {
     let is_new = clients.client.read(space, &["a/count"]).await?.seq == 0;
     ensure!(is_new, "the space {space} is in use: give another seed");
+    until("the secret to be set", async || Ok(clients.replace_secret(space).await)).await?;
     let mut dice = Dice::new(clients, seed, 0);
     for room in ROOMS {
         let cells = (0..COLD_CELLS).map(|number| (cold_cell(room, Some(number)), new_value(&mut dice)));
@@ -117,6 +118,9 @@ async fn act(clients: &Clients, space: &str, mut dice: Dice<'_>) {
         700..985 => drop(clients.read(space, dice.selection(room), effort).await),
         985..995 => clients.upgrade(space, dice.upgrade(room)).await,
         _ => drop(clients.deploy(space, &dice.program(room)).await),
+    }
+    if dice.percent(2) {
+        clients.replace_secret(space).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::Text;
 
-use super::history::{Accepted, Entry, Failure, Outcome, Record};
+use super::history::{Accepted, Entry, Failure, Outcome, Record, SPACE_FULL};
 use super::index::{Index, Plan};
 use super::script::{Cause, End, NOBODY, Tag, run_digest};
 use super::verdict::{Verdict, Violation};
@@ -35,6 +35,8 @@ impl Failures {
 pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
     let failures = check_failures(history, index, verdict);
     check_ids(history, verdict);
+    check_retries(history, verdict);
+    check_refusals(history, index, verdict);
     index.plans.values().for_each(|plan| check_runs(index, plan, &failures, verdict));
     for record in history {
         let Entry::Post { script, answer: Some(answer), .. } = &record.entry else { continue };
@@ -59,11 +61,18 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
     let mut failures = Failures::default();
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
-        verdict.count(if failure.code == "load_failed" { "load failures" } else { "other failures" });
-        let plan = failure.tag.and_then(|tag| index.plans.get(&tag));
-        if !plan
-            .is_some_and(|plan| failure.code != "rejected" && has_cause(index, plan, &failure.code, record))
-        {
+        let code = failure.code.as_str();
+        verdict.count(match code {
+            "load_failed" => "load failures",
+            SPACE_FULL => "failures in full spaces",
+            _ => "other failures",
+        });
+        let is_explained = match failure.tag.and_then(|tag| index.plans.get(&tag)) {
+            Some(plan) => code != "rejected" && has_cause(index, plan, code, record),
+            // Nothing else can fail a reply or a trigger.
+            None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
+        };
+        if !is_explained {
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
         }
         failures.ever.extend(failure.tag);
@@ -79,8 +88,7 @@ fn has_cause(index: &Index, plan: &Plan, code: &str, seen_in: &Record) -> bool {
         "handler_threw" => plan.script.end == End::ThrowOnce,
         "rejected" => plan.script.end == End::Reject,
         "undeliverable" => plan.program == NOBODY,
-        "load_failed" => index.loads_may_have_failed(&seen_in.space, plan.posted, seen_in.answered),
-        _ => false,
+        _ => index.fault_explains(code, &seen_in.space, plan.posted, seen_in.answered),
     }
 }
 
@@ -100,8 +108,33 @@ fn check_runs(index: &Index, plan: &Plan, failures: &Failures, verdict: &mut Ver
         if !may_commit || !is_in_place || plan.send.is_none() != (run.receipt.sender == "user") {
             verdict.flag(Violation::PhantomRun, run.space, format_args!("{run:?} does not fit {plan:?}"));
         }
-        if run.receipt.attempt > 1 && !failures.ever.contains(&plan.script.tag) {
-            verdict.flag(Violation::PhantomRun, run.space, format_args!("nobody retried {run:?}"));
+    }
+}
+
+/// Clients retry only what they have seen listed.
+fn check_retries(history: &[Record], verdict: &mut Verdict) {
+    let listed: BTreeSet<_> = history
+        .iter()
+        .filter_map(
+            |record| if let Entry::Failure(failure) = &record.entry { Some(&failure.id) } else { None },
+        )
+        .collect();
+    for Record { space, entry, .. } in history {
+        let Entry::RunReceipt { receipt, .. } = entry else { continue };
+        if receipt.attempt > 1 && !listed.contains(&receipt.id) {
+            verdict.flag(Violation::PhantomRun, space, format_args!("nobody retried {receipt:?}"));
+        }
+    }
+}
+
+fn check_refusals(history: &[Record], index: &Index, verdict: &mut Verdict) {
+    for Record { space, entry, .. } in history {
+        let &Entry::Refused(refused) = entry else { continue };
+        verdict.count("refusals by full spaces");
+        let is_its_receipt =
+            |it: &&Record| matches!(it.entry, Entry::CommitReceipt { tag, .. } if tag == refused);
+        if !index.runs(refused).is_empty() || index.spaces[space.as_str()].iter().any(is_its_receipt) {
+            verdict.flag(Violation::RefusalIgnored, space, format_args!("{refused} has a receipt"));
         }
     }
 }

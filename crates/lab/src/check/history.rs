@@ -14,6 +14,9 @@ use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 /// On the recorder's own monotonic clock. No node's clock orders anything.
 pub type Micros = u64;
 
+/// The code of a refusal or failure in a full space. The workload passes no other limit.
+pub const SPACE_FULL: &str = "limit_exceeded";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     /// Empty if it is about the whole cluster.
@@ -60,6 +63,13 @@ pub enum Entry {
         upgrade: Upgrade,
         answer: CommitAnswer,
     },
+    /// A new value for the space's secret. Without a seq it may take effect at any later time.
+    Secret {
+        value: Text,
+        seq: Option<Seq>,
+    },
+    /// The only attempt at this post or commit was refused, since the space was full.
+    Refused(Tag),
     /// An attempt at a call has reached the outside server.
     Attempt(Attempt),
     /// An entry in the list of failures.
@@ -73,6 +83,8 @@ pub enum Entry {
 
     /// Loads in this space were made to fail, at most for this span of time.
     LoadsFailed,
+    /// Stores had a small limit on each space's size, at most for this span of time.
+    SizesLimited,
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.
@@ -150,6 +162,7 @@ pub struct Attempt {
     pub tag: Tag,
     pub stamp: u32,
     pub key: Text,
+    pub secret: Option<Text>,
     /// The digest of its status and body, unless it was made to fail. No two answers are alike.
     pub answer: Option<u32>,
 }

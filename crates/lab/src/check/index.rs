@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewell_model::{Seq, Text};
 
-use super::history::{Entry, Micros, Record};
+use super::history::{Entry, Micros, Record, SPACE_FULL};
 use super::script::{Cause, Receipt, Script, Send, Step, Tag};
 
 /// A run that committed.
@@ -35,6 +35,9 @@ pub struct Index<'a> {
     replies: BTreeMap<Tag, Vec<Run<'a>>>,
     /// The spans in which each space's loads were made to fail.
     load_faults: BTreeMap<&'a Text, Vec<(Micros, Micros)>>,
+    /// The spans in which any space may have been full.
+    size_limits: Vec<(Micros, Micros)>,
+    secrets: BTreeMap<&'a str, Vec<(&'a Text, Option<Seq>)>>,
 }
 
 impl<'a> Index<'a> {
@@ -58,6 +61,8 @@ impl<'a> Index<'a> {
                 Entry::LoadsFailed => {
                     index.load_faults.entry(&record.space).or_default().push((record.sent, record.answered));
                 }
+                Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
+                Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),
                 _ => {}
             }
         }
@@ -85,8 +90,18 @@ impl<'a> Index<'a> {
         self.replies.get(&tag).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether a fault may have failed one of the space's loads between those times.
-    pub fn loads_may_have_failed(&self, space: &Text, from: Micros, until: Micros) -> bool {
-        self.load_faults.get(space).into_iter().flatten().any(|&(start, end)| start <= until && from <= end)
+    /// The values that were given to a space's secret, each with its seq if that is known.
+    pub fn secrets(&self, space: &str) -> &[(&'a Text, Option<Seq>)] {
+        self.secrets.get(space).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether a fault between those times may have caused an error with this code in the space.
+    pub fn fault_explains(&self, code: &str, space: &Text, from: Micros, until: Micros) -> bool {
+        let spans = match code {
+            "load_failed" => self.load_faults.get(space),
+            SPACE_FULL => Some(&self.size_limits),
+            _ => None,
+        };
+        spans.into_iter().flatten().any(|&(start, end)| start <= until && from <= end)
     }
 }

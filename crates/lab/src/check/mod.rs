@@ -41,8 +41,7 @@ pub fn check(history: &[Record]) -> Verdict {
     let index = Index::new(history);
     for record in history {
         if let Entry::Surprise { code, .. } = &record.entry
-            && !(code == "load_failed"
-                && index.loads_may_have_failed(&record.space, record.sent, record.answered))
+            && !index.fault_explains(code, &record.space, record.sent, record.answered)
         {
             verdict.flag(Violation::UnexpectedAnswer, &record.space, format_args!("{record:?}"));
         }

@@ -18,7 +18,7 @@ type Send = {
   wantsReply: boolean;
   script: Script;
 };
-type Call = { tag: number; url: string; mishaps: number; wantsReply: boolean };
+type Call = { tag: number; url: string; mishaps: number; wantsReply: boolean; withSecret: boolean };
 type Step =
   | { get: string }
   | { getMany: string[] }
@@ -82,9 +82,14 @@ function send(
   if (cancelled) ctx.cancel(key);
 }
 
-function request(ctx: HandlerContext, { tag, url, mishaps, wantsReply }: Call, stamp: number): void {
+function request(ctx: HandlerContext, call: Call, stamp: number): void {
+  const { tag, url, mishaps, wantsReply, withSecret } = call;
   const body = { space: ctx.space, tag, stamp, mishaps };
-  ctx.request(url, { body, ...(wantsReply && { replyTo: "_answer", context: tag }) });
+  ctx.request(url, {
+    body,
+    ...(withSecret && { headers: { password: ctx.secret("password") } }),
+    ...(wantsReply && { replyTo: "_answer", context: tag }),
+  });
 }
 
 function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
@@ -121,7 +126,7 @@ export default program({
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
     _answer(ctx, { context, status, body }: { context: number; status?: number; body?: string }) {
-      const result = status && mix(status, Number(body));
+      const result = status && mix(status, Number(body?.replace("[secret]", "")));
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },

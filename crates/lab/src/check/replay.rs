@@ -192,7 +192,7 @@ impl<'a> Replay<'a, '_> {
                 Some(plan) => self.follow(run, plan.script),
                 None => self.flag(Violation::PhantomRun, format_args!("no client wrote {receipt:?}")),
             },
-            Cause::Change { id, before, after } => self.triggers.fired(&receipt.program, id, *before, *after),
+            Cause::Change { id, before, after } => self.triggers.fired(receipt, id, (*before, *after)),
             Cause::Reply { .. } => {}
         }
         let count = format!("{}/count", room_of(&receipt.program)).into();

@@ -40,7 +40,9 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
         for step in &plan.script.steps {
             let Step::Request(Call { tag, .. }) = step else { continue };
             if let Some(made) = made.get(tag) {
-                check_answer(index, made, attempts.get(tag).map_or(&[], Vec::as_slice), verdict);
+                let attempts = attempts.get(tag).map_or(&[][..], Vec::as_slice);
+                check_answer(index, made, attempts, verdict);
+                attempts.iter().for_each(|attempt| check_secret(index, made, attempt, verdict));
             } else if let Some(reply) = index.replies(*tag).first() {
                 let detail = format_args!("no committed run asked for {reply:?}");
                 verdict.flag(Violation::WrongReply, plan.space, detail);
@@ -66,5 +68,23 @@ fn check_answer(index: &Index, made: &Made, attempts: &[&Attempt], verdict: &mut
     if replies.len() != usize::from(wants_reply) || !replies.iter().all(fits) {
         let detail = format_args!("{:?} came as {attempts:?}, and got {replies:?}", made.call);
         verdict.flag(Violation::WrongReply, by.space, detail);
+    }
+}
+
+/// A secret is filled in for each attempt, so it is no older than the one that the run's commit follows.
+fn check_secret(index: &Index, made: &Made, attempt: &Attempt, verdict: &mut Verdict) {
+    let secrets = index.secrets(made.by.space);
+    let oldest = secrets.iter().filter_map(|&(_, seq)| seq).filter(|&seq| seq < made.by.committed).max();
+    let is_right = match &attempt.secret {
+        Some(sent) => {
+            verdict.count("secrets in requests");
+            made.call.with_secret
+                && secrets.iter().any(|&(value, seq)| value == sent && (seq.is_none() || seq >= oldest))
+        }
+        None => !made.call.with_secret,
+    };
+    if !is_right {
+        let detail = format_args!("{made:?} came as {attempt:?}, and the secrets were {secrets:?}");
+        verdict.flag(Violation::WrongSecret, made.by.space, detail);
     }
 }

@@ -16,8 +16,12 @@ pub const EDITIONS: u32 = 3;
 pub const NOBODY: &str = "nobody";
 pub const RUN_RECEIPTS: &str = "receipt/run/";
 pub const COMMIT_RECEIPTS: &str = "receipt/commit/";
+/// The name of each space's secret, and of the header that carries it.
+pub const SECRET: &str = "password";
+/// How the value of every secret begins.
+pub const SECRET_PREFIX: &str = "hush-hush-";
 
-/// Names a script, a call or a commit. No two in a history share one.
+/// Names a script, a call, a commit or a secret's value. No two in a history share one.
 pub type Tag = u32;
 /// `None` is absence.
 pub type Cell = Option<u32>;
@@ -84,6 +88,8 @@ pub struct Call {
     /// How many attempts the server is to fail.
     pub mishaps: u32,
     pub wants_reply: bool,
+    /// It has the space's secret in a header, and the server's answer repeats that.
+    pub with_secret: bool,
 }
 
 /// The body of such a request.
@@ -152,6 +158,10 @@ pub fn mix(digest: u32, cell: Cell) -> u32 {
 /// A run's digest once it has seen these cells.
 pub fn run_digest(tag: Tag, saw: &[Cell]) -> u32 {
     saw.iter().copied().fold(mix(1, Some(tag)), mix)
+}
+
+pub fn secret_value(tag: Tag) -> Text {
+    format!("{SECRET_PREFIX}{tag}.").into()
 }
 
 pub fn program_name(room: &str, index: usize) -> Text {

@@ -45,7 +45,13 @@ fn failure(id: &str, tag: Tag, code: &str) -> Failure {
 }
 
 fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
-    Entry::Attempt(Attempt { tag, stamp: run_digest(40, &[]), key: key.into(), answer })
+    Entry::Attempt(Attempt {
+        tag,
+        stamp: run_digest(40, &[]),
+        key: key.into(),
+        secret: Some("second".into()),
+        answer,
+    })
 }
 
 fn upgrade(from: u32, to: u32, answer: CommitAnswer) -> Entry {
@@ -60,6 +66,7 @@ impl Story {
         story.add("deploy", "one", deploy("a.0", 1));
         story.add("", "one", deploy("a.1", 2));
         story.add("", "two", deploy("a.0", 1));
+        story.add("secret", "one", Entry::Secret { value: "second".into(), seq: None });
         story.add("commit", "one", commit(1, &[(HOT, 0)], HOT, CommitAnswer::Committed(3)));
         story.add("commit receipt", "one", Entry::CommitReceipt { committed: 3, tag: 1 });
         story.add("read", "one", read(3, HOT, 3, 7));
@@ -100,7 +107,7 @@ impl Story {
         story.run("", "one", 13, 4, change.clone());
         story.run("trigger", "one", 15, 5, change).program = "a.1".into();
 
-        let call = Call { tag: 41, url: "".into(), mishaps: 1, wants_reply: true };
+        let call = Call { tag: 41, url: "".into(), mishaps: 1, wants_reply: true, with_secret: true };
         story.add("", "one", post(script(40, vec![Step::Request(call)], End::Return), 17, Outcome::Pending));
         story.run("caller", "one", 17, 6, Cause::Script { tag: 40, stamp: None });
         story.add("", "one", attempt(41, "key", None));
@@ -326,7 +333,7 @@ fn lost_phantom_and_wrongly_answered_requests_are_found() {
     finds(Violation::PhantomRequest, |story| {
         story.set(
             "late attempt",
-            Entry::Attempt(Attempt { tag: 41, stamp: 0, key: "key".into(), answer: None }),
+            Entry::Attempt(Attempt { tag: 41, stamp: 0, key: "key".into(), secret: None, answer: None }),
         );
     });
     finds(Violation::UnstableId, |story| story.set("late attempt", attempt(41, "other", None)));
@@ -355,4 +362,47 @@ fn an_unanswered_upgrade_may_take_effect_or_not() {
         story.receipt("answer").release = installation(1, edition);
         assert_eq!(story.violations(), []);
     }
+}
+
+#[test]
+fn a_request_with_an_unknown_missing_or_replaced_secret_is_found() {
+    let secret = |value: &str, seq| Entry::Secret { value: value.into(), seq: Some(seq) };
+    finds(Violation::WrongSecret, |story| story.remove("secret"));
+    finds(Violation::WrongSecret, |story| story.record("secret").space = "two".into());
+    finds(Violation::WrongSecret, |story| {
+        let Entry::Attempt(attempt) = &mut story.record("attempt").entry else { unreachable!() };
+        attempt.secret = None;
+    });
+    finds(Violation::WrongSecret, |story| {
+        story.set("secret", secret("second", 3));
+        story.add("", "one", secret("third", 16));
+    });
+}
+
+#[test]
+fn a_space_may_be_full_only_under_a_limit_and_what_it_refuses_must_not_happen() {
+    let mut story = Story::sound();
+    story.add("limit", "", Entry::SizesLimited);
+    story.record("limit").sent = 0;
+    story.set("mismatch", Entry::Surprise { request: "".into(), code: SPACE_FULL.into(), answer: "".into() });
+    story.add(
+        "failed trigger",
+        "one",
+        Entry::Failure(Failure { tag: None, ..failure("one-15", 0, SPACE_FULL) }),
+    );
+    story.add("refused", "one", Entry::Refused(2));
+    story.receipt("trigger").attempt = 2;
+    assert_eq!(story.clone().violations(), []);
+
+    let broken = |breakage: fn(&mut Story)| {
+        let mut story = story.clone();
+        breakage(&mut story);
+        story.violations()
+    };
+    let without_limit = broken(|story| story.remove("limit"));
+    assert_eq!(without_limit, [Violation::NeedlessFailure, Violation::UnexpectedAnswer]);
+    assert_eq!(broken(|story| story.remove("failed trigger")), [Violation::PhantomRun]);
+    assert_eq!(broken(|story| story.set("refused", Entry::Refused(1))), [Violation::RefusalIgnored]);
+    assert_eq!(broken(|story| story.set("refused", Entry::Refused(20))), [Violation::RefusalIgnored]);
+    assert!(broken(|story| story.run_again("trigger", 8)).contains(&Violation::WrongTrigger));
 }

@@ -69,7 +69,7 @@ fn shown(record: &Record) -> Option<Seq> {
         Entry::Post { answer, .. } => answer.as_ref().map(|answer| answer.seq),
         Entry::Commit { answer: CommitAnswer::Committed(seq), .. } | Entry::Read { seq, .. } => Some(*seq),
         Entry::Upgrade { answer: CommitAnswer::Committed(seq), .. } | Entry::Update { seq, .. } => Some(*seq),
-        Entry::Deploy { seq, .. } => *seq,
+        Entry::Deploy { seq, .. } | Entry::Secret { seq, .. } => *seq,
         _ => None,
     }
 }
@@ -78,7 +78,7 @@ fn shown(record: &Record) -> Option<Seq> {
 fn written(index: &Index, record: &Record) -> Option<(Micros, Seq)> {
     match &record.entry {
         Entry::Post { script, answer, .. } => Some((index.plans[&script.tag].posted, answer.as_ref()?.seq)),
-        Entry::Commit { .. } | Entry::Deploy { .. } | Entry::Upgrade { .. } => {
+        Entry::Commit { .. } | Entry::Deploy { .. } | Entry::Upgrade { .. } | Entry::Secret { .. } => {
             Some((record.sent, shown(record)?))
         }
         _ => None,

@@ -35,6 +35,10 @@ pub enum Violation {
     RequestLost,
     /// The server got a request that no committed run made.
     PhantomRequest,
+    /// A request had another secret than its space's, or one that was replaced before its run committed.
+    WrongSecret,
+    /// A post or commit took effect though its only attempt was refused.
+    RefusalIgnored,
     /// An event had two ids, or two events had one. Likewise for requests and their keys.
     UnstableId,
     /// A reply was missing, doubled or wrong.

@@ -4,11 +4,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::sync::LazyLock;
 
+use memchr::memmem::Finder;
 use tidewell_model::feed::{Feed, FeedItem};
 use tidewell_model::outbox::OutboxRow;
 use tidewell_model::request::Request;
 use tidewell_model::{BootId, Epoch, Message, Name, NodeId, Seq};
+
+use crate::check::script::SECRET_PREFIX;
 
 /// Where a space's work was last seen being done.
 #[derive(Clone, Debug)]
@@ -80,6 +84,14 @@ impl Audit {
             );
         }
     }
+}
+
+/// A secret goes to its shard's leader and on to the other copies, and nowhere else.
+pub fn check_for_secrets(message: &Message, encoded: &[u8]) {
+    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(SECRET_PREFIX));
+    let may_hold_one =
+        matches!(message, Message::Replica(_) | Message::Call { request: Request::SetSecret { .. }, .. });
+    assert!(may_hold_one || FINDER.find(encoded).is_none(), "a secret has left the stores: {message:?}");
 }
 
 fn agree<K: Ord + Debug, V: Clone + PartialEq + Debug>(

@@ -8,10 +8,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use indicatif::ProgressBar;
 
 use super::summary::Summary;
 use super::trial::Passed;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
+/// The summary has more.
+const FAILURE_CHARS: usize = 400;
 
 type Outcome = (u64, Result<Passed>);
 
@@ -24,7 +27,7 @@ pub struct Batch {
 
 impl Batch {
     pub fn run(self, seeds: Vec<u64>, run_seed: fn(u64) -> Result<Passed>) -> Summary {
-        let (progress, mut seeds) = (ProgressBar::new(seeds.len() as u64), seeds.into_iter());
+        let (mut progress, mut seeds) = (Progress::of(seeds.len()), seeds.into_iter());
         let (report, outcomes) = mpsc::channel();
         let (mut summary, mut idle) = (Summary::of_this_program(), Vec::new());
         let mut busy = BTreeMap::new();
@@ -38,7 +41,6 @@ impl Batch {
                 busy.insert(seed, (Instant::now(), worker));
             }
             let Some((&oldest, (since, _))) = busy.iter().min_by_key(|(_, (since, _))| since) else {
-                progress.finish_and_clear();
                 return summary;
             };
             let arrived = outcomes.recv_timeout(self.timeout.saturating_sub(since.elapsed())).ok();
@@ -47,11 +49,37 @@ impl Batch {
                 arrived.unwrap_or_else(|| (oldest, Err(anyhow!("it hung for {:?}", self.timeout))));
             let Some((_, worker)) = busy.remove(&seed) else { continue };
             idle.extend((!has_hung).then_some(worker));
-            if outcome.is_err() {
-                progress.suspend(|| eprintln!("seed {seed} failed"));
-            }
             summary.add(seed, outcome);
-            progress.inc(1);
+            progress.show(seed, &summary);
+        }
+    }
+}
+
+/// Plain lines, since a long run mostly writes to a file.
+struct Progress {
+    seeds: usize,
+    began: Instant,
+    shown_at: Instant,
+}
+
+impl Progress {
+    fn of(seeds: usize) -> Self {
+        Self { seeds, began: Instant::now(), shown_at: Instant::now() }
+    }
+
+    fn show(&mut self, last_seed: u64, summary: &Summary) {
+        if let Some(error) = summary.failed.get(&last_seed) {
+            eprintln!("seed {last_seed} failed: {error:.FAILURE_CHARS$}");
+        }
+        if self.shown_at.elapsed() >= PROGRESS_INTERVAL {
+            self.shown_at = Instant::now();
+            let (seeds, failed) = (self.seeds, summary.failed.len());
+            let done = summary.passed as usize + failed;
+            let rate = done as f64 / self.began.elapsed().as_secs_f64();
+            let minutes = (seeds - done) as f64 / rate / 60.0;
+            eprintln!(
+                "{done} of {seeds} seeds, {failed} failed, {rate:.1} a second, {minutes:.1} minutes to go"
+            );
         }
     }
 }

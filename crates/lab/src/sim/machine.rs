@@ -40,6 +40,8 @@ pub struct Conditions {
     /// Added to all of the disk's work.
     pub disk_delay: Millis,
     pub log_is_full: bool,
+    /// The limit on a space's size that the process gets when it starts.
+    pub space_bytes: Option<u64>,
 }
 
 /// What the process, its clients and the fault injector all reach.
@@ -149,6 +151,14 @@ impl Machine {
         *self.hardware.readings.lock() = None;
         *self.hardware.copies.lock() = None;
         self.disk.crash(&mut *self.world.rng());
+    }
+
+    /// A process that is down stays so.
+    pub async fn restart_with_limit(&mut self, space_bytes: Option<u64>) {
+        let old = std::mem::replace(&mut self.conditions().space_bytes, space_bytes);
+        if old != space_bytes && self.process.is_some() {
+            self.restart().await;
+        }
     }
 
     /// Also for a process that has ended by itself.

@@ -96,6 +96,7 @@ impl SimStore {
             },
             shard: tidewell_store::Config {
                 wave_bytes: knobs.wave_bytes,
+                space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
                 ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes)
             },
             placement: knobs.placement,
@@ -180,9 +181,10 @@ impl SimStore {
 
     /// Cuts between nodes do not hide the server, so a leader that has been replaced still reaches it.
     fn request(&mut self, job: HttpJob) {
-        let key = job.headers.iter().find(|(name, _)| name == "idempotency-key").map(|(_, key)| &*key.0);
+        let header =
+            |wanted: &str| job.headers.iter().find(|(name, _)| name == wanted).map(|(_, value)| &*value.0);
         let outside = self.port.world.outside.get().expect("programs know of no other server");
-        let treatment = outside.treat(key, job.body.unwrap_or_default().as_bytes());
+        let treatment = outside.treat(header, job.body.unwrap_or_default().as_bytes());
         let result = match treatment.status {
             Some(status) => HttpResult::Response { status, headers: Vec::new(), body: treatment.body },
             None => HttpResult::Failed("the server hung up".into()),

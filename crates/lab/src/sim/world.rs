@@ -14,7 +14,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::audit::Audit;
+use super::audit::{self, Audit};
 use super::clock::{self, Alarm};
 use super::knobs::Knobs;
 use super::trap::Trap;
@@ -132,6 +132,7 @@ impl World {
         network.frame.clear();
         wire::encode(&message, &mut network.frame);
         let bytes = network.frame.clone();
+        audit::check_for_secrets(&message, &bytes);
         network.fingerprint = xxh3_64_with_seed(&bytes, network.fingerprint ^ now);
         if matches!(message, Message::Cluster(_)) {
             *network.membership_bytes.entry(from).or_default() += bytes.len() as u64;

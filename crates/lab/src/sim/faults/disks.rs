@@ -8,6 +8,7 @@ use tidewell_model::storage::Table;
 use tidewell_replica::Engine;
 
 use super::{Cure, Injector};
+use crate::check::history::{Entry, Micros};
 use crate::sim::store::Disk;
 
 impl Injector {
@@ -24,6 +25,28 @@ impl Injector {
             self.machines[store].disk.engine.fail_writes(true);
         }
         self.cure_later(Cure::FreeDisk(store));
+    }
+
+    /// Restarts the stores with limits that the spaces in use soon pass. Receipts are never deleted, so it takes
+    /// another restart to make room. The limits may differ, as real ones follow the size of each disk.
+    pub(super) async fn limit_sizes(&mut self) {
+        let Some(clients) = &self.clients else { return };
+        if self.cures.values().any(|cure| matches!(cure, Cure::LiftLimits { .. })) {
+            return;
+        }
+        let (since, span) = (clients.recorder.now(), self.rng.random_range(2_000..15_000));
+        let (least, most_doublings) = (1 << self.rng.random_range(12..19), self.rng.random_range(0..3));
+        for store in self.machines.iter_mut().filter(|machine| machine.is_store()) {
+            store.restart_with_limit(Some(least << self.rng.random_range(0..=most_doublings))).await;
+        }
+        self.cure_after(span, Cure::LiftLimits { since });
+    }
+
+    pub(super) async fn lift_limits(&mut self, since: Micros) {
+        for machine in &mut self.machines {
+            machine.restart_with_limit(None).await;
+        }
+        self.clients.iter().for_each(|clients| clients.recorder.record("", since, Entry::SizesLimited));
     }
 
     /// Waits until no other store's disk is damaged.

@@ -10,6 +10,7 @@ use tokio::time::sleep_until;
 use super::Injector;
 use super::links::MAX_LATENESS;
 use crate::chaos::until;
+use crate::check::history::Micros;
 use crate::sim::copies::{self, Copies};
 use crate::sim::machine::Machine;
 use crate::sim::store::RETENTION;
@@ -28,6 +29,7 @@ pub(super) enum Cure {
     SetClock(usize),
     SpeedUpDisk(usize),
     FreeDisk(usize),
+    LiftLimits { since: Micros },
     ReadLogAgain(usize),
 }
 
@@ -62,6 +64,7 @@ impl Injector {
                 self.machines[node].disk.engine.fail_writes(false);
                 self.machines[node].restart().await;
             }
+            Cure::LiftLimits { since } => self.lift_limits(since).await,
             Cure::ReadLogAgain(node) => self.machines[node].disk.log.fail_reads(false),
         }
     }

@@ -44,6 +44,7 @@ pub enum Kind {
     ClockJump,
     SlowDisk,
     FullDisk,
+    LimitSizes,
     Wipe,
     RollBack,
     Corrupt,
@@ -73,6 +74,7 @@ impl Kind {
         (Self::ClockJump, 1),
         (Self::SlowDisk, 2),
         (Self::FullDisk, 1),
+        (Self::LimitSizes, 1),
         (Self::Wipe, 1),
         (Self::RollBack, 2),
         (Self::Corrupt, 2),
@@ -184,6 +186,7 @@ impl Injector {
             }
             Kind::SlowDisk => self.slow_disk(store),
             Kind::FullDisk => self.fill_disk(store),
+            Kind::LimitSizes => self.limit_sizes().await,
             Kind::Wipe => self.wipe(store).await?,
             Kind::RollBack => self.roll_back(store).await?,
             Kind::Corrupt => self.corrupt(store).await?,

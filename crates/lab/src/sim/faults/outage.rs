@@ -1,14 +1,17 @@
 //! One node fails and stays so, and the rest must do without it. Healing alone would hide a cluster that
 //! only waits for its return.
 
+use std::slice;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
+use tidewell_model::Text;
+use tokio::time::Instant;
 
 use super::{Cure, Injector};
-use crate::chaos::{Clients, Deadline, Effort, until_worked_off};
+use crate::chaos::{Clients, Deadline, Effort, PATIENCE, until_worked_off};
 use crate::check::history::Outcome;
 use crate::check::script::{End, Script, Step, cold_cell, program_name};
 
@@ -38,7 +41,7 @@ impl Injector {
         let cure = self.begin_outage(node, outage).await;
         let deadline = self.world.knobs.deadline();
         let served =
-            try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space, node, deadline)));
+            try_join_all(clients.spaces.iter().map(|space| handle_an_event(&clients, space, deadline)));
         served.await.with_context(|| format!("while {name} was {outage:?}"))?;
         self.cure_later(cure);
         Ok(())
@@ -72,17 +75,20 @@ impl Injector {
     }
 }
 
-/// It spends no time on the node that is out. A space with more load than it can handle takes posts only
-/// now and then, and a client that seldom asks could miss all those moments.
-async fn handle_an_event(clients: &Clients, space: &str, out: usize, deadline: Deadline) -> Result<()> {
+/// Its client is a slow one, since it also tries the node that is out. Even a space with more load than it can
+/// handle must let it in, and only the wait behind that space's backlog may take longer than two minutes.
+async fn handle_an_event(clients: &Clients, space: &Text, deadline: Deadline) -> Result<()> {
     let tag = clients.new_tag();
     let script = Script { tag, steps: vec![Step::Get(cold_cell("a", Some(tag)))], end: End::Return };
     let (program, wait) = (program_name("a", 0), Duration::from_secs(1));
-    let spaces = [space.into()];
-    let handled =
-        until_worked_off(&clients.client, &spaces, deadline, "an event to be handled", async || {
-            let answer = clients.post(space, &program, &script, wait, Effort::RetryingAround(out)).await;
-            Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
-        });
-    handled.await.with_context(|| format!("in {space}"))
+    let (began, mut is_accepted) = (Instant::now(), false);
+    let handled = async || {
+        let answer = clients.post(space, &program, &script, wait, Effort::Retrying).await;
+        is_accepted |= answer.is_some();
+        ensure!(is_accepted || began.elapsed() < PATIENCE, "waited {PATIENCE:?} for a post to be accepted");
+        Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
+    };
+    until_worked_off(&clients.client, slice::from_ref(space), deadline, "an event to be handled", handled)
+        .await
+        .with_context(|| format!("in {space}"))
 }
