@@ -203,7 +203,7 @@ impl Clients {
     }
 
     /// Records the space's failures, then dismisses the undeliverable ones and retries the rest.
-    pub async fn sweep_failures(&self, space: &str) {
+    pub async fn sweep_failures(&self, space: &str, effort: Effort) {
         let sent = self.recorder.now();
         for failure in self.failures(space).await.unwrap_or_default() {
             let request = match failure.code.as_str() {
@@ -213,7 +213,7 @@ impl Clients {
                 _ => Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id)),
             };
             self.recorder.record(space, sent, Entry::Failure(failure));
-            if self.exchange(&request, Effort::Once).await.is_none() {
+            if self.exchange(&request, effort).await.is_none() {
                 return;
             }
         }

@@ -26,7 +26,8 @@ pub async fn read_out(clients: &Clients, deadline: Deadline) -> Result<()> {
         let before = for_each_space(clients, contents).await?;
         // A full space may have failed replies and triggers, which the checker expects to have run.
         if before.iter().flat_map(|(_, failures)| failures).any(|failure| failure.code == SPACE_FULL) {
-            join_all(clients.spaces.iter().map(|space| clients.sweep_failures(space))).await;
+            join_all(clients.spaces.iter().map(|space| clients.sweep_failures(space, Effort::Retrying)))
+                .await;
             continue;
         }
         let receipts = for_each_space(clients, receipts).await?;

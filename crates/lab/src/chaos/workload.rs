@@ -75,7 +75,7 @@ async fn drive(clients: Arc<Clients>, seed: u64, rate: u32, stopped: watch::Rece
         let (clients, is_running) = (clients.clone(), is_running.clone());
         requests.spawn(async move {
             while is_running() {
-                clients.sweep_failures(&space).await;
+                clients.sweep_failures(&space, Effort::Once).await;
                 sleep(SWEEP_GAP).await;
             }
         });
