@@ -16,7 +16,7 @@ pub const ROOMS: [&str; 3] = ["a", "b", "c"];
 pub const LONGEST_DELAY_MS: u64 = 1_500;
 const HOT_CELLS: u32 = 4;
 const WATCHED_CELLS: u32 = 2;
-const DERIVED: [&str; 4] = ["all", "parity", "chase", "either"];
+const DERIVED: [&str; 5] = ["all", "parity", "chase", "either", "ring"];
 /// How many events a post can lead to, one after another.
 const HOPS: u32 = 2;
 /// Each doubles the wait before the next attempt.

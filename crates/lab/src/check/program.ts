@@ -118,6 +118,13 @@ function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
   return digest;
 }
 
+/** While both of a room's watched cells are there, its programs' links read each other, and hold an error. */
+function link(ctx: Context): number {
+  const index = Number(ctx.program.at(-1));
+  const cell = ctx.get(`${ROOM}/cell/watched/${index}`);
+  return cell === undefined ? 1 : mix(ctx.get(`@${ROOM}.${1 - index}/link`) ?? 0, cell);
+}
+
 export default program({
   on: {
     run,
@@ -137,6 +144,14 @@ export default program({
     chase: (ctx) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
     either: (ctx) =>
       ctx.get(`@${ctx.program}/parity`) ? ctx.get(`@${ROOM}.0/chase`) : mix(1, ctx.get(cold(1))),
+    link,
+    ring: (ctx) => {
+      try {
+        return ctx.get(`@${ctx.program}/link`);
+      } catch {
+        return 0;
+      }
+    },
   },
   onChange: {
     "$ROOM/cell/watched/": (ctx, { id, before, after }: Change<number>) => {

@@ -28,6 +28,7 @@ impl State {
 
     pub fn get(&self, id: &str) -> Cell {
         match id.strip_prefix('@').and_then(|id| id.split_once('/')) {
+            Some((program, "ring")) => Some(self.ring(program)),
             Some((program, name)) => self.derive(room_of(program), name),
             None => self.docs.get(id).map(|&(_, value)| value),
         }
@@ -60,6 +61,17 @@ impl State {
 
     fn digest<'a>(&self, ids: impl IntoIterator<Item = &'a Text>) -> u32 {
         ids.into_iter().map(|id| self.get(id)).fold(1, mix)
+    }
+
+    /// It is 0 while the links form a cycle.
+    fn ring(&self, program: &str) -> u32 {
+        let cell = |index| self.get(&format!("{}/cell/watched/{index}", room_of(program)));
+        let index = usize::from(program.ends_with('1'));
+        match (cell(index), cell(1 - index)) {
+            (None, _) => 1,
+            (own, None) => mix(1, own),
+            _ => 0,
+        }
     }
 
     fn derive(&self, room: &str, name: &str) -> Cell {

@@ -37,7 +37,7 @@ struct Fleet {
 
 pub fn run_fleet(seed: u64, machines: usize) -> Result<Passed> {
     run_alone(async move {
-        let mut fleet = Fleet::new(World::with_knobs(seed, Knobs::of_a_fleet), machines)?;
+        let mut fleet = Fleet::new(World::new(seed, Knobs::of_a_fleet), machines)?;
         fleet.start().await?;
         let load = Load { seed, spaces: 100, rate: 200 };
         let trial = Trial::start(fleet.client.clone(), load, Recorder::in_memory()).await?;

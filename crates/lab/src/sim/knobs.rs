@@ -103,6 +103,23 @@ impl Knobs {
         }
     }
 
+    /// The tightest limits and slowest links and disks together, under the most load. Few seeds draw that.
+    pub fn strained(rng: &mut impl Rng) -> Self {
+        let drawn = Self::draw(rng);
+        Self {
+            spaces: drawn.spaces.min(2),
+            rate: 50,
+            length: 20_000,
+            faults: [&drawn.faults[..], &[(Kind::Outage, 2)]].concat(),
+            max_link_delay: 40,
+            max_sync_delay: 100,
+            max_read_delay: 100,
+            wave_bytes: 4 * KIB,
+            executor_memory: 16 * KIB,
+            ..drawn
+        }
+    }
+
     /// The defaults of real nodes, on a fast network.
     pub fn of_a_fleet(rng: &mut impl Rng) -> Self {
         let replica = tidewell_replica::Config::new(tidewell_model::NodeId(0), 0, 0);

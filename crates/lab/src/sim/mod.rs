@@ -32,7 +32,7 @@ use tracing_subscriber::EnvFilter;
 pub use self::batch::Batch;
 pub use self::fleet::run_fleet;
 pub use self::summary::Summary;
-pub use self::trial::{Passed, run_seed};
+pub use self::trial::{Passed, run_seed, run_strained_seed};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -51,6 +51,9 @@ pub struct Args {
     /// Runs one seed on a fleet of this many machines, each with two stores and two executors
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..), conflicts_with_all = ["seeds", "sum"])]
     machines: Option<u16>,
+    /// Gives every seed the tightest limits, the slowest links and disks, the most load, and outages
+    #[arg(long, conflicts_with_all = ["machines", "sum"])]
+    strained: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -89,6 +92,7 @@ fn simulate(args: &Args) -> Result<Summary> {
     }
     let end = args.seed.checked_add(args.seeds.into()).context("the last seed is too large")?;
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let run_seed = if args.strained { run_strained_seed } else { run_seed };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }
         .run((args.seed..end).collect(), run_seed))
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{self, AssertUnwindSafe};
 use std::pin::pin;
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::clock;
 use super::faults::{Injector, Kind};
+use super::knobs::Knobs;
 use super::machine::Machine;
 use super::process::{EPOCH_MS, token_key};
 use super::world::World;
@@ -52,7 +53,11 @@ impl Passed {
 }
 
 pub fn run_seed(seed: u64) -> Result<Passed> {
-    run_alone(simulate(seed))
+    run_alone(simulate(seed, World::new(seed, Knobs::draw)))
+}
+
+pub fn run_strained_seed(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::strained)))
 }
 
 /// A client with the admin token.
@@ -97,8 +102,7 @@ fn collect_panics() {
     PANICS.set(Some(Vec::new()));
 }
 
-async fn simulate(seed: u64) -> Result<Passed> {
-    let world = World::new(seed);
+async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     tracing::info!(knobs = ?world.knobs);
     tokio::task::spawn_local(world.clone().carry_packets());
     let mut machines = Machine::all(&world);

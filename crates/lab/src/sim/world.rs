@@ -76,11 +76,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Arc<Self> {
-        Self::with_knobs(seed, Knobs::draw)
-    }
-
-    pub fn with_knobs(seed: u64, knobs: impl FnOnce(&mut ChaCha8Rng) -> Knobs) -> Arc<Self> {
+    pub fn new(seed: u64, knobs: impl FnOnce(&mut ChaCha8Rng) -> Knobs) -> Arc<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let knobs = knobs(&mut rng);
         Arc::new(Self {
