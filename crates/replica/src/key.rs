@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 pub struct Key {
     /// The first eight bytes, which are a space's hash and settle most comparisons.
     head: u64,
-    bytes: SmallVec<[u8; 48]>,
+    bytes: SmallVec<[u8; 64]>,
 }
 
 /// A key's first eight bytes, which order keys as far as they differ.
@@ -26,18 +26,35 @@ pub fn directed<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool)
 
 /// Sorts the places `0..count` by their keys, and keeps the first place of each key.
 ///
-/// It compares the 16 bytes that follow what all keys share, and looks at a key again only where those are equal.
+/// It compares a copy of the first bytes after those that all keys share, which mostly settles it.
 pub fn first_of_each_in_order<'a>(count: usize, key: impl Fn(usize) -> &'a [u8]) -> Vec<usize> {
     let shared = (0..count).map(&key).reduce(shared_start).map_or(0, <[u8]>::len);
     let rest = |at: usize| &key(at)[shared..];
-    let words = |rest: &[u8]| (head_of(rest), head_of(rest.get(8..).unwrap_or_default()));
-    let mut places: Vec<_> = (0..count).map(|at| (words(rest(at)), at)).collect();
+    let mut places: Vec<_> = (0..count).map(|at| (Abridged::of(rest(at)), at)).collect();
     places.sort_unstable();
-    for alike in places.chunk_by_mut(|a, b| a.0 == b.0) {
+    for alike in places.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| !alike[0].0.is_whole()) {
         alike.sort_by_key(|&(_, at)| rest(at));
     }
-    places.dedup_by(|a, b| a.0 == b.0 && rest(a.1) == rest(b.1));
+    places.dedup_by(|a, b| a.0 == b.0 && (a.0.is_whole() || rest(a.1) == rest(b.1)));
     places.into_iter().map(|(_, at)| at).collect()
+}
+
+/// A key's first bytes, padded with zeros, and then its length as far as that shows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Abridged([u64; 3]);
+
+impl Abridged {
+    const BYTES: usize = size_of::<Self>() - 1;
+
+    fn of(key: &[u8]) -> Self {
+        let mut words = [0, 8, 16].map(|start| head_of(key.get(start..).unwrap_or_default()));
+        words[2] = words[2] & !0xff | key.len().min(Self::BYTES + 1) as u64;
+        Self(words)
+    }
+
+    fn is_whole(self) -> bool {
+        usize::from(self.0[2] as u8) <= Self::BYTES
+    }
 }
 
 fn shared_start<'a>(one: &'a [u8], other: &[u8]) -> &'a [u8] {
@@ -104,7 +121,7 @@ mod tests {
         #[test]
         fn keys_that_are_much_alike_are_sorted_and_kept_once(
             start in vec(any::<u8>(), 0..20),
-            ends in vec((0..24usize, vec(0..2u8, 0..3)), 0..60),
+            ends in vec((0..30usize, vec(0..2u8, 0..3)), 0..60),
         ) {
             let keys: Vec<_> = ends.iter().map(|(zeros, end)| [&start[..], &vec![0; *zeros], end].concat()).collect();
             let mut first_places = BTreeMap::new();

@@ -266,8 +266,10 @@ impl Buffer {
             space.versions.push(at as u32);
             self.index_bytes += 2 * size_of::<u32>();
             if let ([.., filled], []) = space.versions.as_chunks::<MAX_UNSORTED>() {
-                let keys: Vec<_> = filled.iter().map(|&at| Key::new(key(at as usize))).collect();
-                for key in keys {
+                let keys = filled.map(|at| key(at as usize));
+                keys.iter().for_each(|key| fetch(key));
+                for at in first_of_each_in_order(keys.len(), |at| keys[at]) {
+                    let key = Key::new(keys[at]);
                     let bytes = SORTED_KEY_BYTES + key.heap_bytes();
                     self.index_bytes += if space.sorted.insert(key) { bytes } else { 0 };
                 }
