@@ -88,6 +88,7 @@ impl ClearedRange {
 }
 
 pub struct Buffer {
+    capacity: usize,
     text: Vec<u8>,
     versions: Vec<Version>,
     /// Each chain's newest version. Their number is a power of two.
@@ -106,6 +107,7 @@ impl Buffer {
     /// It may grow beyond `bytes`, at the cost of a copy.
     pub fn with_capacity(bytes: usize) -> Self {
         Self {
+            capacity: bytes,
             text: Vec::with_capacity(bytes + bytes / 4),
             versions: Vec::with_capacity(bytes / size_of::<Version>() / 2),
             chains: vec![None; (bytes / BYTES_PER_CHAIN).next_power_of_two()],
@@ -121,11 +123,15 @@ impl Buffer {
     /// An empty buffer in the same memory, which the kernel then need not clear and map again. The rest is in
     /// many small pieces, and takes milliseconds to drop.
     pub fn recycle(self) -> (Self, impl Send) {
-        let Self { mut text, mut versions, mut chains, spaces, .. } = self;
+        let Self { capacity, mut text, mut versions, mut chains, spaces, .. } = self;
         text.clear();
         versions.clear();
         chains.fill(None);
-        (Self { text, versions, chains, ..Self::with_capacity(0) }, spaces)
+        (Self { capacity, text, versions, chains, ..Self::with_capacity(0) }, spaces)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
     }
 
     /// About how much memory it holds.

@@ -11,9 +11,10 @@ use crossbeam_channel::Receiver;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
-use super::buffer::{BatchNumber, Buffer};
+use super::buffer::BatchNumber;
 use super::layers::{DiskSnapshot, Layers, SharedBuffer};
 use super::rocks::Rocks;
+use super::spares::Spares;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
 use super::write_back::{self, Job, Written};
@@ -24,15 +25,13 @@ use crate::{Engine, EngineWrite, WriteError};
 const COMPACTION_NICENESS: i32 = 10;
 const WRITE_BACK_NICENESS: i32 = 5;
 // How full the newest buffer is when the one before must be hurried, and when it is itself ready to be flushed.
-const FILL_WITHOUT_RESTS: f64 = 0.85;
+const FILL_WITHOUT_RESTS: f64 = 0.75;
 const FILL_FOR_FLUSH: f64 = 0.96;
 
 pub struct DiskEngine {
     layers: Arc<Layers>,
-    /// A retired buffer, to be used again if no snapshot holds it by then.
-    spare: Option<Arc<SharedBuffer>>,
+    spares: Spares,
     last_batch: BatchNumber,
-    buffer_bytes: usize,
     write_back: Worker<Job>,
     written: Receiver<Written>,
     failure: Option<WriteError>,
@@ -49,15 +48,13 @@ impl DiskEngine {
         // RocksDB starts its threads as it opens.
         let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
         let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
+        // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
+        let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
+        let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
         Ok(DiskEngine {
-            layers: Arc::new(Layers {
-                buffers: vec![shared(Buffer::with_capacity(budget.buffer_bytes))],
-                base: Arc::new(rocks.snapshot()),
-            }),
-            spare: None,
+            layers: Arc::new(Layers { buffers, base: Arc::new(rocks.snapshot()) }),
+            spares,
             last_batch: 0,
-            // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
-            buffer_bytes: budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8),
             write_back,
             written,
             failure: None,
@@ -73,33 +70,31 @@ impl DiskEngine {
 
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
-        let spare = self.spare.take().and_then(Arc::into_inner).map(SharedBuffer::into_inner);
-        let empty = match spare.map(Buffer::recycle) {
-            Some((empty, rest)) => {
-                self.write_back.give(Job::Drop(Box::new(rest)));
-                empty
-            }
-            None => Buffer::with_capacity(self.buffer_bytes),
-        };
-        Arc::make_mut(&mut self.layers).buffers.insert(0, shared(empty));
+        let (empty, rest) = self.spares.take(&self.layers.buffers);
+        self.write_back.give(Job::Drop(Box::new(rest)));
+        Arc::make_mut(&mut self.layers).buffers.insert(0, Arc::new(SharedBuffer::new(empty)));
     }
 
     /// Of the newest buffer.
     fn fill(&self) -> f64 {
-        self.layers.buffers[0].read().bytes() as f64 / self.buffer_bytes as f64
+        let newest = self.layers.buffers[0].read();
+        newest.bytes() as f64 / newest.capacity() as f64
     }
 
-    /// Whether it has had to start its last buffer, and has used more than this share of what that may hold.
+    /// Whether no buffer is free, and less room is left than in a small one of which this share is used.
     fn is_into_last_buffer(&self, share: f64) -> bool {
         let buffers = self.layers.buffers.len() - self.written.len();
-        buffers > Budget::BUFFERS
-            || (buffers == Budget::BUFFERS && self.fill() > share * Budget::LAST_BUFFER_FILL)
+        let lacks_room = || {
+            let newest = self.layers.buffers[0].read();
+            newest.bytes() + ((1.0 - share) * self.spares.small_bytes() as f64) as usize > newest.capacity()
+        };
+        buffers > Budget::BUFFERS || (buffers == Budget::BUFFERS && lacks_room())
     }
 
-    /// A buffer should be in RocksDB before the next is full. `fill` is how far that one has got.
-    fn pace_write_back(&self, fill: f64) {
+    /// A buffer should be in RocksDB before the next is full.
+    fn pace_write_back(&self) {
         let has_backlog = self.layers.buffers.len() >= Budget::BUFFERS;
-        self.rocks.write_back.set(if has_backlog { 1.0 } else { fill / FILL_WITHOUT_RESTS });
+        self.rocks.write_back.set(if has_backlog { 1.0 } else { self.fill() / FILL_WITHOUT_RESTS });
     }
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
@@ -108,22 +103,15 @@ impl DiskEngine {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok(base) => {
                     let layers = Arc::make_mut(&mut self.layers);
-                    self.spare = layers.buffers.pop();
+                    let oldest = layers.buffers.pop().expect("a written buffer is among the layers");
+                    self.spares.keep(oldest, &layers.buffers);
                     layers.base = Arc::new(base);
-                    // The budget has room for only two whole ones.
-                    if layers.buffers.len() > 1 {
-                        self.write_back.give(Job::Drop(Box::new(self.spare.take())));
-                    }
                 }
                 Err(failure) => self.failure = Some(failure),
             }
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
-}
-
-fn shared(buffer: Buffer) -> Arc<SharedBuffer> {
-    Arc::new(SharedBuffer::new(buffer))
 }
 
 impl View for DiskEngine {
@@ -145,13 +133,12 @@ impl Engine for DiskEngine {
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
         self.retire_buffers()?;
-        self.last_batch += 1;
-        self.layers.buffers[0].write().write(batch, self.last_batch);
-        let fill = self.fill();
-        self.pace_write_back(fill);
-        if fill > 1.0 {
+        if self.fill() > 1.0 {
             self.start_buffer();
         }
+        self.last_batch += 1;
+        self.layers.buffers[0].write().write(batch, self.last_batch);
+        self.pace_write_back();
         Ok(())
     }
 
@@ -160,7 +147,7 @@ impl Engine for DiskEngine {
     }
 
     fn is_ready_for_flush(&self) -> bool {
-        self.fill() > FILL_FOR_FLUSH
+        self.layers.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {

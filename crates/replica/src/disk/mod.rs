@@ -14,6 +14,7 @@ mod log;
 mod outline;
 mod panics;
 mod rocks;
+mod spares;
 mod tuning;
 mod worker;
 mod write_back;

@@ -7,20 +7,21 @@ const MIB: usize = 1 << 20;
 
 /// How the engine's memory is shared out.
 pub struct Budget {
-    /// For each write-back buffer.
+    /// For each whole write buffer.
     pub buffer_bytes: usize,
     cache_bytes: usize,
 }
 
 impl Budget {
-    /// The most buffers there are at a time. Two take turns, of which one is filled while the other goes into RocksDB.
-    pub const BUFFERS: usize = 3;
-    /// The third serves only while RocksDB is late, and is filled no further than this.
-    pub const LAST_BUFFER_FILL: f64 = 0.375;
+    /// One is filled while the other goes into RocksDB.
+    pub const WHOLE_BUFFERS: usize = 2;
+    /// A smaller one serves while RocksDB is late.
+    pub const BUFFERS: usize = Budget::WHOLE_BUFFERS + 1;
+    pub const SMALL_BUFFER_SHARE: f64 = 0.375;
 
     pub fn of(memory_bytes: usize) -> Budget {
         let buffer_bytes = (memory_bytes * 3 / 10).min(256 * MIB);
-        let in_buffers = buffer_bytes as f64 * ((Budget::BUFFERS - 1) as f64 + Budget::LAST_BUFFER_FILL);
+        let in_buffers = buffer_bytes as f64 * (Budget::WHOLE_BUFFERS as f64 + Budget::SMALL_BUFFER_SHARE);
         Budget { buffer_bytes, cache_bytes: (memory_bytes - in_buffers as usize).max(4 * MIB) }
     }
 }
