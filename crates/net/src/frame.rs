@@ -1,4 +1,5 @@
-//! A frame is a length, four bytes little-endian, and that many bytes of whole messages.
+//! A frame is a length, four bytes little-endian, and that many bytes of whole messages. The length's top bit
+//! marks an answer, in the sense of [`crate::pulse`].
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -9,6 +10,9 @@ const HEADER_BYTES: usize = 4;
 pub const FULL_BYTES: usize = 256 * 1024;
 /// How far a reader allocates ahead of what has arrived.
 const READ_AHEAD_BYTES: usize = 64 * 1024;
+const ANSWER: u32 = 1 << 31;
+/// A longer write may take a while, and its reader should show that it is getting on.
+const MAX_ANSWER_BYTES: usize = 16 * 1024;
 const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
 /// Frames back to back, ready for the wire.
@@ -35,6 +39,15 @@ impl Frames {
 
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
+    }
+
+    /// Marks a short write of messages as an answer, and says whether it is one.
+    pub fn mark_as_answer(&mut self) -> bool {
+        let fits = self.messages > 0 && self.last_header == 0 && self.bytes.len() <= MAX_ANSWER_BYTES;
+        if fits {
+            self.bytes[HEADER_BYTES - 1] |= ANSWER.to_le_bytes()[HEADER_BYTES - 1];
+        }
+        fits
     }
 
     pub fn append(&mut self, mut later: Frames) {
@@ -72,7 +85,7 @@ impl Frames {
 }
 
 /// Reads a frame's contents, or `None` if the stream was closed in good order. `on_progress` is called
-/// whenever some of the contents have arrived.
+/// whenever some of the contents have arrived, unless the frame is an answer.
 pub async fn read(
     stream: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
@@ -84,7 +97,8 @@ pub async fn read(
         return Ok(None);
     }
     stream.read_exact(&mut header[arrived..]).await?;
-    let length = u32::from_le_bytes(header) as usize;
+    let header = u32::from_le_bytes(header);
+    let length = (header & !ANSWER) as usize;
     if length > max_bytes {
         return Err(Error::FrameTooLarge(length));
     }
@@ -95,7 +109,9 @@ pub async fn read(
         if rest.read_buf(&mut contents).await? == 0 {
             return Err(Error::Io(std::io::ErrorKind::UnexpectedEof.into()));
         }
-        on_progress();
+        if header & ANSWER == 0 {
+            on_progress();
+        }
     }
     Ok(Some(contents))
 }
@@ -119,6 +135,18 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_short_answer_asks_for_none_in_return() {
+        for (length, is_answer) in [(10, true), (MAX_ANSWER_BYTES, false)] {
+            let mut frames = Frames::default();
+            frames.push(FULL_BYTES, |bytes| bytes.extend(vec![1; length]));
+            assert_eq!(frames.mark_as_answer(), is_answer);
+            let is_asked = std::cell::Cell::new(false);
+            let contents = read(&mut frames.bytes(), FULL_BYTES, || is_asked.set(true)).await.unwrap();
+            assert_eq!((contents, is_asked.get()), (Some(vec![1; length]), !is_answer));
+        }
+    }
+
     /// Whatever arrives, in pieces of whatever size, the frames that are read are exactly its start.
     #[test]
     fn fuzz_frames() {
@@ -131,7 +159,9 @@ mod tests {
                 match read(&mut wire, MAX_BYTES, || ()).now_or_never().expect("memory never blocks") {
                     Ok(Some(contents)) => {
                         assert!(contents.len() <= MAX_BYTES);
-                        again.extend((contents.len() as u32).to_le_bytes().into_iter().chain(contents));
+                        let header = bytes[again.len()..].first_chunk().copied().unwrap();
+                        assert_eq!((u32::from_le_bytes(header) & !ANSWER) as usize, contents.len());
+                        again.extend(header.into_iter().chain(contents));
                     }
                     Ok(None) => return assert_eq!(again, bytes),
                     Err(_) => return assert!(bytes.starts_with(&again) && again.len() < bytes.len()),

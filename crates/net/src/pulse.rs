@@ -2,8 +2,9 @@
 //!
 //! Whoever receives messages writes something back within three ticks, an empty frame if it has nothing
 //! to say. So a side that has written and then hears nothing for a second may give the connection up,
-//! where TCP would back off for minutes. Empty frames need no answer, so without messages there is neither
-//! traffic nor ticking. Silence is counted in ticks, so a node that was itself paused blames nobody.
+//! where TCP would back off for minutes. That answer needs none in return, since the other side is watching for it.
+//! So a call and its reply are two writes, and without messages there is neither traffic nor ticking. Silence is
+//! counted in ticks, so a node that was itself paused blames nobody.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
@@ -52,13 +53,12 @@ impl Pulse {
         self.wake_watchdog.notify_one();
     }
 
-    pub fn wrote_messages(&self) {
+    pub fn wrote_messages(&self, as_answer: bool) {
         self.writing.store(false, Relaxed);
-        self.take_debt();
-        self.awaits_answer.store(true, Relaxed);
+        self.awaits_answer.fetch_or(!as_answer, Relaxed);
     }
 
-    /// Whether to write an empty frame now.
+    /// Whether the other side waits for the next write.
     pub fn take_debt(&self) -> bool {
         self.ticks_in_debt.store(0, Relaxed);
         self.owes_answer.swap(false, Relaxed)

@@ -27,6 +27,7 @@ struct State {
     /// Stays until the kernel has all of it.
     outgoing: Frames,
     written: usize,
+    is_answer: bool,
     /// Met by another thread, and kept for the task.
     failure: Option<io::Error>,
 }
@@ -35,7 +36,13 @@ impl Stream {
     pub fn new(tls: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) -> Self {
         Self {
             pulse,
-            state: Mutex::new(State { tls, outgoing: Frames::default(), written: 0, failure: None }),
+            state: Mutex::new(State {
+                tls,
+                outgoing: Frames::default(),
+                written: 0,
+                is_answer: false,
+                failure: None,
+            }),
         }
     }
 
@@ -79,9 +86,10 @@ impl Stream {
 }
 
 impl State {
-    fn begin(&mut self, frames: Frames, pulse: &Pulse) {
+    fn begin(&mut self, mut frames: Frames, pulse: &Pulse) {
         if frames.messages() > 0 {
             pulse.began_writing();
+            self.is_answer = pulse.take_debt() && frames.mark_as_answer();
         }
         (self.outgoing, self.written) = (frames, 0);
     }
@@ -98,7 +106,7 @@ impl State {
         ready!(Pin::new(&mut self.tls).poll_flush(context))?;
         // Under the lock, so that the answer cannot be read before it is awaited.
         if std::mem::take(&mut self.outgoing).messages() > 0 {
-            pulse.wrote_messages();
+            pulse.wrote_messages(self.is_answer);
         }
         Poll::Ready(Ok(()))
     }
