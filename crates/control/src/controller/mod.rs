@@ -16,7 +16,7 @@ use tidewell_model::{BootId, Message, Millis, NodeId};
 pub(crate) use self::roll::Roll;
 use crate::COPIES;
 use crate::atlas::{self, Atlas, Entry};
-use crate::pace::report_interval;
+use crate::pace::{gap_between_answers, report_interval};
 use crate::planner::{Planner, Policy};
 use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
 
@@ -36,6 +36,7 @@ pub struct Controller {
     roll: Roll,
     planner: Planner,
     plan_at: Millis,
+    send_at: Millis,
     outgoing: Vec<(NodeId, Message)>,
 }
 
@@ -64,6 +65,7 @@ impl Controller {
             atlas,
             planner: Planner::new(policy),
             plan_at: now,
+            send_at: now,
             outgoing: Vec::new(),
         };
         if controller.atlas.version() == 0 {
@@ -75,8 +77,16 @@ impl Controller {
         Ok(controller)
     }
 
+    pub fn has_outgoing(&self, now: Millis) -> bool {
+        now >= self.send_at && !self.outgoing.is_empty()
+    }
+
     /// What is to be sent once the writes so far have committed.
-    pub fn take_outgoing(&mut self) -> Vec<(NodeId, Message)> {
+    pub fn take_outgoing(&mut self, now: Millis) -> Vec<(NodeId, Message)> {
+        if !self.has_outgoing(now) {
+            return Vec::new();
+        }
+        self.send_at = now + gap_between_answers(self.atlas.node_count());
         std::mem::take(&mut self.outgoing)
     }
 
@@ -176,7 +186,8 @@ impl Controller {
     ) -> ToMember {
         let relay = self.roll.relay_for(now, node).and_then(|relay| self.atlas.node(relay)).cloned();
         let news = (relay.is_none() || relay_is_silent).then(|| self.atlas.news_for(map_version)).flatten();
-        let (map_version, report_after) = (self.atlas.version(), self.roll.report_after(node));
+        let role = self.atlas.node(node).map_or(Role::Store, |info| info.role);
+        let (map_version, report_after) = (self.atlas.version(), self.roll.report_after(node, role));
         ToMember::Heard { boot, map_version, news, relay, report_after }
     }
 

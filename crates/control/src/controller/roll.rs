@@ -1,5 +1,6 @@
 //! Who is up, as this controller has heard, and through whom each node gets the map.
 
+use tidewell_model::cluster::Role;
 use tidewell_model::{HashMap, Millis, NodeId};
 
 use crate::pace::{MIN_REPORT_INTERVAL, SMALL_CLUSTER, report_interval};
@@ -81,9 +82,13 @@ impl Roll {
         above.skip(1).map(|place| self.places[place]).find(|&relay| self.is_up(now, relay))
     }
 
-    /// The roots of the tree report often, because all others wait for what they learn.
-    pub fn report_after(&self, node: NodeId) -> Millis {
-        let is_root = self.heard.get(&node).is_some_and(|heard| heard.place < FAN_OUT);
-        if is_root { MIN_REPORT_INTERVAL } else { self.interval }
+    /// The roots of the tree report often, because all others wait for what they learn. No plan waits for
+    /// an executor's report.
+    pub fn report_after(&self, node: NodeId, role: Role) -> Millis {
+        match self.heard.get(&node) {
+            Some(heard) if heard.place < FAN_OUT => MIN_REPORT_INTERVAL,
+            _ if role == Role::Executor && self.places.len() > SMALL_CLUSTER => 2 * self.interval,
+            _ => self.interval,
+        }
     }
 }

@@ -7,6 +7,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::fleet::{Fleet, Scale};
+use super::handicaps::is_worse_off;
 use super::teams::{Census, Team, Teams};
 use super::{Plan, Policy};
 use crate::protocol::{Order, ShardReport, divides};
@@ -14,9 +15,11 @@ use crate::{COPIES, SHARDS_PER_STORE};
 
 /// Weights are in requests a second. A shard weighs this much besides its load, so idle shards spread by number.
 const IDLE_WEIGHT: u64 = 100;
-const BYTES_PER_WEIGHT: u64 = 4 << 20;
-/// Below these a group is light: it moves all its copies at once, and many at a time. So little load is
-/// mostly noise, so all light shards weigh the same.
+/// A lower load weighs as much as this one. It shifts faster than a move pays off, and where it matters, the
+/// machine's strain shows it.
+const LEAST_LOAD: u64 = 300;
+const BYTES_PER_WEIGHT: u64 = 1 << 20;
+/// Below these a group is light: it moves all its copies at once, and many at a time.
 const LIGHT_BYTES: u64 = 8 << 20;
 const LIGHT_LOAD: u64 = 50;
 /// A store sends or takes two heavy groups at a time.
@@ -61,10 +64,14 @@ impl<'a> Subject<'a> {
         self.route.shard
     }
 
+    pub fn load(&self) -> u64 {
+        self.load
+    }
+
     /// A shard weighs what its pieces will, so splitting it upsets no balance.
     fn weight(&self, scale: Scale) -> u64 {
         let size = if matches!(scale, Scale::Copies) { self.report.bytes / BYTES_PER_WEIGHT } else { 0 };
-        IDLE_WEIGHT * self.pieces + self.load.max(LIGHT_LOAD * self.pieces) + size
+        IDLE_WEIGHT * self.pieces + self.load.max(LEAST_LOAD * self.pieces) + size
     }
 
     fn is_light(&self) -> bool {
@@ -272,7 +279,8 @@ impl<'a> Subject<'a> {
 
     fn better_leader(&self, fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
         let (from, to) = (self.route.leader?, lightest_leader(fleet, among)?);
-        fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to]).then_some(to)
+        let evens_out = fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to]);
+        (evens_out && !is_worse_off(fleet.strain(to), fleet.strain(from))).then_some(to)
     }
 }
 

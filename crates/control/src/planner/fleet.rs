@@ -124,6 +124,10 @@ impl Fleet {
         self.open().map(|store| (store.id, store.strain))
     }
 
+    pub fn strain(&self, node: NodeId) -> u64 {
+        self.store(node).map_or(0, |store| store.strain)
+    }
+
     pub fn set_handicaps(&mut self, of: impl Fn(NodeId) -> u64) {
         self.stores.iter_mut().for_each(|store| store.handicap = of(store.id));
     }
@@ -251,8 +255,14 @@ impl Fleet {
 
     /// Ends the adding up of what is, before any choice is made.
     pub fn close_tally(&mut self) {
-        let sum = |scale| self.open().map(|store| store.weight(scale, 0)).sum::<u64>();
-        self.means = [Scale::Copies, Scale::Leads].map(|scale| sum(scale) / self.open_stores());
+        // A store that restarts keeps its copies, and must not shift the mean.
+        let mean = |scale| {
+            let counted = self.stores.iter().filter(|it| it.open || !it.draining && it.weight(scale, 0) > 0);
+            let (sum, count) =
+                counted.fold((0, 0), |(sum, count), it| (sum + it.weight(scale, 0), count + 1));
+            sum / count.max(1)
+        };
+        self.means = [Scale::Copies, Scale::Leads].map(mean);
         (0..self.stores.len()).for_each(|at| self.rank(at));
     }
 

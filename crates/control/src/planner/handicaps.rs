@@ -23,6 +23,11 @@ const RISE_PER_S: u64 = 100;
 const FALL_PER_S: u64 = 10;
 const STEP: Millis = 1_000;
 
+/// Whether a machine should be spared what it might take from another.
+pub(super) fn is_worse_off(strain: u64, other: u64) -> bool {
+    strain > STRAINED.max(other + MARGIN / 2)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Handicaps {
     by_store: HashMap<NodeId, u64>,

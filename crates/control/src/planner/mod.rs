@@ -238,12 +238,15 @@ fn tally<'a>(
     for group in groups.values() {
         let is_control = group.report.route.shard == CONTROL_GROUP;
         let reports = atlas.node_count() as u64 * 1_000 / roll.interval;
-        let load = if is_control { reports } else { group.load as u64 };
+        // Reports come one by one, and cost more than requests that share a batch.
+        let load = if is_control { 4 * reports } else { group.load as u64 };
         let subject = Subject::new(&group.report, load, group.rests_until, fleet);
         subject.weigh_in(fleet, &mut census, group.plan.as_ref());
         if group.plan.is_none() && roll.is_recent(now, group.heard_at) {
             free.push(subject);
         }
     }
+    // A strained store sheds its quiet shards first. A busy one would take the strain along.
+    free.sort_by_key(Subject::load);
     (free, census)
 }

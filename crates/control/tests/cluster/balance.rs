@@ -108,12 +108,12 @@ fn machines_that_are_all_saturated_move_nothing() {
 }
 
 #[test]
-fn light_shards_stay_where_they_are_while_their_load_wanders() {
+fn lightly_loaded_shards_stay_where_they_are_while_their_load_wanders() {
     let mut cluster = grown_to(40);
     fill(&mut cluster, 96, Space::default());
     let (before, mut rng) = (moves(&cluster), ChaCha8Rng::seed_from_u64(1));
     for _ in 0..10 {
-        cluster.spaces.values_mut().for_each(|space| space.load = rng.random_range(0..50));
+        cluster.spaces.values_mut().for_each(|space| space.load = rng.random_range(0..300));
         cluster.run(30_000);
     }
     assert_eq!(moves(&cluster), before);

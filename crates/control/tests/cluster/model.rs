@@ -54,6 +54,8 @@ pub struct Cluster {
     /// How many copies were added, and how many leaderships passed on.
     pub copies_added: u64,
     pub transfers: u64,
+    /// How often the controller has sent anything.
+    pub batches: u64,
     /// What each node reports of its machine.
     pub strains: BTreeMap<NodeId, u16>,
     transferred_at: BTreeMap<ShardId, Millis>,
@@ -285,8 +287,9 @@ impl Cluster {
         let open = || Controller::open(self.now, &mut self.tables, term, &self.genesis, Policy::default());
         let mut controller = self.controller.take().map_or_else(open, |(_, it)| Ok(it)).unwrap();
         work(&mut controller, self.now, &mut self.tables);
-        let outgoing = controller.take_outgoing();
+        let outgoing = controller.take_outgoing(self.now);
         self.controller = Some((term, controller));
+        self.batches += u64::from(!outgoing.is_empty());
         outgoing.into_iter().for_each(|(to, message)| self.send(leader, to, message));
     }
 }

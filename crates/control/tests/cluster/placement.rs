@@ -77,6 +77,10 @@ fn hundreds_of_nodes_that_start_at_once_get_even_shares_in_a_few_rounds() {
     assert!(cluster.members.values().all(|member| member.atlas() == atlas));
     let most_maps_sent = cluster.sent.values().max().unwrap() / atlas.to_bytes().len();
     assert!(most_maps_sent < cluster.members.len() / 4, "one node sent {most_maps_sent} maps' worth");
+
+    let batches = cluster.batches;
+    cluster.run(10_000);
+    assert!(cluster.batches - batches <= 100, "each batch of answers is a round of the control group");
 }
 
 #[test]

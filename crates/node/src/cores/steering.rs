@@ -119,6 +119,8 @@ impl Steering {
         self.check_rejoined(groups);
         if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
             self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
+        } else if self.controller.as_ref().is_some_and(|controller| controller.has_outgoing(now)) {
+            self.with_controller(groups, now, |_, _| {});
         }
         let led = |group| describe(groups.route(group)?, &groups.copies(group), &self.policy);
         for (group, step) in self.foreman.steps(now, led) {
@@ -167,7 +169,7 @@ impl Steering {
         };
         work(controller, &mut leader);
         controller
-            .take_outgoing()
+            .take_outgoing(now)
             .into_iter()
             .for_each(|(to, message)| leader.hold(Action::Send(to, message)));
         true
