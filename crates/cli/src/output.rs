@@ -1,6 +1,6 @@
 //! What the commands print. Results go to standard output, everything else to standard error.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -10,16 +10,9 @@ use tabwriter::TabWriter;
 use tidewell_model::UnixMs;
 
 /// The other end of standard output has closed, as after `| head`. That is no failure.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("standard output was closed")]
 pub struct ReaderLeft;
-
-impl Display for ReaderLeft {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("standard output was closed")
-    }
-}
-
-impl std::error::Error for ReaderLeft {}
 
 pub fn line(text: impl Display) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {

@@ -9,6 +9,8 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use crate::files;
+
 /// Makes ring the process's cryptography for TLS. Calling it again does nothing.
 pub fn install_cryptography() {
     let _ = cryptography().install_default();
@@ -20,11 +22,12 @@ fn cryptography() -> CryptoProvider {
 }
 
 pub(crate) fn server_config(chain_file: &Path, key_file: &Path) -> anyhow::Result<Arc<ServerConfig>> {
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the certificates in {}", chain_file.display()))?;
+    let chain: Vec<_> =
+        CertificateDer::pem_slice_iter(&files::read(chain_file)?)
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("cannot read the certificates in {}", chain_file.display()))?;
     ensure!(!chain.is_empty(), "{} holds no certificate in PEM form", chain_file.display());
-    let key = PrivateKeyDer::from_pem_file(key_file)
+    let key = PrivateKeyDer::from_pem_slice(&files::read(key_file)?)
         .with_context(|| format!("cannot read a private key in PEM form from {}", key_file.display()))?;
     let builder =
         ServerConfig::builder_with_provider(cryptography().into()).with_safe_default_protocol_versions()?;

@@ -8,6 +8,7 @@ mod backend;
 mod clock;
 pub mod cores;
 mod executor;
+mod files;
 mod https;
 mod mailbox;
 mod membership;
@@ -19,6 +20,7 @@ mod store;
 mod strain;
 mod switchboard;
 
+pub use files::read_secret;
 pub use https::install_cryptography;
 pub use options::Options;
-pub use run::{read_secret, run};
+pub use run::run;

@@ -1,6 +1,5 @@
 //! Starting a node's parts, and stopping them.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use prometheus_client::registry::Registry;
 use tidewell_gateway::{Gateway, TokenKey};
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, limits, wire};
-use tidewell_net::{MIN_SECRET_BYTES, Transport};
+use tidewell_net::Transport;
 use tidewell_replica::disk::{DataFolder, Disk};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
@@ -20,6 +19,7 @@ use crate::clock::Clock;
 use crate::cores::handover::Handover;
 use crate::cores::store_host;
 use crate::executor::ExecutorThreads;
+use crate::files::read_secret;
 use crate::membership::Membership;
 use crate::metrics::NodeMetrics;
 use crate::stop::{Stop, abort_on_panic};
@@ -36,22 +36,11 @@ const HTTP_BACKLOG: u32 = 8_192;
 const FILES_IN_ADVANCE: u64 = 65_536;
 const MAP_FILE: &str = "map";
 
-/// The secret is the file's text without the white space around it, so an editor cannot change it.
-pub fn read_secret(file: &Path) -> anyhow::Result<Vec<u8>> {
-    let bytes =
-        std::fs::read(file).with_context(|| format!("cannot read the secret in {}", file.display()))?;
-    let secret = bytes.trim_ascii();
-    anyhow::ensure!(
-        secret.len() >= MIN_SECRET_BYTES,
-        "the secret in {} must be at least {MIN_SECRET_BYTES} bytes long; `openssl rand -hex 32` makes one",
-        file.display()
-    );
-    Ok(secret.to_vec())
-}
-
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
     abort_on_panic();
+    // The data folder holds documents and secrets unencrypted.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     make_room_for_files().context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((options.cores() / 4).max(1))

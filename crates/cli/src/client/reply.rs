@@ -55,11 +55,6 @@ impl Display for Refusal {
 impl std::error::Error for Refusal {}
 
 /// No answer came, so a write may or may not have taken effect.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster gave no final answer, so a write may or may not have taken effect")]
 pub struct NoAnswer;
-
-impl Display for NoAnswer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("the cluster gave no final answer, so a write may or may not have taken effect")
-    }
-}

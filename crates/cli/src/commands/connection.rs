@@ -31,12 +31,12 @@ pub struct Connection {
 impl Connection {
     /// The folder, if the cluster is a local one.
     pub fn local_dir(&self) -> Option<&std::path::Path> {
-        self.url.iter().all(|url| url.trim().is_empty()).then_some(&self.dir)
+        self.url.iter().all(|url| unpadded(url).is_empty()).then_some(&self.dir)
     }
 
     pub fn open(&self) -> Result<Client> {
-        let token = self.token.as_deref().map(str::trim).filter(|token| !token.is_empty());
-        let urls = self.url.iter().map(|url| url.trim().trim_end_matches('/').to_owned());
+        let token = self.token.as_deref().map(unpadded).filter(|token| !token.is_empty());
+        let urls = self.url.iter().map(|url| unpadded(url).trim_end_matches('/').to_owned());
         let urls: Vec<_> = urls.filter(|url| !url.is_empty()).collect();
         if urls.is_empty() {
             let cluster = Folder::new(&self.dir)?.read_cluster_file()?;
@@ -48,6 +48,11 @@ impl Connection {
             token.context("a URL needs a token: set TIDEWELL_TOKEN to one from `tidewell token`")?,
         )
     }
+}
+
+/// Without what a shell's `$(cat FILE)` keeps of a file that Windows saved.
+fn unpadded(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
 }
 
 /// A connection, and the space that a command works in.

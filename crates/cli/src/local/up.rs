@@ -45,10 +45,10 @@ pub struct Up {
     /// Each node's budget for caches and buffers, as in 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// The most that one space may store [default: a fifth of the disk]
+    /// The most that one space may store [default: as last time, at first a fifth of the disk]
     #[arg(long, value_name = "SIZE")]
     space_size: Option<ByteSize>,
-    /// How long idempotency keys and outcomes are kept [default: 24h]
+    /// How long idempotency keys and outcomes are kept [default: as last time, at first 24h]
     #[arg(long, value_name = "DURATION")]
     retention: Option<humantime::Duration>,
     /// The origin of web pages that may use the API, as in https://app.example.com, or '*'; repeat it
@@ -104,22 +104,27 @@ impl Up {
             stores,
             executors,
             port: self.port.unwrap_or(usual.port),
-            flags: self.node_flags(stores + executors),
+            flags: self.node_flags(stores + executors, &usual.flags),
             ..usual
         })
     }
 
-    fn node_flags(&self, nodes: u16) -> Vec<String> {
+    fn node_flags(&self, nodes: u16, earlier: &[String]) -> Vec<String> {
+        // To fall back on the default for these would drop keys, or refuse a space's writes.
+        let given_or_kept = |flag, given: Option<String>| {
+            let kept = || earlier.iter().skip_while(|word| *word != flag).nth(1).cloned();
+            Some((flag, given.or_else(kept)?))
+        };
         let mut flags: Vec<(&str, String)> = Vec::new();
         flags.push((
             "--threads",
             self.threads.map_or_else(|| cores_of_a_node(nodes), |given| given.get().into()).to_string(),
         ));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
-        flags.extend(self.space_size.map(|size| ("--space-size", size.as_u64().to_string())));
+        flags.extend(given_or_kept("--space-size", self.space_size.map(|size| size.as_u64().to_string())));
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));
-        flags.extend(self.retention.map(|retention| ("--retention", retention.to_string())));
+        flags.extend(given_or_kept("--retention", self.retention.map(|retention| retention.to_string())));
         let mut command = Vec::new();
         command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
         command.extend(self.allow_faults.then(|| "--allow-faults".into()));

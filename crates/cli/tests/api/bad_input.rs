@@ -62,6 +62,8 @@ fn malformed_requests_get_400() {
             space.send(line, body).fails(400, code);
         }
         space.send_with("PUT docs/a", &[], b"\"\xff\"").fails(400, "invalid_json");
+        let utf_16 = space.send_with("POST commit", &[], b"\xff\xfe{\0}\0").fails(400, "invalid_json");
+        assert_contains(utf_16, "UTF-16");
         space.send(&format!("PUT docs/{}", "i".repeat(513)), 1).fails(400, "invalid_id");
         let long_key = "k".repeat(257);
         for header in

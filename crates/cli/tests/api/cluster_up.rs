@@ -54,8 +54,8 @@ fn a_small_cluster_stops_on_a_signal_and_reopens_its_data() {
     let (parent, ports) = (TempDir::new().unwrap(), Ports::reserve(4).unwrap());
     let dir = &parent.path().join("a new folder");
     let line = format!("cluster up --json --stores 1 --executors 1 --threads 1 --port {}", ports.first);
-    let (mut launcher, pids) = Launcher::start(dir, &line);
-    for name in ["cluster.json", "secret"] {
+    let (mut launcher, pids) = Launcher::start(dir, &format!("{line} --retention 30days"));
+    for name in ["cluster.json", "secret", "store-1/LABEL"] {
         assert_eq!(fs::metadata(dir.join(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     stdout(&run(dir, "put --space s a 1"));
@@ -67,6 +67,7 @@ fn a_small_cluster_stops_on_a_signal_and_reopens_its_data() {
 
     let (mut launcher, pids) = Launcher::start(dir, "cluster up --json --threads 1");
     assert_eq!(stdout(&run(dir, "get --space s a")), "1\n");
+    assert_contains(fs::read_to_string(dir.join("cluster.json")).unwrap(), "30days");
     kill_process(pids[1], Signal::STOP).unwrap();
     assert!(launcher.stop(Signal::TERM));
     assert!(pids.iter().all(|pid| test_kill_process(*pid).is_err()));

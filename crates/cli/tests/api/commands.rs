@@ -112,6 +112,36 @@ fn an_export_imports_again_across_pages_and_batches() {
 }
 
 #[test]
+fn an_export_of_a_changing_space_is_one_of_its_states_or_nothing() {
+    let shell = Shell::new();
+    let lines: String =
+        (0..12_000).map(|number| format!("{{\"id\":\"{number:05}\",\"value\":0}}\n")).collect();
+    shell.write("saved.jsonl", lines);
+    shell.prints("import saved.jsonl");
+    let export_while_writing = |line| {
+        std::thread::scope(|scope| {
+            let export = scope.spawn(|| shell.run(line));
+            for number in (1..).take_while(|_| !export.is_finished()) {
+                shell
+                    .space
+                    .send("POST commit", json!({ "set": { "00000": number, "11999": number } }))
+                    .is(200);
+            }
+            export.join().unwrap()
+        })
+    };
+    let export = export_while_writing("export");
+    if export.status.success() {
+        let docs: Vec<Value> = stdout(&export).lines().map(|line| line.parse().unwrap()).collect();
+        assert_eq!(docs[0]["value"], docs[11_999]["value"]);
+    } else {
+        assert_contains(stderr(&export), "--no-snapshot");
+        assert!(export.stdout.is_empty());
+    }
+    assert_eq!(stdout(&export_while_writing("export --no-snapshot")).lines().count(), 12_000);
+}
+
+#[test]
 fn an_import_with_a_bad_record_writes_nothing() {
     let shell = Shell::new();
     let good: String = (0..5_000).map(|number| format!("{{\"id\":\"{number}\",\"value\":1}}\n")).collect();

@@ -41,21 +41,32 @@ fn clients_that_trust_the_certificate_are_served_and_no_others() {
     ["node", "other"].into_iter().for_each(|name| write_certificate(dir, name));
     assert_contains(stderr(&node(dir, port, "other.key").output().unwrap()), "is not the key of");
 
+    // The node gets its files as Windows saves them, and the client the plain ones.
+    for (from, to) in [("node.crt", "trusted.crt"), ("secret", "plain-secret")] {
+        fs::copy(dir.join(from), dir.join(to)).unwrap();
+    }
+    let marked = |name| format!("\u{feff}{}\r\n", fs::read_to_string(dir.join(name)).unwrap());
+    fs::write(dir.join("node.crt"), marked("node.crt")).unwrap();
+    for name in ["node.key", "secret"] {
+        let utf_16: Vec<_> = marked(name).encode_utf16().flat_map(u16::to_le_bytes).collect();
+        fs::write(dir.join(name), utf_16).unwrap();
+    }
     let _node = Node(node(dir, port, "node.key").stderr(Stdio::null()).spawn().unwrap());
     let tidewell = |arguments: &[&str]| {
         let mut command = Command::new(BINARY);
         command.env_clear().current_dir(dir).args(arguments);
         command
     };
-    let token = stdout(&tidewell(&["token", "--admin", "--secret-file", "secret"]).output().unwrap());
+    let token = stdout(&tidewell(&["token", "--admin", "--secret-file", "plain-secret"]).output().unwrap());
+    let token = format!("\u{feff}{}\r", token.trim());
     let ask = |trusted: &str, arguments: &[&str]| -> Output {
         let mut command = tidewell(arguments);
         command.env("SSL_CERT_FILE", trusted).env("TIDEWELL_TOKEN", &token).env("TIDEWELL_SPACE", "a");
         command.env("TIDEWELL_URL", format!("https://127.0.0.1:{port}")).output().unwrap()
     };
-    eventually("the node to serve", || ask("node.crt", &["put", "x", "1"]).status.success().then_some(()));
-    assert_eq!(stdout(&ask("node.crt", &["get", "x"])).trim(), "1");
-    assert_contains(stdout(&ask("node.crt", &["status", "--json"])), "https://127.0.0.1");
+    eventually("the node to serve", || ask("trusted.crt", &["put", "x", "1"]).status.success().then_some(()));
+    assert_eq!(stdout(&ask("trusted.crt", &["get", "x"])).trim(), "1");
+    assert_contains(stdout(&ask("trusted.crt", &["status", "--json"])), "https://127.0.0.1");
     assert_contains(stderr(&ask("other.crt", &["get", "x"])), "certificate");
     assert!(
         ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build())

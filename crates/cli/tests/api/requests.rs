@@ -15,10 +15,11 @@ const CALLER: &str = "on: {
         ctx.request(url, { headers, body: { n: 1 }, replyTo: '_got', context: url });
         if (fail) throw new Error('after sending');
     },
+    poke(ctx, url) { ctx.request(url, { method: 'POST', replyTo: '_got' }); },
     _got(ctx, reply) { ctx.set('replies', [...(ctx.get('replies') ?? []), reply]); },
 }";
 
-/// Answers with the given heads in turn, and then always with the last. Its body echoes the request.
+/// Answers with the given heads in turn, and then always with the last. Its body ends with the request.
 struct Server {
     address: String,
     requests: Arc<Mutex<Vec<String>>>,
@@ -40,7 +41,9 @@ impl Server {
                 let length = length.map_or(0, |length| length.parse().unwrap());
                 stream.by_ref().take(length).read_to_string(&mut request).unwrap();
                 requests.lock().unwrap().push(request.clone());
-                let _ = write!(stream.get_mut(), "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{request}");
+                let (head, start) = head.split_once("\r\n\r\n").unwrap_or((head, ""));
+                let _ =
+                    write!(stream.get_mut(), "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{start}{request}");
             }
         });
         server
@@ -73,7 +76,7 @@ fn key_of(request: &str) -> &str {
 fn a_request_is_retried_under_one_key_and_answered_once_and_its_secret_is_never_shown() {
     let server = Server::start(["503 Busy", "429 Slow", "201 Created"].map(String::from).into());
     let space = caller_on(cluster_that_may_reach(&server));
-    space.send("PUT secrets/api", r#""Bearer hunter2""#).is(200);
+    space.send("PUT secrets/api", json!("\u{feff}Bearer hunter2\r\n")).is(200);
     space.post("call", json!({ "url": server.url(), "fail": true })).is(422);
     space.run("call", json!({ "url": server.url(), "secret": "api" }));
 
@@ -89,6 +92,26 @@ fn a_request_is_retried_under_one_key_and_answered_once_and_its_secret_is_never_
     assert_eq!(space.doc("replies"), replies);
     assert_eq!((&replies[0]["status"], &replies[0]["context"]), (&json!(201), &json!(server.url())));
     assert!(!replies.to_string().contains("hunter2") && !space.cluster.logs().contains("hunter2"));
+}
+
+#[test]
+fn a_large_error_page_is_retried_and_a_reply_is_read_in_its_charset() {
+    let page = "x".repeat(300_000);
+    let server = Server::start(vec![
+        format!("503 Busy\r\n\r\n{page}"),
+        "200 OK\r\ncontent-type: text/plain; charset=\"ISO-8859-1\"\r\n\r\né".into(),
+        "200 OK\r\n\r\n\u{feff}é".into(),
+        format!("200 OK\r\n\r\n{page}"),
+    ]);
+    let space = caller_on(cluster_that_may_reach(&server));
+    let reply = |number| {
+        space.run("poke", json!(server.url()));
+        space.wait_for_items("replies", number)[number - 1].clone()
+    };
+    assert!(reply(1)["body"].as_str().unwrap().starts_with("Ã©POST"));
+    assert!(reply(2)["body"].as_str().unwrap().starts_with("éPOST"));
+    assert_contains(&reply(3)["error"]["message"], "answered 200, with a body over the limit");
+    assert_contains(&server.requests()[0], "content-length: 0\r\n");
 }
 
 #[test]
@@ -126,6 +149,7 @@ fn secrets_are_write_only_and_need_the_right_to_deploy() {
     let space = Space::running(CALLER);
     let message = space.send("PUT secrets/api", "hunter2").fails(400, "bad_request");
     assert!(!message.contains("hunter2"));
+    assert_contains(space.send("PUT secrets/api", json!("a\nb")).fails(400, "bad_request"), "line break");
     space.send("PUT secrets/api", json!("x".repeat(9_000))).fails(413, "limit_exceeded");
     space.as_user("ada", "read,write,post,operate").send("PUT secrets/api", r#""x""#).fails(403, "forbidden");
     space.as_user("ada", "deploy").send("PUT secrets/api", r#""x""#).is(200);

@@ -14,9 +14,16 @@ pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answ
     scope.claims.require_any(Right::Deploy)?;
     let name = name(secret)?;
     // The parser's own message would quote the body.
-    let value = serde_json::from_slice(&body.read("the secret", BODY_BYTES).await?)
+    let value: String = serde_json::from_slice(&body.read("the secret", BODY_BYTES).await?)
         .map_err(|_| bad_request("the body must be the secret as a JSON string, in double quotes"))?;
-    scope.change(Request::SetSecret { name, value: Some(Secret(value)) }).await
+    // It stands for a URL or a header's value. A file's mark or last line break is part of neither.
+    let value = value.trim_start_matches('\u{feff}').trim_ascii();
+    if value.contains(|it: char| it.is_ascii_control() && it != '\t') {
+        return Err(bad_request(
+            "the secret holds a line break or a control character, as no URL or header can",
+        ));
+    }
+    scope.change(Request::SetSecret { name, value: Some(Secret(value.into())) }).await
 }
 
 pub async fn delete(scope: &Scope<'_>, secret: &str) -> Answer {

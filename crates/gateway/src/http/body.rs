@@ -150,6 +150,9 @@ impl<'a> Upload<'a> {
         let late = || bad_request(format!("{what} did not arrive within {} s", READ_TIMEOUT.as_secs()));
         let text =
             tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit)).await.map_err(|_| late())??;
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = *text {
+            return Err(ApiError::new(ErrorCode::InvalidJson, format!("{what} is UTF-16; send it as UTF-8")));
+        }
         Ok(if text.starts_with(BYTE_ORDER_MARK) { text.slice(BYTE_ORDER_MARK.len()..) } else { text })
     }
 

@@ -3,14 +3,16 @@
 //! A URL or a header may hold a secret, so no message made here quotes either.
 
 use std::str::FromStr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::{Client, Method, Response, Url, redirect};
+use encoding_rs::{Encoding, UTF_8};
+use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap};
+use reqwest::{Client, Method, Response, StatusCode, Url, redirect};
 use tidewell_model::limits;
 use tidewell_store::{HttpJob, HttpResult};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::{Input, StoreInbox};
 
@@ -50,7 +52,7 @@ impl AllowedHost {
 pub(super) struct Requester {
     allowed: Vec<AllowedHost>,
     /// Made at the first request, because loading the system's certificates is slow.
-    client: OnceLock<reqwest::Result<Client>>,
+    client: OnceCell<Client>,
     room: Semaphore,
     runtime: Handle,
 }
@@ -58,7 +60,7 @@ pub(super) struct Requester {
 impl Requester {
     pub fn new(allowed: Vec<AllowedHost>) -> Arc<Self> {
         let room = Semaphore::new(MAX_IN_FLIGHT);
-        Arc::new(Self { allowed, client: OnceLock::new(), room, runtime: Handle::current() })
+        Arc::new(Self { allowed, client: OnceCell::new(), room, runtime: Handle::current() })
     }
 
     pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
@@ -83,7 +85,8 @@ impl Requester {
         let Ok(_place) = self.room.try_acquire() else {
             return Ok(HttpResult::Failed("the node has too many requests in flight".into()));
         };
-        let mut request = match self.client.get_or_init(new_client) {
+        let expects_body = [Method::POST, Method::PUT, Method::PATCH].contains(&method);
+        let mut request = match self.client.get_or_try_init(async || new_client()).await {
             Ok(client) => client.request(method, url),
             Err(error) => return Ok(HttpResult::Failed(format!("the node cannot make requests: {error}"))),
         };
@@ -97,8 +100,11 @@ impl Requester {
             }
             request = request.header(name.as_str(), &value.0);
         }
-        if let Some(body) = &job.body {
-            request = request.body(body.clone());
+        match job.body.as_ref().filter(|body| !body.is_empty()) {
+            Some(body) => request = request.body(body.clone()),
+            // hyper would give no length at all, which some servers refuse with 411.
+            None if expects_body => request = request.header(CONTENT_LENGTH, 0),
+            None => {}
         }
         read(request.send().await?).await
     }
@@ -110,23 +116,33 @@ fn new_client() -> reqwest::Result<Client> {
 }
 
 async fn read(mut response: Response) -> reqwest::Result<HttpResult> {
-    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-    let mut body = Vec::new();
+    let (status, mut body) = (response.status(), Vec::new());
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > limits::PAYLOAD_BYTES {
-            let limit = limits::PAYLOAD_BYTES;
-            return Ok(HttpResult::Refused(format!(
-                "the response's body is over the limit of {limit} bytes"
-            )));
+            return Ok(too_large(status));
         }
         body.extend_from_slice(&chunk);
     }
+    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     let headers = response.headers().iter().map(|(name, value)| (name.to_string(), text(value.as_bytes())));
     Ok(HttpResult::Response {
-        status: response.status().as_u16(),
+        status: status.as_u16(),
         headers: headers.collect(),
-        body: text(&body),
+        body: charset(response.headers()).unwrap_or(UTF_8).decode(&body).0.into_owned(),
     })
+}
+
+fn charset(headers: &HeaderMap) -> Option<&'static Encoding> {
+    let media_type: mime::Mime = headers.get(CONTENT_TYPE)?.to_str().ok()?.parse().ok()?;
+    Encoding::for_label_no_replacement(media_type.get_param(mime::CHARSET)?.as_str().as_bytes())
+}
+
+/// A large error page is no reason to stop trying.
+fn too_large(status: StatusCode) -> HttpResult {
+    let (code, limit) = (status.as_u16(), limits::PAYLOAD_BYTES);
+    let cause = format!("the server answered {code}, with a body over the limit of {limit} bytes");
+    let may_pass = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
+    if may_pass { HttpResult::Failed(cause) } else { HttpResult::Refused(cause) }
 }
 
 #[cfg(test)]
