@@ -24,6 +24,14 @@ impl Socket {
         Self { tcp, ahead: Bytes::new() }
     }
 
+    /// Most messages are soon followed by one the other way, which can carry the ACK. Linux stops waiting for
+    /// that whenever it has once waited in vain.
+    fn delay_acks(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        self.tcp.set_quickack(false)?;
+        Ok(())
+    }
+
     /// Never inlined, so that a poll which finds nothing does not touch so much of the stack.
     #[inline(never)]
     fn poll_refill(&mut self, context: &mut Context<'_>, wanted: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
@@ -32,6 +40,7 @@ impl Socket {
         ready!(Pin::new(&mut self.tcp).poll_read(context, &mut arrived))?;
         let (first, rest) = arrived.filled().split_at(arrived.filled().len().min(wanted.remaining()));
         wanted.put_slice(first);
+        self.delay_acks()?;
         self.ahead = Bytes::copy_from_slice(rest);
         Poll::Ready(Ok(()))
     }
@@ -68,6 +77,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.delay_acks()?;
         Pin::new(&mut self.tcp).poll_write_vectored(context, pieces)
     }
 
