@@ -21,6 +21,8 @@ const LABEL_BYTES: usize = 3;
 pub enum Label {
     /// A call whose answer waits for the shard's other copies.
     Call,
+    /// One that only tidies up, and that nobody waits for.
+    Chore,
     Replica,
     Beat,
     /// Anything else for a store's thread.
@@ -38,6 +40,7 @@ impl Label {
     pub fn of(message: &Message) -> Self {
         match message {
             Message::Call { request: Request::Load(_), .. } => Self::Store,
+            Message::Call { request: Request::Trim { .. } | Request::Release { .. }, .. } => Self::Chore,
             Message::Call { .. } => Self::Call,
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
@@ -67,6 +70,7 @@ impl Label {
             Self::Probe => (6, 0),
             Self::Push => (7, 0),
             Self::Member => (8, 0),
+            Self::Chore => (9, 0),
         };
         let [low, high] = number.to_le_bytes();
         [kind, low, high]
@@ -84,6 +88,7 @@ impl Label {
             6 => Self::Probe,
             7 => Self::Push,
             8 => Self::Member,
+            9 => Self::Chore,
             _ => return Err(DeserializeBadEnum),
         })
     }

@@ -7,12 +7,16 @@ use parking_lot::{Condvar, Mutex};
 
 /// Beyond this, messages are dropped, as the network might have dropped them.
 const MAX_BYTES: usize = 128 << 20;
+/// How long an item waits for company. It is then taken when the thread next looks.
+const LINGER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Now,
     /// Does not wake the thread before the time that it has named.
     WhenDue,
+    /// Never wakes the thread, and is taken with those, or when it has lingered.
+    InCompany,
     /// Never wakes the thread, and is taken with the urgent items.
     NextTick,
 }
@@ -20,9 +24,22 @@ pub(crate) enum Urgency {
 struct Contents<T> {
     urgent: Vec<T>,
     gathering: Vec<T>,
+    /// From when the gathering items are worth a round of their own.
+    ripe_at: Option<Instant>,
     bytes: usize,
     /// The thread sleeps although the next items to gather are due.
     awaits_any: bool,
+}
+
+impl<T> Contents<T> {
+    fn gather(&mut self, item: T, ripe_at: Instant) {
+        self.gathering.push(item);
+        self.ripe_at = Some(self.ripe_at.map_or(ripe_at, |earlier| earlier.min(ripe_at)));
+    }
+
+    fn is_ripe(&self, due: Instant, now: Instant) -> bool {
+        self.ripe_at.is_some_and(|ripe_at| ripe_at.max(due) <= now)
+    }
 }
 
 pub(crate) struct Mailbox<T> {
@@ -32,7 +49,13 @@ pub(crate) struct Mailbox<T> {
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let contents = Contents { urgent: Vec::new(), gathering: Vec::new(), bytes: 0, awaits_any: false };
+        let contents = Contents {
+            urgent: Vec::new(),
+            gathering: Vec::new(),
+            ripe_at: None,
+            bytes: 0,
+            awaits_any: false,
+        };
         Self { contents: Mutex::new(contents), filled: Condvar::new() }
     }
 }
@@ -50,7 +73,7 @@ impl<T> Mailbox<T> {
     }
 
     pub fn offer_sorted(&self, items: impl Iterator<Item = (Urgency, T)>, bytes: usize) {
-        let mut contents = self.contents.lock();
+        let (now, mut contents) = (Instant::now(), self.contents.lock());
         if contents.bytes + (contents.urgent.len() + contents.gathering.len()) * size_of::<T>() >= MAX_BYTES {
             return;
         }
@@ -60,7 +83,8 @@ impl<T> Mailbox<T> {
             wakes |= urgency == Urgency::Now || (urgency == Urgency::WhenDue && contents.awaits_any);
             match urgency {
                 Urgency::Now | Urgency::NextTick => contents.urgent.push(item),
-                Urgency::WhenDue => contents.gathering.push(item),
+                Urgency::WhenDue => contents.gather(item, now),
+                Urgency::InCompany => contents.gather(item, now + LINGER),
             }
         }
         drop(contents);
@@ -82,17 +106,19 @@ impl<T> Mailbox<T> {
 
     /// Like `take`, but the items that are not urgent go into `gathered`, and stay where they are until `due`.
     pub fn take_sorted(&self, urgent: &mut Vec<T>, gathered: &mut Vec<T>, due: Instant, patience: Duration) {
+        let mut contents = self.contents.lock();
+        // Read under the lock, so that no item that is there has come later.
         let mut now = Instant::now();
         let deadline = now + patience;
-        let mut contents = self.contents.lock();
-        while contents.urgent.is_empty() && (now < due || contents.gathering.is_empty()) && now < deadline {
+        while contents.urgent.is_empty() && !contents.is_ripe(due, now) && now < deadline {
             contents.awaits_any = due <= now;
             self.filled.wait_until(&mut contents, if due <= now { deadline } else { deadline.min(due) });
             now = Instant::now();
         }
         contents.awaits_any = false;
         std::mem::swap(&mut contents.urgent, urgent);
-        if due <= now {
+        if contents.is_ripe(due, now) {
+            contents.ripe_at = None;
             std::mem::swap(&mut contents.gathering, gathered);
         }
         if contents.gathering.is_empty() {
@@ -135,6 +161,19 @@ mod tests {
             mailbox.offer_sorted([(Urgency::WhenDue, 1)].into_iter(), 0);
             assert_eq!(taker.join().unwrap(), (vec![], vec![1]));
         });
+    }
+
+    #[test]
+    fn an_item_that_wants_company_goes_with_the_next_or_after_a_while() {
+        let (mailbox, start) = (Mailbox::default(), Instant::now());
+        mailbox.offer_sorted([(Urgency::InCompany, 1)].into_iter(), 0);
+        let mut gathered = Vec::new();
+        while gathered.is_empty() {
+            mailbox.take_sorted(&mut Vec::new(), &mut gathered, start, LINGER / 10);
+        }
+        assert!(start.elapsed() >= LINGER);
+        mailbox.offer_sorted([(Urgency::InCompany, 2), (Urgency::WhenDue, 3)].into_iter(), 0);
+        assert_eq!(take(&mailbox, start), (vec![], vec![2, 3]));
     }
 
     #[test]

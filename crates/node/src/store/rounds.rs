@@ -18,6 +18,7 @@ const WINDOW: Duration = Duration::from_millis(20);
 pub(super) fn urgency_of(message: &Sealed) -> Urgency {
     match message.label {
         Label::Call => Urgency::WhenDue,
+        Label::Chore => Urgency::InCompany,
         Label::Replica if tidewell_replica::is_sign_of_life(&message.body) => Urgency::NextTick,
         Label::Beat => Urgency::NextTick,
         _ => Urgency::Now,
