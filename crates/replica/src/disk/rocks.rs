@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
-    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, ReadOptions, Snapshot, SstFileWriter, properties,
+    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter,
+    properties,
 };
 use smallvec::SmallVec;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
@@ -67,6 +68,8 @@ pub struct Rocks {
     was_crowded: AtomicBool,
     /// The mean of the first level's files, after the last write.
     file_bytes: AtomicU64,
+    /// How many errors of compactions a later write has shown to be harmless.
+    errors_survived: AtomicU64,
     /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
@@ -74,7 +77,11 @@ pub struct Rocks {
 
 impl Rocks {
     pub fn open(folder: &Arc<DataFolder>, fresh: bool, budget: &Budget) -> Result<Rocks, OpenError> {
-        let (mut options, compaction) = (tuning::database(budget, fresh), Leisure::default());
+        Self::open_with(folder, tuning::database(budget, fresh))
+    }
+
+    fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
+        let compaction = Leisure::default();
         options.set_compaction_filter_factory(compaction.clone());
         let db = DB::open(&options, folder.state_path());
         let rocks = Rocks {
@@ -84,6 +91,7 @@ impl Rocks {
             write_back: Leisure::default(),
             was_crowded: true.into(),
             file_bytes: 0.into(),
+            errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
@@ -110,7 +118,9 @@ impl Rocks {
         self.wait_for_compaction();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
+        let errors = self.count(properties::BACKGROUND_ERRORS);
         self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))?;
+        self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
         self.check_crowding();
         self.pace_compaction();
@@ -156,9 +166,10 @@ impl Rocks {
         is_crowded
     }
 
-    /// After an error none will come, and the next write reports it.
+    /// After an error none may come. The next write then fails, or shows that RocksDB goes on.
     fn awaits_compaction(&self, first_level_files: u64) -> bool {
-        self.first_level_files() >= first_level_files && self.count(properties::BACKGROUND_ERRORS) == 0
+        self.first_level_files() >= first_level_files
+            && self.count(properties::BACKGROUND_ERRORS) == self.errors_survived.load(Relaxed)
     }
 
     fn count(&self, property: &properties::PropName) -> u64 {
@@ -343,25 +354,62 @@ mod tests {
         }
     }
 
+    fn write_files(rocks: &Rocks, count: u64) {
+        for _ in 0..count {
+            let put = EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" };
+            rocks.write([put].into_iter()).unwrap();
+        }
+    }
+
+    fn let_compact(rocks: &Rocks, may: bool) {
+        rocks.db.set_options(&[("disable_auto_compactions", &(!may).to_string())]).unwrap();
+    }
+
+    fn wait_until(what: &str, is_so: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !is_so() {
+            assert!(Instant::now() < deadline, "waited in vain until {what}");
+            std::thread::sleep(COMPACTION_POLL);
+        }
+    }
+
     #[test]
     fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
         let dir = tempfile::tempdir().unwrap();
         let rocks = open(dir.path());
         assert!(!rocks.is_crowded());
 
-        rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
-        for _ in 0..tuning::MAX_FIRST_LEVEL_FILES {
-            rocks
-                .write([EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" }].into_iter())
-                .unwrap();
-        }
+        let_compact(&rocks, false);
+        write_files(&rocks, tuning::MAX_FIRST_LEVEL_FILES);
         assert!(rocks.is_crowded());
 
-        rocks.db.set_options(&[("disable_auto_compactions", "false")]).unwrap();
-        let deadline = Instant::now() + Duration::from_secs(120);
-        while rocks.is_crowded() {
-            assert!(Instant::now() < deadline, "the first level was never compacted");
-            std::thread::sleep(COMPACTION_POLL);
-        }
+        let_compact(&rocks, true);
+        wait_until("the first level is compacted", || !rocks.is_crowded());
+    }
+
+    #[test]
+    fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let mut options = tuning::database(&Budget::of(64 << 20), true);
+        // Lets RocksDB go on after any error, as it does after a passing lack of space.
+        options.set_paranoid_checks(false);
+        let rocks = Rocks::open_with(&folder, options).unwrap();
+        let_compact(&rocks, false);
+        write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
+
+        let numbers = rocks.db.live_files().unwrap().into_iter().map(|file| file.name[1..7].parse::<u64>());
+        let next = numbers.map(Result::unwrap).max().unwrap() + 1;
+        let obstacle = |number| folder.state_path().join(format!("{number:06}.sst"));
+        (next..next + 20).for_each(|number| fs::create_dir(obstacle(number)).unwrap());
+        let_compact(&rocks, true);
+        wait_until("a compaction fails", || rocks.count(properties::BACKGROUND_ERRORS) > 0);
+        // RocksDB may have removed some itself.
+        (next..next + 20).for_each(|number| drop(fs::remove_dir(obstacle(number))));
+        wait_until("one succeeds", || rocks.count(&properties::num_files_at_level(0)) == 0);
+
+        let_compact(&rocks, false);
+        write_files(&rocks, tuning::CROWDED_FIRST_LEVEL_FILES + 1);
+        assert!(rocks.is_crowded());
     }
 }
