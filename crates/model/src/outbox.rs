@@ -86,4 +86,6 @@ pub struct OutboxSpan {
     pub target: Name,
     pub delivered: u64,
     pub last: u64,
+    /// Fewer than the difference if an era ends between the two.
+    pub rows: u64,
 }

@@ -73,7 +73,7 @@ impl Space {
     pub(super) fn check_quota(&mut self, id: JobId, output: &mut RunOutput) -> bool {
         let full_at = self.quota.full_at;
         if matches!(&self.job(id).task, Task::Handle(event) if event.seq <= full_at) {
-            fail(output, "the space is full: it stores more than its limit".into());
+            fail(output, limits::SPACE_IS_FULL.into());
             return true;
         }
         let rows =

@@ -1,5 +1,7 @@
 //! The source's side of effects: numbering rows for each target, and deleting delivered ones.
 
+use std::ops::Range;
+
 use tidewell_model::Name;
 use tidewell_model::era::Era;
 use tidewell_model::feed::FeedItem;
@@ -17,23 +19,31 @@ pub(super) struct Outgoing {
 }
 
 impl Reader<'_> {
-    /// The numbers of the rows between these ends.
-    pub fn outbox_numbers(
+    /// Visits the numbers of the rows between these ends, as ranges.
+    fn outbox_numbers(
         &self,
         target: &Name,
         OutboxEnds { delivered, last }: OutboxEnds,
-    ) -> Result<Vec<u64>> {
+        mut visit: impl FnMut(Range<u64>),
+    ) -> Result<()> {
         if Era::of_number(delivered) == Era::of_number(last) {
-            return Ok((delivered + 1..=last).collect());
+            visit(delivered + 1..last + 1);
+            return Ok(());
         }
         let key = |number| (target.clone(), number);
         let span = Span::under(target).after(Some(&key(delivered))).before(Some(&key(last + 1)));
-        let mut numbers = Vec::new();
         self.scan(&OUTBOX, &span, |key, _| {
-            numbers.extend(key.last_chunk().copied().map(u64::from_be_bytes));
+            if let Some(number) = key.last_chunk().copied().map(u64::from_be_bytes) {
+                visit(number..number + 1);
+            }
             Ok(true)
-        })?;
-        Ok(numbers)
+        })
+    }
+
+    pub fn outbox_count(&self, target: &Name, ends: OutboxEnds) -> Result<u64> {
+        let mut count = 0;
+        self.outbox_numbers(target, ends, |numbers| count += numbers.end - numbers.start)?;
+        Ok(count)
     }
 }
 
@@ -77,7 +87,8 @@ impl Edit<'_> {
             if delivered <= ends.delivered {
                 continue;
             }
-            let numbers = self.stored.outbox_numbers(target, OutboxEnds { last: delivered, ..ends })?;
+            let (trimmed, mut numbers) = (OutboxEnds { last: delivered, ..ends }, Vec::new());
+            self.stored.outbox_numbers(target, trimmed, |some| numbers.extend(some))?;
             for &number in &numbers {
                 self.delete(&OUTBOX, &(target.clone(), number));
             }

@@ -5,7 +5,7 @@
 //! and only a count can make it full. The estimate may miss one `step` at each change of leader.
 
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{ErrorCode, mark};
+use tidewell_model::{ErrorCode, limits, mark};
 
 use super::Edit;
 use crate::format::rows::{SIZE, Size};
@@ -53,7 +53,7 @@ impl Edit<'_> {
             return Ok(());
         }
         let limit = self.setting.space_bytes >> 20;
-        let message = format!("the space is full: it stores more than the limit of {limit} MiB");
+        let message = format!("{} of {limit} MiB", limits::SPACE_IS_FULL);
         Err(Problem::refused(ErrorCode::LimitExceeded, message))
     }
 

@@ -4,10 +4,9 @@ use std::cmp::Reverse;
 
 use tidewell_model::HashMap;
 use tidewell_model::backlog::{Backlog, ProgramBacklog};
-use tidewell_model::outbox::OutboxSpan;
 
 use super::Snapshot;
-use crate::format::rows::{EVENTS, OutboxEnds};
+use crate::format::rows::EVENTS;
 use crate::format::{Span, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
@@ -19,12 +18,7 @@ const ENTRIES: usize = 100;
 impl Snapshot<'_> {
     pub(super) fn backlog(&self) -> Result<Backlog> {
         let mut targets = self.outbox_spans(None)?.items;
-        for OutboxSpan { target, delivered, last } in &mut targets {
-            // Callers take the difference for the count of rows.
-            let ends = OutboxEnds { delivered: *delivered, last: *last };
-            *delivered = *last - self.rows.outbox_numbers(target, ends)?.len() as u64;
-        }
-        targets.sort_by_key(|span| Reverse(span.last - span.delivered));
+        targets.sort_by_key(|span| Reverse(span.rows));
         targets.truncate(ENTRIES);
         let programs = if self.header.pending_events == 0 { Vec::new() } else { self.oldest_programs()? };
         let (delayed_sends, http_requests) = (self.header.timers, self.header.requests);

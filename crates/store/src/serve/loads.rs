@@ -120,7 +120,8 @@ impl Snapshot<'_> {
         }
         self.page(&OUTBOX_ENDS, &Span::all().after(after), u32::MAX, |key, row| {
             let found = name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last));
-            Ok(found.map(|(target, OutboxEnds { delivered, last })| OutboxSpan { target, delivered, last }))
+            let Some((target, ends @ OutboxEnds { delivered, last })) = found else { return Ok(None) };
+            Ok(Some(OutboxSpan { rows: self.rows.outbox_count(&target, ends)?, target, delivered, last }))
         })
     }
 
