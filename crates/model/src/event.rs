@@ -85,7 +85,7 @@ pub struct Event {
     pub accepted_at: UnixMs,
     /// 1 at first, and one more for each retry of a failure.
     pub attempt: u32,
-    /// How many events led to this one.
+    /// How many events led to this one: see [`crate::hops`].
     pub hops: u8,
     pub reply_to: Option<ReplyTo>,
 }

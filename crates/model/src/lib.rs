@@ -8,6 +8,7 @@ pub mod era;
 pub mod error;
 pub mod event;
 pub mod feed;
+pub mod hops;
 pub mod ids;
 pub mod json;
 pub mod limits;

@@ -5,10 +5,14 @@
 //! causes beyond the one that it ends, if its space is already behind, and a thread's spaces share one
 //! allowance for those. A chain of any length pays nothing, nor does a wide scatter near its client, nor
 //! a space that keeps up.
+//!
+//! A long delay starts a new count of hops, so events that multiply through timers never seem far. Instead
+//! each timer that fires in a space lets the events that descend from timers set one for nothing. So periodic
+//! jobs pay nothing either, by however many steps they set themselves again, unless their number grows.
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::outbox::Effect;
-use tidewell_model::{Millis, limits};
+use tidewell_model::{Millis, hops};
 
 use super::Space;
 use crate::context::Context;
@@ -21,25 +25,35 @@ const SURPLUS_PER_MS: usize = 1;
 const BURST: Millis = 1_000;
 /// A space pays in parts of this size, so that its waves are neither large nor many.
 const INSTALMENT: usize = 32;
+/// Timers that never set another must not pay for a runaway that comes hours later.
+const MAX_FREE_TIMERS: usize = 100_000;
 
 #[derive(Default)]
 pub struct Growth {
     unpaid: usize,
+    /// Timers that have fired and that no other has replaced yet.
+    free_timers: usize,
     /// It starts no handler before this.
     pub rests_until: Option<Millis>,
 }
 
-/// How many more events there may be after a run than before it.
-fn surplus(event: &Event, effects: &[Effect], writes: usize) -> usize {
-    // A long delay starts a new count of hops, so such events never seem far.
-    let starts_anew = |effect: &&Effect| matches!(effect, Effect::Send { delay_ms, .. } if *delay_ms >= limits::HOP_RESET_DELAY_MS);
-    let caused = match event.source {
-        Source::User { .. } => 0,
-        _ if event.hops < FAR_HOPS => effects.iter().filter(starts_anew).count(),
-        Source::Change => effects.len() + writes,
-        Source::Effect { .. } | Source::Reply => effects.len(),
-    };
-    caused.saturating_sub(1)
+impl Growth {
+    /// How many more events there may be after a run than before it.
+    fn surplus(&mut self, event: &Event, effects: &[Effect], writes: usize) -> usize {
+        let timers = effects.iter().filter(|effect| hops::start_anew(effect)).count();
+        let others = match event.source {
+            Source::User { .. } => return 0,
+            _ if hops::count(event.hops) < FAR_HOPS => 0,
+            Source::Change => effects.len() - timers + writes,
+            Source::Effect { .. } | Source::Reply => effects.len() - timers,
+        };
+        if !hops::follow_a_delay(event.hops) {
+            return (timers + others).saturating_sub(1);
+        }
+        let free = MAX_FREE_TIMERS.min(self.free_timers + usize::from(event.hops == hops::AFTER_A_DELAY));
+        self.free_timers = free.saturating_sub(timers);
+        timers.saturating_sub(free) + others.saturating_sub(1)
+    }
 }
 
 impl Space {
@@ -50,10 +64,11 @@ impl Space {
         effects: &[Effect],
         writes: usize,
     ) {
+        let surplus = self.growth.surplus(event, effects, writes);
         if self.queue.len() < BEHIND {
             return;
         }
-        self.growth.unpaid += surplus(event, effects, writes);
+        self.growth.unpaid += surplus;
         if self.growth.unpaid >= INSTALMENT {
             let cost = (std::mem::take(&mut self.growth.unpaid) / SURPLUS_PER_MS) as Millis;
             cx.growth_paid_until = cx.growth_paid_until.max(cx.now.saturating_sub(BURST)) + cost;

@@ -32,6 +32,8 @@ pub enum Op {
     Pad(usize),
     /// To a space and a program, with the payload that [`Library::steps`] gave.
     Send(Name, Name, Json),
+    /// Holds back the last send for this many milliseconds.
+    Delay(u64),
     Spin(u32),
     Throw,
 }
@@ -156,6 +158,10 @@ impl Machine {
                 let letter = Letter { program, stream: name("run"), payload, reply_to: None };
                 run.effects.push(Effect::Send { target: space.clone(), letter, delay_ms: 0, key: None });
             }
+            Op::Delay(millis) => match run.effects.last_mut() {
+                Some(Effect::Send { delay_ms, .. }) => *delay_ms = *millis,
+                _ => panic!("there is no send to delay"),
+            },
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
             Op::Throw => return Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "thrown")).into()),
         }

@@ -115,3 +115,32 @@ fn long_chains_and_wide_scatters_are_not_slowed() {
     assert_eq!((world.value("leaves"), world.total(|stats| stats.growth_rests)), (10_000, 0));
     world.finish();
 }
+
+/// Steps that send `width` events, each of which sets a timer of a second for the next of `rounds`.
+fn relay(world: &World, width: usize, rounds: usize) -> Vec<Op> {
+    (0..rounds).fold(increment("leaves"), |next, _| {
+        vec![world.send_op("p", vec![world.send_op("p", next), Op::Delay(1_000)]); width]
+    })
+}
+
+/// How often the space rests until 8,000 leaves have grown from `roots`.
+fn rests_of_a_relay(roots: usize, width: usize) -> u64 {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    let start = [world.send_op("p", relay(&world, width, 3)), Op::Delay(1_000)];
+    world.post("p", start.iter().cycle().take(2 * roots).cloned().collect());
+    world.run_until("all leaves have grown", |world| {
+        world.run_for(500);
+        world.total(|stats| stats.runs) > 16_000
+    });
+    world.run_for(10_000);
+    world.settle();
+    assert_eq!(world.value("leaves"), 8_000);
+    world.total(|stats| stats.growth_rests)
+}
+
+#[test]
+fn events_that_multiply_through_timers_are_slowed_and_periodic_jobs_are_not() {
+    assert!(rests_of_a_relay(1, 20) > 0);
+    assert_eq!(rests_of_a_relay(8_000, 1), 0);
+}

@@ -4,7 +4,7 @@ use tidewell_model::event::ReplyTo;
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::{HOP_RESET_DELAY_MS, HOPS, PAYLOAD_BYTES, RUN_EFFECTS};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
-use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
+use tidewell_model::{EventErrorCode, Json, Millis, Name, Text, hops};
 
 use super::{Refusal, Run, short_text, within};
 use crate::abi::Tag;
@@ -18,7 +18,7 @@ const RESERVED_HEADERS: [&str; 6] =
 
 impl Run {
     pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
-        let hops = self.job.event("ctx.send")?.hops;
+        let hops = hops::count(self.job.event("ctx.send")?.hops);
         let (target, program, stream) = self.address(&args.string("an address")?)?;
         let payload = args
             .json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES }, &self.views)?
@@ -44,7 +44,7 @@ impl Run {
     }
 
     pub(super) fn request(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
-        let hops = self.job.event("ctx.request")?.hops;
+        let hops = hops::count(self.job.event("ctx.request")?.hops);
         let mut head = Head::default();
         let url = head.url(args)?;
         let method = args.optional(|args| head.token(args, "`method`"))?;

@@ -2,7 +2,7 @@
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
-use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, limits};
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, hops, limits};
 
 use super::Edit;
 use crate::format::rows::EVENTS;
@@ -69,7 +69,7 @@ impl Edit<'_> {
     pub(super) fn accept(&mut self, event: Event) -> Result<()> {
         // The last event of a chain, and the one that fails, may still have their replies.
         let limit = if event.source == Source::Reply { limits::HOPS + 2 } else { limits::HOPS };
-        if event.hops > limit {
+        if hops::count(event.hops) > limit {
             let message =
                 format!("events have caused events for more than the limit of {} hops", limits::HOPS);
             let error = EventError::new(EventErrorCode::LimitExceeded, message);

@@ -2,7 +2,7 @@
 //! once; and the header says when the next is due, so a new leader finds those that are overdue.
 
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Name, Text, UnixMs, mark};
+use tidewell_model::{Name, Text, UnixMs, hops, mark};
 
 use super::Edit;
 use crate::format::rows::{TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
@@ -103,6 +103,7 @@ impl Edit<'_> {
         };
         if program_lives {
             mark!("a timer fires");
+            let hops = if hops == 0 { hops::AFTER_A_DELAY } else { hops };
             self.send(&target, hops, Parcel::Letter { sender, attempt: 1, letter })?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewell_model::event::Source;
 use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text, limits};
+use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text, hops, limits};
 
 use super::Edit;
 use crate::format::rows::{Installed, PROGRAMS, values_of};
@@ -127,7 +127,7 @@ impl Edit<'_> {
             let firing =
                 Firing { program: program.clone(), prefix: prefix.clone(), payload: payload.clone(), hops };
             let names = 2 * stored.space.len() + program.len() + prefix.len();
-            let rows = if hops > limits::HOPS { ROWS_OF_A_FAILURE } else { 1 };
+            let rows = if hops::count(hops) > limits::HOPS { ROWS_OF_A_FAILURE } else { 1 };
             firings.weight += rows * (EVENT_WEIGHT + names) + payload.byte_len();
             if firings.weight > MAX_WEIGHT {
                 firings.overflow = Some(firing);

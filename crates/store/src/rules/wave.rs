@@ -8,7 +8,7 @@ use tidewell_model::event::Event;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
-use tidewell_model::{Name, Seq, limits, mark};
+use tidewell_model::{Name, Seq, hops, mark};
 
 use super::Edit;
 use super::queue::{is_stand_in, malformed_row_error};
@@ -140,8 +140,7 @@ impl Edit<'_> {
                 if let Some(key) = key {
                     self.cancel_timer(sender, key)?;
                 }
-                let hops =
-                    if *delay_ms >= limits::HOP_RESET_DELAY_MS { 0 } else { cause.hops.saturating_add(1) };
+                let hops = if hops::start_anew(effect) { 0 } else { cause.hops.saturating_add(1) };
                 let (sender, letter) = (sender.clone(), letter.clone());
                 if *delay_ms == 0 {
                     return self.send(target, hops, Parcel::Letter { sender, attempt: 1, letter }).map(drop);
