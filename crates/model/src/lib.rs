@@ -21,6 +21,7 @@ pub mod program;
 pub mod request;
 pub mod routing;
 pub mod run;
+pub mod seniority;
 pub mod storage;
 pub mod time;
 pub mod watch;

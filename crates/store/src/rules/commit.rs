@@ -17,7 +17,7 @@ impl Edit<'_> {
     /// copy of the request cannot commit after its client has been told that it did not.
     pub fn commit(&mut self, commit: Commit) -> Result<std::result::Result<Seq, ApiError>> {
         let Commit { expect, writes, user, key } = commit;
-        let claim = key.map(|key| Claim::new(&user, &key, &("commit", &expect, &writes)));
+        let claim = key.as_ref().map(|key| Claim::new(&user, key, &("commit", &expect, &writes)));
         if let Some(seq) = self.earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));
         }
@@ -43,7 +43,7 @@ impl Edit<'_> {
         }
         firings.check_limit()?;
         if !firings.is_empty() {
-            self.check_backlog()?;
+            self.check_backlog(&user, key.as_ref())?;
         }
         self.record_change(Change { seq, docs: writes, programs: Vec::new() }, false);
         self.fire(firings)?;

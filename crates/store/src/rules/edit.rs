@@ -11,6 +11,7 @@ use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
+use tidewell_model::seniority::{Seniority, Ticket};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
 
@@ -33,12 +34,20 @@ pub struct Setting<'a> {
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
-    /// New events are refused once the oldest has waited this long.
-    pub wait_limit: Option<Millis>,
+    /// New events are refused once this many are pending, times their request's advantage.
+    pub room: Option<f32>,
+    pub seniority: &'a Seniority,
     pub wave_bytes: usize,
     pub space_bytes: u64,
     pub executors: &'a Executors,
     pub is_watched: bool,
+}
+
+/// The events that a wave has finished.
+#[derive(Clone, Copy, Default)]
+pub struct Finished {
+    pub events: u64,
+    pub longest_wait: Millis,
 }
 
 pub struct Edit<'a> {
@@ -55,8 +64,9 @@ pub struct Edit<'a> {
     /// Sends the holder a feed even if the seq has not risen.
     pub(super) repeat_feed: bool,
     pub(super) nudge: bool,
-    /// How long the oldest event that a wave has finished had waited.
-    pub longest_wait: Millis,
+    pub runs: Finished,
+    /// The request that has asked for room in a strained space.
+    pub applicant: Option<Ticket>,
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,
     before: Header,
@@ -96,7 +106,8 @@ impl<'a> Edit<'a> {
             values: Vec::new(),
             repeat_feed: false,
             nudge: false,
-            longest_wait: 0,
+            runs: Finished::default(),
+            applicant: None,
             needs_count: false,
             before: header,
             writes: Writes::new(),

@@ -25,7 +25,7 @@ mod writes;
 
 pub use cache::Cache;
 pub use deploy::no_such_program;
-pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
+pub use edit::{Edit, Finished, MAX_WRITTEN_BYTES, Setting};
 pub use expiry::Sweep;
 pub use outcomes::{find_event, no_such_event};
 pub use post::Post;

@@ -1,6 +1,7 @@
 //! Accepting a client's event.
 
 use tidewell_model::event::{EventId, EventStatus, Source};
+use tidewell_model::seniority::Ticket;
 use tidewell_model::{ErrorCode, Json, Name, Text, limits, mark};
 
 use super::idempotency::Claim;
@@ -25,7 +26,7 @@ impl Edit<'_> {
             return Ok(status.unwrap_or(EventStatus { id, seq, finished: None }));
         }
         self.check_stream(&program, &stream)?;
-        self.check_backlog()?;
+        self.check_backlog(&user, key.as_ref())?;
         self.check_room()?;
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         event.key = key;
@@ -49,7 +50,12 @@ impl Edit<'_> {
     }
 
     /// Refuses a client's request that would add to a backlog which is already too long.
-    pub(super) fn check_backlog(&self) -> Result<()> {
+    pub(super) fn check_backlog(&mut self, user: &Text, key: Option<&Text>) -> Result<()> {
+        let room = self.setting.room.map(|room| {
+            let ticket = Ticket::new(self.space().space_hash(), user, key);
+            self.applicant = Some(ticket);
+            room * self.setting.seniority.advantage(ticket, self.setting.now.mono)
+        });
         let header = &self.header;
         let message = if header.pending_events >= limits::PENDING_EVENTS_FOR_POSTS {
             format!("the space has reached the limit of {} pending events", limits::PENDING_EVENTS_FOR_POSTS)
@@ -58,9 +64,7 @@ impl Edit<'_> {
                 "the space has reached the limit of {} undelivered effects",
                 limits::OUTBOX_ROWS_FOR_POSTS
             )
-        } else if let Some(limit) = self.setting.wait_limit
-            && self.oldest_pending_ms()? >= limit
-        {
+        } else if room.is_some_and(|room| header.pending_events as f32 >= room) {
             "the space gets more events than it can handle, and their wait has been growing".to_owned()
         } else {
             return Ok(());

@@ -123,7 +123,9 @@ impl Edit<'_> {
         if is_stand_in(&event) {
             return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
-        self.longest_wait = self.setting.now.wall.saturating_sub(event.accepted_at).max(self.longest_wait);
+        self.runs.events += 1;
+        self.runs.longest_wait =
+            self.setting.now.wall.saturating_sub(event.accepted_at).max(self.runs.longest_wait);
         self.log(&event.program, &event.id, &handled.logs);
         if handled.outcome.is_ok() {
             for effect in &handled.effects {

@@ -235,7 +235,8 @@ impl Shard {
             era: Era::of_generation(context.route.generation),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
-            wait_limit: self.strain.wait_limit(space, self.totals.pending_events),
+            room: self.strain.room(space, self.totals.pending_events),
+            seniority: &self.strain.seniority,
             wave_bytes: self.config.wave_bytes,
             space_bytes: self.config.space_bytes,
             executors: context.executors,
@@ -249,18 +250,25 @@ impl Shard {
         if edit.needs_count {
             self.counts.ask_for(space);
         }
+        let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
         let (value, edited) = match result {
-            Ok(value) => {
-                self.strain.on_commit(space, edit.longest_wait, self.totals.pending_events, context.now.mono);
-                (value, edit.finish())
-            }
+            Ok(value) => (value, edit.finish()),
             Err(problem) => {
                 edit.abort(&problem);
                 let cached = resident.cache.bytes();
                 self.residents.resize(cached_before, cached);
+                if let Some(ticket) = applicant {
+                    self.strain.seniority.on_refusal(ticket, context.now.mono);
+                }
                 return Err(problem);
             }
         };
+        if let Some(ticket) = applicant {
+            self.strain.seniority.on_success(ticket);
+        }
+        if runs.events > 0 {
+            self.strain.on_commit(space, runs, self.totals.pending_events, context.now.mono);
+        }
         edited.writes.apply(context.txn);
         resident.header = edited.header;
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
@@ -270,7 +278,7 @@ impl Shard {
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
         self.track(space, &before, &edited.header, context.now.mono);
-        if setting.is_watched {
+        if is_watched {
             self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
         }
         for status in edited.finished {

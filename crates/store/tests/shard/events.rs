@@ -207,6 +207,30 @@ fn a_space_that_falls_behind_is_refused_until_it_catches_up_and_its_neighbour_is
 }
 
 #[test]
+fn a_client_that_seldom_retries_gets_into_a_space_that_eager_clients_flood() {
+    let world = &mut World::with_executors(Mode::Warm, 1);
+    world.install("a");
+    let (mut accepted, mut slow_accepted_at, mut most_pending) = ([0; 200], None, 0);
+    for round in 0..1_000 {
+        let mut is_accepted = |key: &str| world.call("a", post("1", Some(key), 0)).is_ok();
+        // Three clients strain the space, and then all join. Each has a new key after a success.
+        for (client, count) in accepted.iter_mut().enumerate().take(if round < 100 { 3 } else { 200 }) {
+            *count += usize::from(is_accepted(&format!("{client}-{count}")));
+        }
+        if round >= 500 && round % 30 == 0 && is_accepted("slow") {
+            slow_accepted_at.get_or_insert(round);
+        }
+        world.pass(100);
+        let pending = world.pending("a").len();
+        most_pending = most_pending.max(if round >= 500 { pending } else { 0 });
+        (0..pending.min(2)).for_each(|_| _ = world.handle_next("a", Ok(json("1")), vec![]));
+    }
+    // Twenty events a second give each of 200 clients a turn in ten seconds.
+    assert!(slow_accepted_at.is_some_and(|round| round <= 660), "{slow_accepted_at:?}");
+    assert!(most_pending <= 60, "{most_pending}");
+}
+
+#[test]
 fn a_batch_of_posts_makes_one_feed_unless_it_is_large() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
