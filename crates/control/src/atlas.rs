@@ -9,8 +9,8 @@ use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::genesis::GENESIS_VERSION;
-
+/// The control group has yet to publish anything.
+pub(crate) const GENESIS_VERSION: u64 = 1;
 /// Leads every stored entry and the saved map.
 const FORMAT: u8 = 1;
 

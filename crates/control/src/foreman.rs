@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 
-use crate::protocol::{Order, ShardReport, ToForeman, ToMember, divides};
-use crate::salvage::Holding;
+use crate::protocol::{Holding, Order, ShardReport, ToForeman, ToMember, divides};
 
 /// The controller repeats an order with each answer for as long as it stands.
 const ORDER_LIFETIME: Millis = 10_000;

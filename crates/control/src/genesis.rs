@@ -7,11 +7,8 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, SpaceHash};
 
-use crate::atlas::{Atlas, Entry};
+use crate::atlas::{Atlas, Entry, GENESIS_VERSION};
 use crate::{COPIES, SHARDS_PER_STORE};
-
-/// The control group has yet to publish anything.
-pub(crate) const GENESIS_VERSION: u64 = 1;
 
 pub(crate) fn lay_out(founders: &[NodeInfo]) -> Atlas {
     let mut founders = founders.to_vec();

@@ -13,6 +13,7 @@ mod member;
 mod pace;
 mod planner;
 mod protocol;
+mod roll;
 mod salvage;
 
 pub use atlas::{Atlas, AtlasError};
@@ -20,8 +21,7 @@ pub use controller::{Controller, redirect};
 pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};
 pub use planner::Policy;
-pub use protocol::{Activity, ShardReport};
-pub use salvage::Holding;
+pub use protocol::{Activity, Holding, ShardReport};
 
 /// How many copies a shard has.
 const COPIES: usize = 3;

@@ -6,7 +6,6 @@ use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
-use crate::salvage::Holding;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
@@ -143,6 +142,13 @@ impl ShardReport {
             split_at: None,
         }
     }
+}
+
+/// A store's copy of a group, with rows that could be used.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub route: Route,
+    pub leads: bool,
 }
 
 macro_rules! into_message {

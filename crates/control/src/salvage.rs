@@ -7,23 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, Role, Stranded};
-use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, ShardId};
 
 use crate::atlas::Atlas;
-use crate::protocol::ToForeman;
+use crate::protocol::{Holding, ToForeman};
 
 /// How long stores have to answer.
 const SURVEY_TIME: Millis = 2_000;
-
-/// A store's copy of a group, with rows that could be used.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holding {
-    pub route: Route,
-    pub leads: bool,
-}
 
 #[derive(Debug)]
 pub(crate) struct Salvage {

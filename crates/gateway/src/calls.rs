@@ -59,7 +59,7 @@ impl Calls {
         self.backend.now().mono + PATIENCE
     }
 
-    pub fn is_past(&self, deadline: Millis) -> bool {
+    fn is_past(&self, deadline: Millis) -> bool {
         self.backend.now().mono >= deadline
     }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::event::EventId;
+use crate::feed::Holder;
 use crate::outbox::OutboxSpan;
-use crate::request::Holder;
 use crate::{Millis, Name, Text};
 
 /// The store's part. The holder knows what each entry waits for: see [`crate::Message::Inspect`].

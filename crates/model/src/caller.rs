@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::feed::Holder;
 use crate::message::CallId;
-use crate::request::{Holder, Refusal, Request, Response, Selection};
+use crate::request::{Refusal, Request, Response, Selection};
 use crate::routing::{Route, Router};
 use crate::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, SpaceHash};
 

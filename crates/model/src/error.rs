@@ -1,8 +1,6 @@
-//! The two kinds of error that users see: of a request, and of an event.
+//! The error of a request.
 
 use serde::{Deserialize, Serialize};
-
-use crate::{Json, Text};
 
 /// Why a request was not carried out, or may not have been.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -68,59 +66,4 @@ impl ErrorCode {
     pub fn is_retryable(self) -> bool {
         matches!(self, Self::Overloaded | Self::Unavailable)
     }
-}
-
-/// Why an event failed, or the error that a derived value holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{message}")]
-pub struct EventError {
-    pub code: EventErrorCode,
-    pub message: String,
-    /// The program's stack, in the source's own line numbers.
-    pub stack: Option<String>,
-    /// What `ctx.reject` was given.
-    pub reason: Option<Text>,
-    pub data: Option<Json>,
-}
-
-impl EventError {
-    pub fn new(code: EventErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), stack: None, reason: None, data: None }
-    }
-
-    /// The error as clients and programs see it.
-    pub fn to_json(&self) -> Json {
-        #[derive(Serialize)]
-        struct Shown<'a> {
-            code: EventErrorCode,
-            message: &'a str,
-            retryable: bool,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            stack: Option<&'a str>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            reason: Option<&'a str>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            data: Option<&'a Json>,
-        }
-        Json::of(&Shown {
-            code: self.code,
-            message: &self.message,
-            retryable: false,
-            stack: self.stack.as_deref(),
-            reason: self.reason.as_deref(),
-            data: self.data.as_ref(),
-        })
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum EventErrorCode {
-    HandlerThrew,
-    Rejected,
-    LoadFailed,
-    LimitExceeded,
-    InvalidValue,
-    NoHandler,
-    Undeliverable,
 }

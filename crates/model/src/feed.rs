@@ -10,7 +10,16 @@ use crate::event::Event;
 use crate::outbox::OutboxRow;
 use crate::program::Program;
 use crate::wave::WaveFate;
-use crate::{BootId, DocId, Epoch, Json, Millis, Name, Seq};
+use crate::{BootId, DocId, Epoch, Json, Millis, Name, NodeId, Seq};
+
+/// A space's lease, and a seq that the store has confirmed as current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub boot: BootId,
+    pub epoch: Epoch,
+    pub seq: Seq,
+}
 
 /// Everything that committed in a space in `after + 1 ..= through`, in order.
 /// The first feed of an epoch is also its grant.

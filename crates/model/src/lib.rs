@@ -7,6 +7,7 @@ pub mod cluster;
 pub mod era;
 pub mod error;
 pub mod event;
+mod event_error;
 pub mod feed;
 pub mod hops;
 pub mod ids;
@@ -28,7 +29,8 @@ pub mod watch;
 pub mod wave;
 pub mod wire;
 
-pub use error::{ApiError, ErrorCode, EventError, EventErrorCode};
+pub use error::{ApiError, ErrorCode};
+pub use event_error::{EventError, EventErrorCode};
 pub use ids::{BootId, CodeHash, DocId, Epoch, Name, NodeId, Seq, ShardId, SpaceHash, Text};
 pub use json::Json;
 pub use message::Message;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMessage;
-use crate::feed::{Beat, Feed};
-use crate::request::{Holder, Refusal, Request, Response, Selection};
+use crate::feed::{Beat, Feed, Holder};
+use crate::request::{Refusal, Request, Response, Selection};
 use crate::watch::Push;
 use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash};
 

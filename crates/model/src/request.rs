@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::backlog::{Backlog, Waits};
 use crate::event::{EventId, EventStatus, Failure, LogLine};
+use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::OutboxRow;
 use crate::program::{Code, Program};
 use crate::routing::Route;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
-use crate::{ApiError, BootId, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
+use crate::{ApiError, CodeHash, DocId, Epoch, Json, Millis, Name, NodeId, Seq, Text, UnixMs};
 
 /// A request to the leader of a space's shard. Each says which [`Response`] it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,15 +239,6 @@ pub struct Docs {
     pub docs: Vec<(DocId, Option<Versioned>)>,
     /// A list stopped at its limit or size.
     pub more: bool,
-}
-
-/// A space's lease, and a seq that the store has confirmed as current.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    pub node: NodeId,
-    pub boot: BootId,
-    pub epoch: Epoch,
-    pub seq: Seq,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,6 @@
 //! ever sees a version of the map that could be taken back.
 
 mod retire;
-mod roll;
 
 use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
@@ -13,12 +12,12 @@ use tidewell_model::cluster::{
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, Message, Millis, NodeId};
 
-pub(crate) use self::roll::Roll;
 use crate::COPIES;
 use crate::atlas::{self, Atlas, Entry};
 use crate::pace::{gap_between_answers, report_interval};
 use crate::planner::{Planner, Policy};
 use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
+use crate::roll::Roll;
 
 /// A term's versions begin at the term shifted by this.
 const TERM_SHIFT: u32 = 24;

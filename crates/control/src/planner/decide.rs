@@ -6,10 +6,11 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
+use super::Plan;
 use super::fleet::{Fleet, Scale};
 use super::handicaps::is_worse_off;
+use super::policy::Policy;
 use super::teams::{Census, Team, Teams};
-use super::{Plan, Policy};
 use crate::protocol::{Order, ShardReport, divides};
 use crate::{COPIES, SHARDS_PER_STORE};
 

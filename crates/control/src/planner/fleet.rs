@@ -6,10 +6,12 @@ use tidewell_model::cluster::Role;
 use tidewell_model::{HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::handicaps::NO_HANDICAP;
 use crate::COPIES;
 use crate::atlas::Atlas;
-use crate::controller::Roll;
+use crate::roll::Roll;
+
+/// Handicaps are in thousandths.
+pub(super) const NO_HANDICAP: u64 = 1_000;
 
 /// What one store may have under way, as a source or a target, in the units of `Subject::cost`.
 const BUDGET: u64 = 32;

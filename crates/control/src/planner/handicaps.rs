@@ -7,7 +7,7 @@
 
 use tidewell_model::{HashMap, Millis, NodeId};
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, NO_HANDICAP};
 
 /// In the units of [`crate::Activity::strain`]. Below this, a machine has room whatever the others do.
 const STRAINED: u64 = 900;
@@ -15,8 +15,6 @@ const CALM: u64 = 450;
 const FULL: u64 = 2_000;
 /// How far from the mean a machine's strain must be to change anything.
 const MARGIN: u64 = 150;
-/// Handicaps are in thousandths.
-pub(super) const NO_HANDICAP: u64 = 1_000;
 /// Enough for a store to lead nothing, and to hold half the copies that others do.
 const MAX_HANDICAP: u64 = 6_000;
 const RISE_PER_S: u64 = 100;

@@ -8,6 +8,7 @@
 mod decide;
 mod fleet;
 mod handicaps;
+mod policy;
 mod teams;
 
 use std::collections::BTreeMap;
@@ -18,10 +19,11 @@ use tidewell_model::{Millis, NodeId, ShardId};
 use self::decide::Subject;
 use self::fleet::Fleet;
 use self::handicaps::Handicaps;
+pub use self::policy::Policy;
 use self::teams::{Census, Teams};
 use crate::atlas::Atlas;
-use crate::controller::Roll;
 use crate::protocol::{Order, ShardReport};
+use crate::roll::Roll;
 
 /// Loads are averaged over about this long, so that a burst moves nothing.
 const SMOOTHING: Millis = 15_000;
@@ -30,31 +32,6 @@ const PATIENCE: Millis = 30_000;
 const SLOW_BYTES_PER_MS: u64 = 2_000;
 /// A new leader knows within this long which of its followers keep up.
 const FIRST_BEATS: Millis = 1_000;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Policy {
-    /// A copy that its leader has not heard for this long is replaced.
-    pub replace_after: Millis,
-    /// When much of the fleet is down at once, it gets this long to come back.
-    pub outage_grace: Millis,
-    /// A group with much data or any load is left alone for this long after a change, unless it needs repair.
-    pub rest: Millis,
-    pub split_bytes: u64,
-    /// Requests a second. A shard is split above this if it also carries more than one store's share.
-    pub split_load: u64,
-}
-
-impl Default for Policy {
-    fn default() -> Self {
-        Self {
-            replace_after: 12_000,
-            outage_grace: 300_000,
-            rest: 10_000,
-            split_bytes: 4 << 30,
-            split_load: 1_000,
-        }
-    }
-}
 
 #[derive(Debug)]
 struct Plan {

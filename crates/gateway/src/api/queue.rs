@@ -4,8 +4,9 @@ use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backlog::{ProgramBacklog, Waits};
 use tidewell_model::caller::Call;
+use tidewell_model::feed::Holder;
 use tidewell_model::outbox::OutboxSpan;
-use tidewell_model::request::{Holder, Request, Response};
+use tidewell_model::request::{Request, Response};
 
 use super::{Answer, Scope, ok};
 use crate::auth::Right;

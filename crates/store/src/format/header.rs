@@ -1,7 +1,7 @@
 //! The one row that every write to a space rewrites.
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::request::Holder;
+use tidewell_model::feed::Holder;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Millis, Seq, UnixMs};
 

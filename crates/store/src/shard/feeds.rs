@@ -1,7 +1,6 @@
 //! Packing a space's feed items into messages: one for each batch, unless that would be too large.
 
-use tidewell_model::feed::{Feed, FeedItem};
-use tidewell_model::request::Holder;
+use tidewell_model::feed::{Feed, FeedItem, Holder};
 use tidewell_model::{Message, Name, Seq};
 
 use crate::Action;

@@ -1,29 +1,23 @@
 //! A node's side of membership: finding or founding the cluster, reporting, and keeping the map.
 //!
-//! A store that finds itself among its seeds, with no saved map, founds a cluster only once every
-//! seed has said that it knows of none. So a founder whose disk was lost joins the cluster that the
-//! others still know, and never starts a second one.
-//!
-//! A store may have come back with an old map or none, and any node may hand it an old one. So it takes its
-//! map for current only once that has reached the version which the controller named in answer to this start.
-//!
 //! In a large cluster no node sends the map to many others. A seed refers each newcomer to a random
 //! node, and the controller gives each node a relay to fetch changes from.
+
+mod joining;
+mod map;
 
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
+use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, ShardId};
 
-use crate::atlas::{Atlas, Delta};
-use crate::genesis;
+use crate::atlas::Atlas;
 use crate::pace::{SMALL_CLUSTER, report_interval};
 use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
 use crate::salvage::Salvage;
 
-const FETCH_INTERVAL: Millis = 500;
 /// After this many fetches without an answer, the controller is asked for the changes.
 const SILENT_FETCHES: u32 = 6;
 /// Waits for an answer double this many times.
@@ -31,8 +25,6 @@ const MAX_DOUBLINGS: u32 = 3;
 const TRIES_AT_ONE_NODE: u32 = 2;
 /// After this many reports without an answer, the control group may be on nodes that the map lacks.
 const REPORTS_BEFORE_SEEDS: u32 = 8;
-/// A large map is saved at most this often.
-const SAVE_INTERVAL: Millis = 10_000;
 
 #[derive(Debug)]
 pub enum MemberAction {
@@ -138,22 +130,6 @@ impl Member {
 
     pub fn take_actions(&mut self) -> Vec<MemberAction> {
         std::mem::take(&mut self.actions)
-    }
-
-    /// Tells which node listens at one of the seed addresses. It may be this one.
-    pub fn seed_found(&mut self, address_index: usize, node: NodeId) {
-        self.seeds.insert(address_index, node);
-        if !self.has_map() {
-            self.send(node, ToMember::Hello);
-            self.found_if_all_are_new();
-        }
-    }
-
-    /// A node has sent something other than a greeting. It knows the cluster, even if the seeds are down.
-    pub fn contacted_by(&mut self, now: Millis, node: NodeId) {
-        if !self.has_map() && now >= self.fetch_at {
-            self.fetch(now, node);
-        }
     }
 
     /// The question or its answer may be lost: ask again.
@@ -277,36 +253,6 @@ impl Member {
         self.unanswered = self.unanswered.saturating_add(1);
     }
 
-    fn greet_seeds(&mut self) {
-        for seed in self.seeds.values().copied().collect::<Vec<_>>() {
-            self.send(seed, ToMember::Hello);
-        }
-    }
-
-    fn welcome(&mut self, newcomer: NodeId) {
-        let others = self.atlas.nodes_from(NodeId(self.rng.random())).chain(self.atlas.nodes());
-        let answer = match others.map(|(info, _)| info).find(|info| info.id() != newcomer) {
-            _ if !self.has_map() => ToMember::NoCluster(self.info.clone()),
-            Some(other) if !self.is_small() => ToMember::Referral(other.clone()),
-            _ => ToMember::News(self.atlas.news_for(0)),
-        };
-        self.send(newcomer, answer);
-    }
-
-    fn fetch(&mut self, now: Millis, from: NodeId) {
-        self.fetch_at = now + FETCH_INTERVAL;
-        self.unanswered_fetches = self.unanswered_fetches.saturating_add(1);
-        self.send(from, ToMember::Fetch { since: self.atlas.version() });
-    }
-
-    fn set_relay(&mut self, relay: Option<NodeInfo>) {
-        let node = relay.as_ref().map(NodeInfo::id);
-        if std::mem::replace(&mut self.relay, node) != node {
-            self.unanswered_fetches = 0;
-            self.actions.extend(relay.map(MemberAction::Meet));
-        }
-    }
-
     fn report(&mut self, now: Millis, activity: Activity) {
         if self.controller.is_none() || self.tries >= TRIES_AT_ONE_NODE {
             (self.controller, self.tries) = (self.next_controller(), 0);
@@ -330,125 +276,7 @@ impl Member {
         members.iter().cycle().nth(next).copied()
     }
 
-    fn found_if_all_are_new(&mut self) {
-        let me = self.info.id();
-        let may_found = !self.has_map()
-            && self.info.role == Role::Store
-            && self.seeds.len() == self.seed_addresses
-            && self.seeds.values().any(|&seed| seed == me);
-        let info_of =
-            |seed: &NodeId| if *seed == me { Some(&self.info) } else { self.seeds_without_map.get(seed) };
-        let Some(seeds) = self.seeds.values().map(info_of).collect::<Option<Vec<_>>>() else { return };
-        if may_found {
-            let founders: Vec<_> =
-                seeds.into_iter().filter(|seed| seed.role == Role::Store).cloned().collect();
-            self.learn(genesis::lay_out(&founders).news_for(0));
-        }
-    }
-
-    fn learn(&mut self, news: Option<Delta>) {
-        let known = self.atlas.version();
-        if !news.is_some_and(|news| self.atlas.apply(news)) {
-            return;
-        }
-        if known == 0 {
-            (self.unanswered, self.send_at) = (0, 0);
-        }
-        // A founder must never forget that it has founded a cluster.
-        if known <= genesis::GENESIS_VERSION || self.is_small() {
-            self.save();
-        }
-        self.announce(known);
-    }
-
-    fn announce(&mut self, since: u64) {
-        let me = self.info.id();
-        if self.atlas.is_retired(me) {
-            return self.actions.push(MemberAction::Retired);
-        }
-        self.actions.push(MemberAction::Map(self.atlas.change_since(since)));
-        if self.info.role == Role::Executor && self.atlas.is_draining(me) {
-            self.actions.push(MemberAction::Drain);
-        }
-    }
-
-    fn save_if_due(&mut self, now: Millis) {
-        if self.saved_version < self.atlas.version() && now >= self.save_at {
-            self.save_at = now + SAVE_INTERVAL;
-            self.save();
-        }
-    }
-
-    /// The first current map is saved at once, because the store's readiness waits for it.
-    fn vouch_for_map(&mut self) {
-        let version = self.atlas.version();
-        let is_current = self.current_version.is_some_and(|current| version >= current);
-        if self.info.role != Role::Store || !is_current || self.vouched_version == version {
-            return;
-        }
-        if self.vouched_version == 0 && self.saved_version < version {
-            self.save();
-        }
-        if self.saved_version == version {
-            self.vouched_version = version;
-            self.actions
-                .push(MemberAction::Map(MapChange { is_current_and_saved: true, ..MapChange::default() }));
-        }
-    }
-
-    fn save(&mut self) {
-        self.saved_version = self.atlas.version();
-        self.actions.push(MemberAction::Save);
-    }
-
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         self.actions.push(MemberAction::Send(to, message.into()));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::atlas::Entry;
-
-    const BOOT: BootId = 7;
-
-    /// Whether the member then saves its map, and whether it calls it current after that.
-    fn take_in(member: &mut Member, message: &ToMember) -> (bool, bool) {
-        member.receive(0, NodeId(1), &postcard::to_stdvec(message).unwrap());
-        member.tick(0, Activity::default);
-        let actions = member.take_actions();
-        let saved_at = actions.iter().position(|action| matches!(action, MemberAction::Save));
-        let vouches =
-            |action: &MemberAction| matches!(action, MemberAction::Map(it) if it.is_current_and_saved);
-        assert!(!actions[..saved_at.unwrap_or(0)].iter().any(vouches));
-        (saved_at.is_some(), actions.iter().any(vouches))
-    }
-
-    #[test]
-    fn a_map_is_current_only_at_the_version_that_the_controller_named_to_this_start() {
-        let (name, machine) = ("store-1".parse().unwrap(), "m".into());
-        let info =
-            NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() };
-        let mut member = Member::new(info, 1, Atlas::default(), BOOT);
-        let news = |version| {
-            ToMember::News(Some(Delta {
-                since: 0,
-                entries: vec![(version, Entry::Control(vec![NodeId(1)]))],
-            }))
-        };
-        let heard = |boot, map_version| ToMember::Heard {
-            boot,
-            map_version,
-            news: None,
-            relay: None,
-            report_after: 500,
-        };
-
-        assert_eq!(take_in(&mut member, &news(5)), (true, false));
-        assert_eq!(take_in(&mut member, &heard(BOOT - 1, 5)), (false, false));
-        assert_eq!(take_in(&mut member, &heard(BOOT, 9)), (false, false));
-        assert_eq!(take_in(&mut member, &news(8)), (true, false));
-        assert_eq!(take_in(&mut member, &news(9)), (true, true));
     }
 }
