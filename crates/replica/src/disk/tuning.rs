@@ -83,5 +83,7 @@ fn blocks() -> BlockBasedOptions {
     blocks.set_bloom_filter(10.0, false);
     // Larger blocks are cheaper to write and dearer to read.
     blocks.set_block_size(8 << 10);
+    // Neighbours in an index mostly start with the same space, which is otherwise stored in each.
+    blocks.set_index_block_restart_interval(8);
     blocks
 }
