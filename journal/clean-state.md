@@ -47,7 +47,7 @@ The card table lies in the guest's own memory, which saves a second base registe
 write to it, but that marks one of the table's own cards, and the lowest marks itself; an instance with such
 a mark is thrown away. The build refuses a module that could change any state other than its memory and
 stack pointer. In the early trials a trapped instance broke after 133 reuses; a test now traps one a
-thousand times.
+thousand times. The argument had [one hole](libraries.md#bytes-that-outlived-their-run), between a bulk write and its marks.
 
 ## Snapshots of modules
 
