@@ -5,7 +5,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
-use crate::LogBatch;
+use crate::{LogBatch, SnapshotJob};
 
 const MIB: usize = 1 << 20;
 
@@ -30,7 +30,8 @@ pub struct Config {
     pub pending_bytes: usize,
     /// The size that appends to a lagging copy and chunks of snapshots aim for.
     pub chunk_bytes: usize,
-    /// For all the snapshots that this node sends.
+    /// For all the snapshots that this node sends. It takes new copies in at up to twice this, and at a quarter
+    /// of it when it is busy.
     pub snapshot_bytes_per_s: usize,
 }
 
@@ -72,6 +73,8 @@ pub struct Output<T> {
     pub log: Option<LogBatch>,
     /// Asks for the engine to be flushed, and for `engine_flushed` then. One flush runs at a time.
     pub flush_engine: bool,
+    /// To be run in any order, and their results given to `chunk_read`.
+    pub snapshot_jobs: Vec<SnapshotJob>,
     pub events: Vec<Event<T>>,
 }
 

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_model::{Millis, NodeId, ShardId};
 
 use crate::layout::{Layout, Rumour};
+use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
@@ -40,6 +41,11 @@ pub(crate) struct Context<T> {
     pub peers: Peers,
     pub log: LogQueue,
     pub engine: EngineQueue,
+    /// As [`crate::Engine::is_full`] last said.
+    pub engine_is_full: bool,
+    /// The last tick at which it was not.
+    pub engine_had_room_at: Millis,
+    pub pace: Pace,
     pub events: Vec<Event<T>>,
     /// The groups with work for the next flush.
     pub dirty: Vec<ShardId>,
@@ -61,6 +67,9 @@ impl<T> Context<T> {
             peers: Peers::new(config.boot),
             log: LogQueue::default(),
             engine: EngineQueue::default(),
+            engine_is_full: false,
+            engine_had_room_at: CLOCK_START,
+            pace: Pace::default(),
             events: Vec::new(),
             dirty: Vec::new(),
             offspring: Vec::new(),
@@ -77,7 +86,11 @@ impl<T> Context<T> {
     }
 
     pub fn is_reluctant(&self) -> bool {
-        self.draining || self.now < self.slow_until
+        self.draining || self.now < self.slow_until || self.engine_is_full
+    }
+
+    pub fn is_engine_stuck(&self) -> bool {
+        self.now > self.engine_had_room_at + 2 * self.config.election_ms
     }
 
     pub fn rumour(&self, group: ShardId) -> Rumour {

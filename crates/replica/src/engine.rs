@@ -52,6 +52,14 @@ pub trait Engine: View {
         false
     }
 
+    /// Whether it has used up its memory. It still takes a little before `write` makes the caller wait.
+    fn is_full(&self) -> bool;
+
+    /// Whether writes could go on without waiting if a flush began now.
+    fn has_room_to_flush(&self) -> bool {
+        !self.is_full()
+    }
+
     /// The last record of every group.
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
 

@@ -43,7 +43,7 @@ impl<E, T> Leader<'_, E, T> {
         self.leadership.holds.push(item);
     }
 
-    /// Too much is waiting to commit, or to be stored. New work must be refused or delayed: nothing else
+    /// Too much is waiting to commit, to be stored, or to be copied. New work must be refused or delayed: nothing else
     /// bounds it.
     pub fn is_congested(&self) -> bool
     where
@@ -51,6 +51,7 @@ impl<E, T> Leader<'_, E, T> {
     {
         self.leadership.pending.bytes() >= self.max_pending_bytes
             || self.leadership.holds.len() >= MAX_HELD
+            || self.leadership.brake.holds_back()
             || self.engine.is_behind()
     }
 

@@ -192,6 +192,7 @@ struct EngineDisk {
     current: MemorySnapshot,
     flushed: MemorySnapshot,
     full: bool,
+    is_clogged: bool,
 }
 
 /// An empty one stands for a wiped disk.
@@ -214,7 +215,7 @@ impl MemoryEngine {
     /// A separate disk with what a crash would leave now, to roll back to later.
     pub fn duplicate(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
-        Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed, full: false })))
+        Self(Arc::new(Mutex::new(EngineDisk { current: flushed.clone(), flushed, ..EngineDisk::default() })))
     }
 
     /// Makes every read of a row fail, until it is written or deleted.
@@ -234,6 +235,11 @@ impl MemoryEngine {
     /// Makes writes fail, or work again.
     pub fn fail_writes(&self, failing: bool) {
         self.0.lock().full = failing;
+    }
+
+    /// Makes it ask for a pause in writing, or for none.
+    pub fn clog(&self, is_clogged: bool) {
+        self.0.lock().is_clogged = is_clogged;
     }
 }
 
@@ -261,6 +267,14 @@ impl Engine for MemoryEngine {
         }
         batch.iter().for_each(|&write| disk.current.apply(write));
         Ok(())
+    }
+
+    fn is_behind(&self) -> bool {
+        self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.lock().is_clogged
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {

@@ -13,7 +13,7 @@ use crate::context::{Context, Offspring};
 use crate::group::Group;
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Record, Standing, decode_stored};
 use crate::peers::PeerChange;
-use crate::sources::Sources;
+use crate::sources::{ChunkRead, Sources, State};
 use crate::wire::{self, Answer, Message};
 use crate::{Config, CopyStatus, Engine, GroupStatus, Leader, Log, Output, Refused, WriteError};
 
@@ -28,7 +28,7 @@ pub struct Replicas<E: Engine, T> {
     by_first_hash: BTreeMap<SpaceHash, ShardId>,
     /// The groups in this node's own map, and whether it names this node as a member.
     mapped: BTreeMap<ShardId, bool>,
-    sources: Sources<E::Snapshot>,
+    sources: Sources,
     last_tick: Millis,
     next_beat: Millis,
 }
@@ -51,7 +51,7 @@ impl<E: Engine, T> Replicas<E, T> {
         for child in Vec::from_iter(groups.values().flat_map(|group| group.known_children())) {
             groups.entry(child).and_modify(|child| child.note_known_birth(&mut context));
         }
-        let (by_first_hash, mapped, sources) = (BTreeMap::new(), BTreeMap::new(), Sources::new());
+        let (by_first_hash, mapped, sources) = (BTreeMap::new(), BTreeMap::new(), Sources::default());
         let mut replicas = Self {
             context,
             engine,
@@ -103,7 +103,7 @@ impl<E: Engine, T> Replicas<E, T> {
         match (self.groups.get_mut(&id), message) {
             (Some(group), Message::Chunk(chunk)) => group.on_chunk(context, *chunk, is_taken),
             (Some(group), Message::Pull(pull)) => {
-                group.keep_log(context);
+                group.on_copying(context);
                 self.sources.on_pull(from, id, pull, context.now);
             }
             (Some(group), message) => group.receive(context, from, message),
@@ -126,9 +126,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.last_tick = now;
         context.now += elapsed;
         self.sources.tick(context, elapsed);
+        context.pace.tick(&context.config, elapsed);
         for node in context.peers.newly_silent(context.now - context.config.election_ms) {
             self.on_peer_change(node, PeerChange::FellSilent);
         }
+        self.watch_engine();
         let context = &mut self.context;
         let is_beat = context.now >= self.next_beat;
         if is_beat {
@@ -136,6 +138,23 @@ impl<E: Engine, T> Replicas<E, T> {
             context.peers.beat();
         }
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));
+    }
+
+    fn watch_engine(&mut self) {
+        let context = &mut self.context;
+        let was_full = std::mem::replace(&mut context.engine_is_full, self.engine.is_full());
+        if context.engine_is_full {
+            return mark!("the engine is full");
+        }
+        context.engine_had_room_at = context.now;
+        if was_full {
+            self.groups.values_mut().for_each(|group| group.mark_dirty(context));
+        }
+    }
+
+    /// The thousandths of the time for which the driver's thread has lately been at work. New copies get the rest.
+    pub fn set_busy(&mut self, permille: u16) {
+        self.context.pace.busy_permille = permille;
     }
 
     /// The node's process is believed to have ended. If that is wrong, it costs an election at most.
@@ -167,6 +186,14 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.peers.send_deferred(token);
     }
 
+    /// Takes the result of one of [`Output::snapshot_jobs`].
+    pub fn chunk_read(&mut self, read: ChunkRead) {
+        if let Err(unreadable) = self.sources.on_read(&mut self.context, read) {
+            mark!("a snapshot's source cannot read a row");
+            self.report_corrupt(unreadable);
+        }
+    }
+
     /// For flushing it. Writing to it breaks the copies.
     pub fn engine_mut(&mut self) -> &mut E {
         &mut self.engine
@@ -181,12 +208,17 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn needs_flush(&self) -> bool {
-        let Context { dirty, events, peers, engine, config, now, .. } = &self.context;
+        let Context { dirty, events, peers, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
             || peers.has_envelopes(*now)
             || self.sources.has_work()
-            || engine.is_flush_due(config, *now)
+            || self.is_engine_flush_due()
+    }
+
+    fn is_engine_flush_due(&self) -> bool {
+        let Context { engine, config, now, .. } = &self.context;
+        engine.is_flush_due(config, *now) && self.engine.has_room_to_flush()
     }
 
     /// Proposes what was written, applies what has committed, and hands out the driver's work. After an
@@ -204,17 +236,18 @@ impl<E: Engine, T> Replicas<E, T> {
         }
         self.context.engine.write_to(&mut self.engine, self.context.now)?;
         self.reindex();
-        let Context { engine, config, now, .. } = &mut self.context;
-        let flush_engine = engine.is_flush_due(config, *now);
+        self.watch_engine();
+        let flush_engine = self.is_engine_flush_due();
         if flush_engine {
-            engine.begin_flush();
+            self.context.engine.begin_flush();
             self.groups.values_mut().for_each(|group| group.on_flush_begun());
         }
-        self.send_chunk();
+        self.begin_chunk();
         Ok(Output {
             messages: self.context.peers.take_envelopes(self.context.now),
             log: self.context.log.take_batch(),
             flush_engine,
+            snapshot_jobs: std::mem::take(&mut self.sources.jobs),
             events: std::mem::take(&mut self.context.events),
         })
     }
@@ -229,16 +262,13 @@ impl<E: Engine, T> Replicas<E, T> {
         }
     }
 
-    fn send_chunk(&mut self) {
+    fn begin_chunk(&mut self) {
         let open = |id| {
             let group =
                 self.groups.get(&id).filter(|group| group.record().has_state() && !group.is_rewriting())?;
-            Some((group.record().clone(), self.engine.snapshot()))
+            Some(State { record: group.record().clone(), view: Box::new(self.engine.snapshot()) })
         };
-        if let Err(unreadable) = self.sources.serve(&mut self.context, open) {
-            mark!("a snapshot's source cannot read a row");
-            self.report_corrupt(unreadable);
-        }
+        self.sources.serve(&mut self.context, open);
     }
 
     fn group_or_blank(&mut self, id: ShardId) -> (&mut Group<T>, &mut Context<T>) {

@@ -1,4 +1,9 @@
 //! Sending snapshots: a few at a time, one chunk for each request, within a budget of bytes.
+//!
+//! The driver reads the chunks, so that neither a cold disk nor a long scan holds up the groups.
+
+use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_model::storage::{ReadError, Scan, View};
@@ -12,97 +17,144 @@ use crate::wire::{Chunk, Cursor, Message, Pull};
 /// Each holds a view open, which keeps the engine from dropping overwritten rows.
 const MAX_SENDING: usize = 4;
 
-struct Transfer<V> {
-    to: NodeId,
+/// A group as the engine held it at one moment.
+pub(crate) struct State {
+    pub record: Record,
+    pub view: Box<dyn View + Send + Sync>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Recipient {
+    node: NodeId,
     group: ShardId,
     nonce: u64,
+}
+
+/// Work that takes milliseconds, or waits for the disk.
+pub struct SnapshotJob {
+    state: Arc<State>,
+    /// Without it, the job only lets go of the state, which may be the last to hold the engine's old buffers.
+    read: Option<(Recipient, Pull, usize)>,
+}
+
+impl SnapshotJob {
+    pub fn run(self) -> Option<ChunkRead> {
+        let (to, pull, max_bytes) = self.read?;
+        let chunk = read_chunk(&*self.state.view, to.group, &self.state.record, pull, max_bytes);
+        Some(ChunkRead { to, chunk: chunk.map(|(chunk, bytes)| (Box::new(chunk), bytes)) })
+    }
+}
+
+impl fmt::Debug for SnapshotJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("SnapshotJob").field(&self.read).finish()
+    }
+}
+
+pub struct ChunkRead {
+    to: Recipient,
+    /// With the bytes that were read for it.
+    chunk: Result<(Box<Chunk>, usize), ReadError>,
+}
+
+struct Transfer {
+    to: Recipient,
     /// Taken when the transfer's turn comes.
-    state: Option<(Record, V)>,
+    state: Option<Arc<State>>,
     wanted: Option<Pull>,
     asked_at: Millis,
     /// The number of its last chunk among all that were sent.
     turn: u64,
 }
 
-pub(crate) struct Sources<V> {
+#[derive(Default)]
+pub(crate) struct Sources {
     /// In order of arrival, at most one for each group and node.
-    transfers: Vec<Transfer<V>>,
+    transfers: Vec<Transfer>,
     budget_bytes: i64,
     chunks_sent: u64,
+    /// One chunk is read at a time.
+    is_reading: bool,
+    pub jobs: Vec<SnapshotJob>,
 }
 
-impl<V: View> Sources<V> {
-    pub fn new() -> Self {
-        Self { transfers: Vec::new(), budget_bytes: 0, chunks_sent: 0 }
-    }
-
-    pub fn on_pull(&mut self, to: NodeId, group: ShardId, pull: Pull, now: Millis) {
-        let known = self.transfers.iter().position(|transfer| (transfer.to, transfer.group) == (to, group));
-        let new =
-            Transfer { to, group, nonce: pull.nonce, state: None, wanted: None, asked_at: now, turn: 0 };
-        match known {
-            Some(at) if self.transfers[at].nonce == pull.nonce => {}
-            Some(at) => self.transfers[at] = new,
-            None => self.transfers.push(new),
+impl Sources {
+    pub fn on_pull(&mut self, node: NodeId, group: ShardId, pull: Pull, now: Millis) {
+        let to = Recipient { node, group, nonce: pull.nonce };
+        self.end_where(|it| (it.to.node, it.to.group) == (node, group) && it.to != to);
+        match self.transfers.iter_mut().find(|transfer| transfer.to == to) {
+            Some(known) => (known.wanted, known.asked_at) = (Some(pull), now),
+            None => {
+                self.transfers.push(Transfer { to, state: None, wanted: Some(pull), asked_at: now, turn: 0 })
+            }
         }
-        let at = known.unwrap_or(self.transfers.len() - 1);
-        (self.transfers[at].wanted, self.transfers[at].asked_at) = (Some(pull), now);
     }
 
-    pub fn end(&mut self, to: NodeId, nonce: u64) {
-        self.transfers.retain(|transfer| (transfer.to, transfer.nonce) != (to, nonce));
+    pub fn end(&mut self, node: NodeId, nonce: u64) {
+        self.end_where(|transfer| (transfer.to.node, transfer.to.nonce) == (node, nonce));
+    }
+
+    fn end_where(&mut self, is_over: impl Fn(&Transfer) -> bool) {
+        let states = self.transfers.extract_if(.., |transfer| is_over(transfer)).filter_map(|it| it.state);
+        self.jobs.extend(states.map(|state| SnapshotJob { state, read: None }));
     }
 
     pub fn tick<T>(&mut self, context: &Context<T>, elapsed: Millis) {
         let earned = context.config.snapshot_bytes_per_s as i64 * elapsed as i64 / 1000;
         self.budget_bytes = (self.budget_bytes + earned).min(earned.max(context.config.chunk_bytes as i64));
-        self.transfers.retain(|transfer| context.now - transfer.asked_at < context.config.stall_ms());
+        self.end_where(|transfer| context.now - transfer.asked_at >= context.config.stall_ms());
     }
 
     fn next_to_serve(&self) -> Option<usize> {
         let waiting =
             self.transfers.iter().take(MAX_SENDING).enumerate().filter(|(_, it)| it.wanted.is_some());
-        waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at).filter(|_| self.budget_bytes > 0)
+        let next = waiting.min_by_key(|(_, transfer)| transfer.turn).map(|(at, _)| at);
+        next.filter(|_| self.budget_bytes > 0 && !self.is_reading)
     }
 
     pub fn has_work(&self) -> bool {
-        self.next_to_serve().is_some()
+        self.next_to_serve().is_some() || !self.jobs.is_empty()
     }
 
-    /// Answers one request, so that other work is held up by one chunk at most. `open` gives a group's
-    /// state as the engine holds it now. The error names a group whose rows cannot be read.
-    pub fn serve<T>(
-        &mut self,
-        context: &mut Context<T>,
-        open: impl FnOnce(ShardId) -> Option<(Record, V)>,
-    ) -> Result<(), ShardId> {
-        let Some(at) = self.next_to_serve() else { return Ok(()) };
-        let transfer = &mut self.transfers[at];
-        let (to, group, nonce) = (transfer.to, transfer.group, transfer.nonce);
-        let Some(pull) = transfer.wanted.take() else { return Ok(()) };
-        if transfer.state.is_none() && pull.from == Cursor::default() {
-            transfer.state = open(group);
+    /// Begins to answer one request. `open` gives a group's state as the engine holds it now.
+    pub fn serve<T>(&mut self, context: &mut Context<T>, open: impl FnOnce(ShardId) -> Option<State>) {
+        let Some(at) = self.next_to_serve() else { return };
+        let Transfer { to, state, wanted, turn, .. } = &mut self.transfers[at];
+        let (to, Some(pull)) = (*to, wanted.take()) else { return };
+        if state.is_none() && pull.from == Cursor::default() {
+            *state = open(to.group).map(Arc::new);
         }
-        let max_bytes = context.config.chunk_bytes;
-        match transfer.state.as_ref().map(|(record, view)| read_chunk(view, group, record, pull, max_bytes)) {
-            Some(Ok((chunk, bytes_read))) => {
-                self.chunks_sent += 1;
-                transfer.turn = self.chunks_sent;
-                self.budget_bytes -= bytes_read as i64;
-                context.peers.send(to, group, &Message::Chunk(Box::new(chunk)));
-                Ok(())
-            }
-            failed => {
-                self.transfers.remove(at);
-                context.peers.send(to, group, &Message::PullEnded { nonce });
-                failed.map_or(Ok(()), |_| Err(group))
-            }
-        }
+        let Some(state) = state.clone() else { return self.give_up(context, to) };
+        self.chunks_sent += 1;
+        (*turn, self.is_reading) = (self.chunks_sent, true);
+        self.jobs.push(SnapshotJob { state, read: Some((to, pull, context.config.chunk_bytes)) });
+    }
+
+    /// The error names a group whose rows cannot be read.
+    pub fn on_read<T>(&mut self, context: &mut Context<T>, read: ChunkRead) -> Result<(), ShardId> {
+        self.is_reading = false;
+        let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.to == read.to) else {
+            return Ok(());
+        };
+        let Ok((chunk, bytes_read)) = read.chunk else {
+            self.give_up(context, read.to);
+            return Err(read.to.group);
+        };
+        // A slow read is asked for again meanwhile.
+        transfer.wanted.take_if(|wanted| *wanted == chunk.pull);
+        self.budget_bytes -= bytes_read as i64;
+        context.peers.send(read.to.node, read.to.group, &Message::Chunk(chunk));
+        Ok(())
+    }
+
+    fn give_up<T>(&mut self, context: &mut Context<T>, to: Recipient) {
+        self.end_where(|transfer| transfer.to == to);
+        context.peers.send(to.node, to.group, &Message::PullEnded { nonce: to.nonce });
     }
 }
 
 fn read_chunk(
-    view: &impl View,
+    view: &dyn View,
     group: ShardId,
     record: &Record,
     pull: Pull,

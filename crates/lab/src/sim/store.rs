@@ -15,8 +15,8 @@ use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
-use tidewell_replica::WriteError;
 use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
+use tidewell_replica::{SnapshotJob, WriteError};
 use tidewell_store::{HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
@@ -64,6 +64,7 @@ enum Operation {
         is_done: bool,
     },
     Read(Arc<MemorySnapshot>, Box<ReadJob>),
+    Snapshot(SnapshotJob),
     Send(NodeId, Box<Message>),
     Request(HttpTicket, HttpResult),
 }
@@ -144,6 +145,9 @@ impl SimStore {
                 let send_at = self.port.world.elapsed() + served.delay;
                 self.begin(send_at, Operation::Send(served.to, served.message.into()));
             }
+            Operation::Snapshot(job) => {
+                job.run().into_iter().for_each(|read| self.host.replicas().chunk_read(read))
+            }
             Operation::Send(to, message) => self.port.send(to, *message),
             Operation::Request(ticket, result) => self.host.on_http(ticket, result),
         }
@@ -166,6 +170,9 @@ impl SimStore {
         if work.flush_engine {
             let done_at = 1 + self.disk_time(10 * world.knobs.max_sync_delay);
             self.begin(done_at, Operation::FlushEngine { is_done: flushes_now });
+        }
+        for job in work.snapshot_jobs {
+            self.begin(self.disk_time(world.knobs.max_sync_delay), Operation::Snapshot(job));
         }
         work.requests.into_iter().for_each(|job| self.request(job));
         for (snapshot, jobs) in work.reads {

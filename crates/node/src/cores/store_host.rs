@@ -153,6 +153,7 @@ impl<E: Engine> StoreHost<E> {
             self.work.messages.extend(messages);
             self.work.log.extend(output.log);
             self.work.flush_engine |= output.flush_engine;
+            self.work.snapshot_jobs.extend(output.snapshot_jobs);
             let had_events = !output.events.is_empty();
             output.events.into_iter().for_each(|event| self.on_event(event));
             if !had_events && !self.around.replicas.needs_flush() {

@@ -3,7 +3,7 @@
 use tidewell_control::Activity;
 use tidewell_model::message::ReadJob;
 use tidewell_model::{Message, NodeId};
-use tidewell_replica::LogBatch;
+use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
 #[derive(Debug)]
@@ -15,6 +15,8 @@ pub struct Work<Snapshot> {
     pub flush_engine: bool,
     /// To be answered by [`tidewell_store::serve`], each from the snapshot beside it.
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
+    /// Each must be run, and its result reported.
+    pub snapshot_jobs: Vec<SnapshotJob>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
 }
@@ -26,6 +28,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             log: Vec::new(),
             flush_engine: false,
             reads: Vec::new(),
+            snapshot_jobs: Vec::new(),
             requests: Vec::new(),
         }
     }

@@ -1,4 +1,4 @@
-//! The threads of a store: one drives the core, one writes the log, and a few answer reads.
+//! The threads of a store: one drives the core, one writes the log, one reads snapshots, and a few answer reads.
 
 mod readers;
 mod requests;
@@ -15,7 +15,7 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::Sealed;
 use tidewell_model::{Millis, NodeId, SpaceHash};
 use tidewell_replica::disk::{Disk, DiskEngine, DiskLog};
-use tidewell_replica::{LogBatch, WriteError};
+use tidewell_replica::{ChunkRead, LogBatch, SnapshotJob, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
 
 use self::readers::Readers;
@@ -42,6 +42,7 @@ enum Input {
     Absent(NodeId),
     LogSynced(u64),
     EngineFlushed,
+    ChunkRead(ChunkRead),
     WriteFailed(WriteError),
     ReadError(SpaceHash, ReadError),
     HttpDone(Box<(HttpTicket, HttpResult)>),
@@ -101,20 +102,25 @@ pub(crate) fn start(
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let inbox = Arc::new(StoreInbox::default());
     let log_queue = Arc::new(Mailbox::default());
+    let snapshot_queue = Arc::new(Mailbox::default());
     let driver = Driver {
         host: StoreHost::open(config, disk.log.clone(), disk.engine, clock.now())?,
         clock,
         inbox: inbox.clone(),
         switchboard: switchboard.clone(),
         log_queue: log_queue.clone(),
+        snapshot_queue: snapshot_queue.clone(),
         // Readers mostly wait for the disk.
         readers: Readers::start(2 * options.cores() + 2, switchboard, &inbox, clock)?,
         requester: Requester::new(options.allowed_hosts.clone()),
         sync_gap: Duration::ZERO,
         has_map: false,
     };
-    let log_inbox = inbox.clone();
+    let (log_inbox, snapshot_inbox) = (inbox.clone(), inbox.clone());
     stop.spawn("log", move || write_log(&disk.log, &log_queue, &log_inbox))?;
+    stop.spawn("snapshots", move || -> anyhow::Result<()> {
+        read_snapshots(&snapshot_queue, &snapshot_inbox)
+    })?;
     stop.spawn("store", move || driver.run())?;
     Ok(inbox)
 }
@@ -140,12 +146,23 @@ fn write_log(log: &DiskLog, queue: &Mailbox<LogJob>, inbox: &StoreInbox) -> Resu
     }
 }
 
+fn read_snapshots(queue: &Mailbox<SnapshotJob>, inbox: &StoreInbox) -> ! {
+    let mut jobs = Vec::new();
+    loop {
+        queue.take(&mut jobs, Duration::from_secs(3_600));
+        jobs.drain(..)
+            .filter_map(SnapshotJob::run)
+            .for_each(|read| inbox.mailbox.put(Input::ChunkRead(read)));
+    }
+}
+
 struct Driver {
     host: StoreHost<DiskEngine>,
     clock: Clock,
     inbox: Arc<StoreInbox>,
     switchboard: Arc<Switchboard>,
     log_queue: Arc<Mailbox<LogJob>>,
+    snapshot_queue: Arc<Mailbox<SnapshotJob>>,
     readers: Arc<Readers>,
     requester: Arc<Requester>,
     sync_gap: Duration,
@@ -156,17 +173,22 @@ impl Driver {
     fn run(mut self) -> Result<(), WriteError> {
         let (mut urgent, mut calls, mut rounds) = (Vec::new(), Vec::new(), Rounds::new(Instant::now()));
         let (mut readings_at, mut patience) = (0, TICK);
+        let (mut measured_since, mut busy) = (Instant::now(), Duration::ZERO);
         loop {
             self.inbox.mailbox.take_sorted(&mut urgent, &mut calls, rounds.next_at(), patience);
+            let woke = Instant::now();
             if !calls.is_empty() {
-                rounds.begin(Instant::now(), calls.len());
+                rounds.begin(woke, calls.len());
             }
-            self.sync_gap = rounds.gap_between_syncs(Instant::now());
+            self.sync_gap = rounds.gap_between_syncs(woke);
             self.work_through(&mut urgent, &mut calls)?;
             patience = self.host.end_round();
+            busy += woke.elapsed();
             let now = self.clock.now();
             if self.has_map && now.mono >= readings_at {
                 readings_at = now.mono + READINGS_INTERVAL;
+                self.host.replicas().set_busy((1e3 * busy.div_duration_f32(measured_since.elapsed())) as u16);
+                (measured_since, busy) = (Instant::now(), Duration::ZERO);
                 let readings = self.host.readings();
                 *self.inbox.readings.lock() = Some((now.mono, readings));
             }
@@ -204,6 +226,7 @@ impl Driver {
             Input::Absent(node) => self.host.on_absent(node),
             Input::LogSynced(token) => self.host.replicas().log_synced(token),
             Input::EngineFlushed => self.host.replicas().engine_flushed(),
+            Input::ChunkRead(read) => self.host.replicas().chunk_read(read),
             Input::WriteFailed(error) => return Err(error),
             Input::ReadError(hash, error) => self.host.on_read_error(hash, &error),
             Input::HttpDone(done) => self.host.on_http(done.0, done.1),
@@ -217,6 +240,7 @@ impl Driver {
         work.log.into_iter().for_each(|batch| self.log_queue.put(LogJob { batch, gap: self.sync_gap }));
         self.switchboard.send_all(work.messages);
         work.reads.into_iter().for_each(|(snapshot, jobs)| self.readers.read(Arc::new(snapshot), jobs));
+        work.snapshot_jobs.into_iter().for_each(|job| self.snapshot_queue.put(job));
         work.requests.into_iter().for_each(|job| self.requester.start(job, &self.inbox));
         if work.flush_engine {
             let inbox = self.inbox.clone();

@@ -150,6 +150,14 @@ impl Engine for DiskEngine {
         self.layers.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
     }
 
+    fn is_full(&self) -> bool {
+        self.is_into_last_buffer(2.0 / 3.0)
+    }
+
+    fn has_room_to_flush(&self) -> bool {
+        self.layers.buffers.len() - self.written.len() < Budget::BUFFERS
+    }
+
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         let mut records = BTreeMap::from_iter(self.rocks.records()?);
         for buffer in self.layers.buffers.iter().rev() {

@@ -31,6 +31,7 @@ impl<T> Group<T> {
             checkpoints: VecDeque::new(),
             applied_bytes: 0,
             log_needed_until: 0,
+            is_short_of_log: false,
             held_at_last_flush: 0,
             repair_at: 0,
             dirty: false,

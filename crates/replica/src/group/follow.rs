@@ -117,9 +117,10 @@ impl<T> Group<T> {
             && self.log().position(committed).is_none_or(|at| append.prev.term < at.term)
     }
 
-    /// Bounds the entries that wait in memory for a stuck disk.
+    /// Bounds the entries that wait in memory for a stuck disk, or for the engine.
     pub(super) fn is_swamped(&self, context: &Context<T>) -> bool {
-        self.log().cache_bytes() > 8 * context.config.pending_bytes && !self.is_synced(context)
+        let (cached, most) = (self.log().cache_bytes(), context.config.pending_bytes);
+        (cached > 8 * most && !self.is_synced(context)) || (cached > most && context.engine_is_full)
     }
 
     fn has_reached(&self, committed: Position) -> bool {

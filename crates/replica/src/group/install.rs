@@ -10,7 +10,8 @@
 use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{NodeId, mark};
 
-use super::recover::{Goal, Recovery, Step};
+use super::fetch::Goal;
+use super::recover::{Recovery, Step};
 use super::{Group, Phase};
 use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
@@ -84,6 +85,7 @@ impl<T> Group<T> {
             mark!("a snapshot's chunk is refused");
             return self.retry_recovery(context);
         }
+        context.pace.spend(chunk.rows.len());
         let Pull { nonce, mut rehearsal, from } = chunk.pull;
         if !rehearsal {
             if from == Cursor::default() && !self.make_room(context, &chunk.record) {
@@ -209,7 +211,7 @@ impl<T> Group<T> {
         self.follow_record(context);
         match then {
             Then::Probe => self.start_recovery(context),
-            Then::Fetch(goal) => self.fetch_up_to(context, goal, self.raft.raft_log.committed),
+            Then::Fetch(goal) => self.fetch_after_snapshot(context, goal),
             Then::Finish => {}
             Then::Sleep => {
                 (self.phase, self.lost) = (Phase::Dormant, true);

@@ -11,6 +11,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
 use crate::holds::Holds;
 use crate::layout::{Layout, MAX_MEMBERS, raft_id};
+use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
@@ -48,6 +49,7 @@ pub(crate) struct Leadership<T> {
     pub serving: Option<HashRange>,
     pub pending: Pending,
     pub holds: Holds<T>,
+    pub brake: Brake,
     pub(super) followers: Vec<Follower>,
     pub(super) handover: Option<Handover>,
     /// The index of the last change of layout that was proposed.
@@ -136,6 +138,7 @@ impl<T> Group<T> {
                 serving: None,
                 pending: Pending::default(),
                 holds: Holds::new(),
+                brake: Brake::default(),
                 followers: Vec::new(),
                 handover: None,
                 reshape_index: 0,
@@ -169,11 +172,12 @@ impl<T> Group<T> {
     /// Makes one entry of what was written since the last, and gates what was held.
     pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
         let last = self.log().last().index;
-        let Some(Leadership { pending, holds, round, .. }) = &mut self.leadership else { return };
+        let Some(Leadership { pending, holds, brake, round, .. }) = &mut self.leadership else { return };
         if pending.open_bytes() > 0 {
             if must || pending.sealed_count() < MAX_ENTRIES_IN_FLIGHT {
                 holds.gate(last, None);
                 let data = pending.seal(last + 1);
+                brake.spend(data.len());
                 self.propose(context, data);
             }
         } else if holds.has_ungated() {
@@ -292,6 +296,9 @@ impl<T> Group<T> {
                 follower.kept_up_at = context.now;
             }
         }
+        leadership.brake.is_on = self.is_short_of_log
+            && leadership.brake.is_copy_asking(&context.config, context.now)
+            && leadership.followers.iter().any(|follower| !follower.keeps_up);
         self.steer(context);
         self.beat_or_go_quiet(context);
     }

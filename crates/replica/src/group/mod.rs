@@ -5,6 +5,7 @@
 
 mod apply;
 mod birth;
+mod fetch;
 mod follow;
 mod install;
 mod lead;
@@ -65,6 +66,8 @@ pub(crate) struct Group<T> {
     applied_bytes: u64,
     /// Another copy is catching up from this one until then.
     log_needed_until: Millis,
+    /// Half of the log that may be kept for that copy is in use.
+    is_short_of_log: bool,
     held_at_last_flush: u64,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
@@ -140,14 +143,14 @@ impl<T> Group<T> {
             Message::Fetch { nonce, after } => self.on_fetch(context, from, nonce, after),
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
-            Message::KeepLog => self.keep_log(context),
+            Message::KeepLog => self.on_copying(context),
             Message::Pull(_) | Message::Chunk(_) => {}
         }
     }
 
     pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
         match self.quiet_until {
-            Some(until) if context.now < until => return,
+            Some(until) if context.now < until && !(self.leadership.is_some() && context.is_engine_stuck()) => return,
             _ => self.wake(context),
         }
         match &self.phase {
@@ -162,7 +165,8 @@ impl<T> Group<T> {
     /// Does all that has become possible since the last flush.
     pub fn advance(&mut self, context: &mut Context<T>) {
         self.propose_writes(context, false);
-        let has_more = self.apply(context);
+        // Waiting for the engine would silence the whole node. A leader has long since stopped taking new work.
+        let has_more = (self.leadership.is_some() || !context.engine_is_full) && self.apply(context);
         self.advance_leadership(context);
         self.advance_recovery(context);
         self.write_state(context);

@@ -165,6 +165,9 @@ impl<T> Group<T> {
             base = base.max(oldest.applied);
             self.checkpoints.pop_front();
         }
+        let kept = self.checkpoints.front().map_or(0, |oldest| self.applied_bytes - oldest.applied_bytes);
+        self.is_short_of_log =
+            2 * self.checkpoints.len() > most_kept && bytes_kept.is_some_and(|most| 2 * kept > most);
         if base > self.log().base() {
             mark!("the log is cut");
             self.raft.mut_store().cut(base);
@@ -191,7 +194,13 @@ impl<T> Group<T> {
         matched.min().filter(|_| self.leadership.is_some()).unwrap_or(u64::MAX)
     }
 
-    pub fn keep_log(&mut self, context: &Context<T>) {
+    /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
+    pub fn on_copying(&mut self, context: &Context<T>) {
+        self.keep_log(context);
+        self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, context.now));
+    }
+
+    fn keep_log(&mut self, context: &Context<T>) {
         self.log_needed_until = context.now + context.config.stall_ms();
     }
 }

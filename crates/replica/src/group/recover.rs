@@ -25,12 +25,12 @@ use rand::Rng;
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::birth::is_founding;
+use super::fetch::Goal;
 use super::install::{Install, Rewrite};
 use super::{Election, Group, Phase};
-use crate::Entry;
 use crate::context::Context;
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
-use crate::wire::{Answer, Fetched, Message};
+use crate::wire::{Answer, Message};
 
 /// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
 const PROBES_WHEN_LAGGING: u32 = 4;
@@ -72,13 +72,6 @@ pub(super) enum Step {
     Rewriting(Rewrite),
     /// Waits for the log's sync.
     Finishing,
-}
-
-/// The most up-to-date log, and who has it.
-#[derive(Clone, Copy)]
-pub(super) struct Goal {
-    source: NodeId,
-    last: Position,
 }
 
 impl<T> Group<T> {
@@ -234,10 +227,12 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
+        let may_take_more = !context.engine_is_full && (context.pace.has_room() || !self.is_learner(context));
+        let is_due = |recovery: &mut Recovery| {
+            context.now >= recovery.resend_at && (may_take_more || matches!(recovery.step, Step::Probing))
+        };
         // Asking for more only when the last is synced bounds what waits for the disk.
-        if self.is_synced(context)
-            && self.recovery().is_some_and(|recovery| context.now >= recovery.resend_at)
-        {
+        if self.is_synced(context) && self.recovery().is_some_and(is_due) {
             self.send_requests(context);
         }
     }
@@ -333,7 +328,7 @@ impl<T> Group<T> {
             && layout.voters().filter(is_lost).count() >= layout.quorum().max(2)
     }
 
-    fn spend_vote(&mut self, context: &mut Context<T>, term: u64) {
+    pub(super) fn spend_vote(&mut self, context: &mut Context<T>, term: u64) {
         self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
         self.raft.vote = self.raft.id;
         self.collect(context);
@@ -344,8 +339,8 @@ impl<T> Group<T> {
         let best = recovery.answers.iter().max_by_key(|(_, answer)| (answer.last, answer.leading));
         let best = best.filter(|(_, answer)| answer.last > self.log().last());
         let (goal, oldest) = match best {
-            Some((&source, answer)) => (Goal { source, last: answer.last }, answer.oldest.index),
-            None => (Goal { source: context.me(), last: self.log().last() }, 0),
+            Some((&source, answer)) => (Goal::new(source, answer.last), answer.oldest.index),
+            None => (Goal::new(context.me(), self.log().last()), 0),
         };
         let needs_snapshot = !self.record.has_state() || self.raft.raft_log.committed < oldest;
         let wants_repair = self.record.contents == Contents::Damaged
@@ -368,43 +363,6 @@ impl<T> Group<T> {
             Some(install) => self.set_step(context, Step::Installing(goal, install)),
             None if needs_snapshot => self.retry_recovery(context),
             None => self.fetch_up_to(context, goal, self.raft.raft_log.committed),
-        }
-    }
-
-    pub(super) fn fetch_up_to(&mut self, context: &mut Context<T>, goal: Goal, after: u64) {
-        if self.log().last() < goal.last {
-            mark!("a recovering copy fetches entries");
-            return self.set_step(context, Step::Fetching { goal, after });
-        }
-        self.lost = false;
-        self.touch_log(context);
-        self.set_step(context, Step::Finishing);
-    }
-
-    pub(super) fn on_fetched(&mut self, context: &mut Context<T>, nonce: u64, reply: Option<Fetched>) {
-        let Some(&mut Recovery { nonce: wanted, step: Step::Fetching { goal, after }, .. }) = self.recovery()
-        else {
-            return;
-        };
-        if nonce != wanted || reply.as_ref().is_some_and(|reply| reply.append.prev.index != after) {
-            return;
-        }
-        // Entries may give way only to those of a more up-to-date log. The source's may have changed.
-        let usable = reply.filter(|reply| reply.last > self.log().last() && !reply.append.entries.is_empty());
-        let Some(Fetched { term, append, .. }) = usable else { return self.retry_recovery(context) };
-        self.spend_vote(context, term);
-        let committed = self.raft.raft_log.committed;
-        if append.prev.index < committed {
-            mark!("a fetch is overtaken by what has committed");
-            return self.fetch_up_to(context, goal, committed);
-        }
-        let entries: Vec<_> = append.entries.into_iter().map(Entry::into_raft).collect();
-        let appended =
-            self.raft.raft_log.maybe_append(append.prev.index, append.prev.term, append.commit, &entries);
-        self.collect(context);
-        match appended {
-            Some((_, after)) => self.fetch_up_to(context, goal, after),
-            None => self.retry_recovery(context),
         }
     }
 

@@ -143,7 +143,7 @@ impl<T> Group<T> {
         if is_slow {
             mark!("a leader's disk is much slower than its followers'");
         }
-        if context.draining || is_damaged || is_slow {
+        if context.draining || is_damaged || is_slow || context.is_engine_stuck() {
             self.hand_over(context);
         }
         let Some(leadership) = self.leadership.as_ref().filter(|_| self.check_ready().is_ok()) else {

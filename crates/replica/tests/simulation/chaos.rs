@@ -102,6 +102,11 @@ impl Chaos {
             44..46 => {
                 cluster.nodes[node].max_disk_delay_ms = *[0, 200, 1_500].choose(&mut cluster.rng).unwrap()
             }
+            76..79 => cluster.nodes[node].disk.engine.clog(cluster.rng.random()),
+            79..81 => cluster.nodes[node]
+                .core
+                .iter_mut()
+                .for_each(|core| core.set_busy(cluster.rng.random_range(0..=1_000))),
             46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
             50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
             57..70 => self.harm_disk(node),
@@ -116,6 +121,7 @@ impl Chaos {
 
     fn heal(&mut self) {
         self.cluster.cuts.clear();
+        self.cluster.nodes.iter().for_each(|node| node.disk.engine.clog(false));
         (0..self.cluster.nodes.len()).for_each(|node| self.cluster.start(node));
     }
 

@@ -317,6 +317,11 @@ impl Cluster {
                 node.syncs.push_back((now + delay, batch.token));
                 node.disk.log.write(batch);
             }
+            output
+                .snapshot_jobs
+                .into_iter()
+                .filter_map(|job| job.run())
+                .for_each(|read| core.chunk_read(read));
             if output.flush_engine {
                 node.flush_ends = Some(now + self.rng.random_range(0..=5 * self.weather.max_sync_ms));
             }

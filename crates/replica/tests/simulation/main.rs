@@ -8,6 +8,7 @@ mod chaos;
 mod cluster;
 mod fuzz;
 mod history;
+mod pace;
 mod recovery;
 mod revival;
 mod serving;

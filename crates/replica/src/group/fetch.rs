@@ -1,0 +1,112 @@
+//! The last step of recovery: copying another's log.
+//!
+//! A voter stops at the end that it was first shown, because its group may be waiting for it. A learner follows
+//! the moving end for as long as it gains on it. The leader's appends would bring the same entries in a burst,
+//! which holds up every other group on both nodes.
+
+use tidewell_model::{NodeId, mark};
+
+use super::recover::{Recovery, Step};
+use super::{Group, MAX_APPENDS_IN_FLIGHT};
+use crate::Entry;
+use crate::context::Context;
+use crate::layout::Position;
+use crate::wire::Fetched;
+
+/// The most up-to-date log, and who has it.
+#[derive(Clone, Copy)]
+pub(super) struct Goal {
+    pub source: NodeId,
+    last: Position,
+    /// How many entries the goal last moved on by.
+    stretch: u64,
+    /// Where the source's log ended in its last reply.
+    seen: Option<u64>,
+}
+
+impl Goal {
+    pub fn new(source: NodeId, last: Position) -> Self {
+        Self { source, last, stretch: u64::MAX, seen: None }
+    }
+
+    /// Each stretch is shorter than the one before by a quarter, so this ends.
+    fn move_on(&mut self, reached: u64, last: Position) {
+        let stretch = last.index.saturating_sub(reached);
+        if (MAX_APPENDS_IN_FLIGHT as u64..self.stretch - self.stretch / 4).contains(&stretch) {
+            mark!("a learner follows its source's log");
+            (self.last, self.stretch) = (last, stretch);
+        }
+    }
+
+    /// The bytes by which a reply gains on the source. The rest is what any follower takes in meanwhile.
+    fn gain(&mut self, reply: &Fetched) -> usize {
+        let grown =
+            self.seen.replace(reply.last.index).map_or(0, |seen| reply.last.index.saturating_sub(seen));
+        reply.append.entries.iter().skip(grown as usize).map(|entry| entry.data.len()).sum()
+    }
+}
+
+impl<T> Group<T> {
+    /// As far as this copy knows, no quorum counts on it.
+    pub(super) fn is_learner(&self, context: &Context<T>) -> bool {
+        self.claim().is_some() && !self.record.layout.is_voter(context.me())
+    }
+
+    /// The goal is from before the snapshot, so a learner asks how far the log has got since.
+    pub(super) fn fetch_after_snapshot(&mut self, context: &mut Context<T>, goal: Goal) {
+        let after = self.raft.raft_log.committed;
+        if self.is_learner(context) && goal.source != context.me() {
+            self.set_step(context, Step::Fetching { goal, after });
+        } else {
+            self.fetch_up_to(context, goal, after);
+        }
+    }
+
+    pub(super) fn fetch_up_to(&mut self, context: &mut Context<T>, goal: Goal, after: u64) {
+        if self.log().last() < goal.last {
+            mark!("a recovering copy fetches entries");
+            return self.set_step(context, Step::Fetching { goal, after });
+        }
+        self.lost = false;
+        self.touch_log(context);
+        self.set_step(context, Step::Finishing);
+    }
+
+    pub(super) fn on_fetched(&mut self, context: &mut Context<T>, nonce: u64, reply: Option<Fetched>) {
+        let Some(&mut Recovery { nonce: wanted, step: Step::Fetching { mut goal, after }, .. }) =
+            self.recovery()
+        else {
+            return;
+        };
+        if nonce != wanted || reply.as_ref().is_some_and(|reply| reply.append.prev.index != after) {
+            return;
+        }
+        // Entries may give way only to those of a more up-to-date log. The source's may have changed.
+        let usable = reply.filter(|reply| reply.last > self.log().last() && !reply.append.entries.is_empty());
+        let Some(reply) = usable else {
+            let is_reached = self.log().last() >= goal.last;
+            return if is_reached {
+                self.fetch_up_to(context, goal, after)
+            } else {
+                self.retry_recovery(context)
+            };
+        };
+        context.pace.spend(goal.gain(&reply));
+        let Fetched { term, last, append } = reply;
+        self.spend_vote(context, term);
+        let committed = self.raft.raft_log.committed;
+        if append.prev.index < committed {
+            mark!("a fetch is overtaken by what has committed");
+            return self.fetch_up_to(context, goal, committed);
+        }
+        let entries: Vec<_> = append.entries.into_iter().map(Entry::into_raft).collect();
+        let appended =
+            self.raft.raft_log.maybe_append(append.prev.index, append.prev.term, append.commit, &entries);
+        self.collect(context);
+        let Some((_, after)) = appended else { return self.retry_recovery(context) };
+        if self.is_learner(context) && self.log().last() >= goal.last {
+            goal.move_on(after, last);
+        }
+        self.fetch_up_to(context, goal, after);
+    }
+}

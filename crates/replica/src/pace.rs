@@ -1,0 +1,69 @@
+//! How fast this node takes in new copies, and how fast a group may write while one is made.
+//!
+//! A snapshot costs its receiver's thread as much as the same bytes in commits, and that thread has just
+//! inherited a dead store's work. So copies that no quorum counts on get what the thread can spare. The least pace
+//! is a fixed share of the greatest, so a repair ends in bounded time under any load.
+
+use tidewell_model::Millis;
+
+use crate::Config;
+
+/// The pace falls evenly between these thousandths of the thread's time.
+const AT_LEISURE: u64 = 300;
+const UNDER_STRAIN: u64 = 600;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub busy_permille: u16,
+    budget_bytes: i64,
+}
+
+impl Pace {
+    pub fn tick(&mut self, config: &Config, elapsed: Millis) {
+        let (least, most) = (config.snapshot_bytes_per_s as u64 / 4, config.snapshot_bytes_per_s as u64 * 2);
+        let slack = UNDER_STRAIN - u64::from(self.busy_permille).clamp(AT_LEISURE, UNDER_STRAIN);
+        let bytes_per_s = least + (most - least) * slack / (UNDER_STRAIN - AT_LEISURE);
+        let earned_in = |span: Millis| (bytes_per_s * span / 1000) as i64;
+        // A longer rest would look like a stall.
+        let budget = self.budget_bytes.max(-earned_in(config.election_ms));
+        self.budget_bytes =
+            (budget + earned_in(elapsed)).min(earned_in(elapsed).max(config.chunk_bytes as i64));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.budget_bytes > 0
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.budget_bytes -= bytes as i64;
+    }
+}
+
+/// Holds a group's writers to half the speed of a copy that would otherwise need more log than is kept.
+#[derive(Default)]
+pub(crate) struct Brake {
+    pub is_on: bool,
+    credit_bytes: i64,
+    /// The copy's last request.
+    asked_at: Millis,
+}
+
+impl Brake {
+    pub fn on_request(&mut self, config: &Config, now: Millis) {
+        let credit = self.credit_bytes + config.chunk_bytes as i64 / 2;
+        (self.credit_bytes, self.asked_at) = (credit.min(config.pending_bytes as i64), now);
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.credit_bytes = if self.is_on { self.credit_bytes - bytes as i64 } else { 0 };
+    }
+
+    /// Writers do not wait for a copy that has stopped asking.
+    pub fn is_copy_asking(&self, config: &Config, now: Millis) -> bool {
+        now < self.asked_at + config.election_ms
+    }
+
+    pub fn holds_back(&self) -> bool {
+        self.is_on && self.credit_bytes < 0
+    }
+}

@@ -1,0 +1,127 @@
+//! New copies beside other work, and engines that cannot keep up.
+
+use tidewell_model::Millis;
+use tidewell_replica::{Config, Role};
+
+use crate::chaos::tiny;
+use crate::cluster::{Cluster, Disk, id};
+
+fn applied(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status(node, 1).map_or(0, |status| status.applied_index)
+}
+
+fn slow_snapshots(config: &mut Config) {
+    tiny(config);
+    config.snapshot_bytes_per_s = 20_000;
+}
+
+fn fill(cluster: &mut Cluster) {
+    (0..100).for_each(|_| cluster.write_everywhere());
+}
+
+fn add_fourth_copy(cluster: &mut Cluster, busy_permille: u16) {
+    cluster.core(3).set_busy(busy_permille);
+    let leader = cluster.leader(1).unwrap();
+    cluster.core(leader).add_copy(1, id(3)).unwrap();
+}
+
+#[test]
+fn a_busy_store_takes_a_new_copy_at_a_quarter_of_the_speed_and_a_voters_at_all_of_it() {
+    let [idle, busy] = [0, 1_000].map(|busy_permille| {
+        let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
+        fill(&mut cluster);
+        add_fourth_copy(&mut cluster, busy_permille);
+        cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
+    });
+    assert!((3 * idle..5 * idle).contains(&busy), "{idle} and {busy} ms");
+
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    fill(&mut cluster);
+    cluster.restart_with(2, Disk::default());
+    cluster.core(2).set_busy(1_000);
+    let voter = cluster.await_that("the copy", |cluster| cluster.status(2, 1).is_some_and(|it| it.has_state));
+    assert!(voter < 2 * idle, "{idle} and {voter} ms");
+}
+
+/// The leader's appends would bring all that was written during the snapshot in one burst.
+#[test]
+fn a_new_copy_is_close_behind_its_leader_before_it_takes_appends() {
+    let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
+    fill(&mut cluster);
+    add_fourth_copy(&mut cluster, 1_000);
+    let (leader, before) = (cluster.leader(1).unwrap(), applied(&cluster, 0));
+    cluster.await_that("the copy", |cluster| {
+        cluster.offer_write(0);
+        cluster.role(3, 1).is_some_and(|role| role != Role::Recovering)
+    });
+    let (written, behind) =
+        (applied(&cluster, leader) - before, applied(&cluster, leader) - applied(&cluster, 3));
+    assert!(written > 300 && behind < 50, "{behind} of {written} entries behind");
+    cluster.check();
+}
+
+/// Its log would be cut during every snapshot, until the load fell.
+#[test]
+fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_asks() {
+    let mut cluster = Cluster::new(1, 4, 1, |config| {
+        tiny(config);
+        (config.snapshot_bytes_per_s, config.flush_bytes) = (1_500, 100);
+    });
+    (0..10).for_each(|_| cluster.write_everywhere());
+    let leader = cluster.leader(1).unwrap();
+    let taken_in = |cluster: &mut Cluster, span_ms: Millis| {
+        let offer = |_: &Millis| {
+            cluster.step();
+            cluster.begin(leader, 0, true)
+        };
+        (0..span_ms / 10).filter(offer).count()
+    };
+    add_fourth_copy(&mut cluster, 1_000);
+    let mut seconds = Vec::new();
+    while cluster.role(3, 1) != Some(Role::Follower) {
+        assert!(seconds.len() < 300, "the copy never caught up: {seconds:?}");
+        seconds.push(taken_in(&mut cluster, 1_000));
+    }
+    assert!(seconds.iter().any(|&taken| taken < 50), "{seconds:?}");
+    assert_eq!(taken_in(&mut cluster, 1_000), 100);
+
+    cluster.restart_with(3, Disk::default());
+    cluster.await_that("the writers to be slowed", |cluster| !cluster.begin(leader, 0, true));
+    cluster.crash(3);
+    cluster.run(1_100);
+    assert_eq!(taken_in(&mut cluster, 1_000), 100);
+}
+
+/// A store that waited for its engine fell silent, and all its shards held elections.
+#[test]
+fn followers_whose_engines_are_full_apply_nothing_and_keep_their_leader() {
+    let mut cluster = Cluster::new(1, 3, 1, |config| {
+        tiny(config);
+        config.pending_bytes = 4_000;
+    });
+    let (route, before) = (cluster.core(0).route(1), applied(&cluster, 1));
+    (1..3).for_each(|node| cluster.nodes[node].disk.engine.clog(true));
+    for _ in 0..2_000 {
+        cluster.step();
+        cluster.offer_write(0);
+    }
+    assert_eq!((cluster.core(0).route(1), applied(&cluster, 1)), (route, before));
+    assert!((1..500).contains(&cluster.history.released), "entries in memory are not bounded");
+
+    (1..3).for_each(|node| cluster.nodes[node].disk.engine.clog(false));
+    cluster.check();
+    assert_eq!(cluster.history.dropped, 0);
+}
+
+#[test]
+fn a_leader_whose_engine_stays_full_hands_over() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    cluster.nodes[0].disk.engine.clog(true);
+    for _ in 0..250 {
+        cluster.step();
+        cluster.offer_write(0);
+    }
+    assert!(cluster.leader(1).is_some_and(|leader| leader != 0));
+    cluster.write_everywhere();
+    assert_eq!(cluster.history.dropped, 0);
+}
