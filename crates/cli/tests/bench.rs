@@ -72,6 +72,7 @@ fn every_fault_is_done_and_measured() {
     };
     assert!(found("machine", "moves of a lease") >= 1.0);
     assert!(found("pause", "longest wait") > 0.0);
+    assert!(found("none", "p99 before") > 0.0);
     assert!(found("overload", "of peak") > 0.0);
     assert_eq!(found("loads", "waiters"), 160.0);
 }

@@ -150,7 +150,11 @@ impl<T> Group<T> {
 
     pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
         match self.quiet_until {
-            Some(until) if context.now < until && !(self.leadership.is_some() && context.is_engine_stuck()) => return,
+            Some(until)
+                if context.now < until && !(self.leadership.is_some() && context.is_engine_stuck()) =>
+            {
+                return;
+            }
             _ => self.wake(context),
         }
         match &self.phase {

@@ -22,6 +22,8 @@ pub enum Fault {
     Machine,
     /// Stops an executor for 2 s
     Pause,
+    /// Does nothing, and gives the figures of `machine` to compare with
+    None,
     /// Follows the rate with twice the rate
     Overload,
     /// Makes the documents unreadable that thousands of events wait for
@@ -40,6 +42,7 @@ impl Fault {
         Ok(match self {
             Self::Machine => vec![Outage::Death.measure(run, plan, cluster?).await?],
             Self::Pause => vec![Outage::Pause.measure(run, plan, cluster?).await?],
+            Self::None => vec![Outage::None.measure(run, plan, cluster?).await?],
             Self::Overload => overload::measure(run, plan).await?.into(),
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
