@@ -10,7 +10,7 @@ use tidewell_model::{BootId, Epoch, HashMap, Message, Millis, Name, NodeId, Now,
 
 use crate::context::{Context, SpaceId};
 use crate::engine::Engine;
-use crate::line::{Appetite, Line, Standing};
+use crate::line::{Appetite, Line};
 use crate::space::{Ending, Levels, Query, Space, Start};
 use crate::{Config, Stats};
 
@@ -138,8 +138,7 @@ impl<R: Runner> Executor<R> {
             slot.appetite.record(runs_took);
             self.line.charge(&turn, runs_took);
             if slot.in_line {
-                let (has_long_run, arrears) = (slot.space.has_long_run(), slot.space.arrears());
-                self.line.again(turn, Standing { appetite: slot.appetite, has_long_run, arrears });
+                self.line.again(turn, slot.space.standing(slot.appetite));
             }
             self.account(id);
         }
@@ -238,7 +237,7 @@ impl<R: Runner> Executor<R> {
         prefetch(&**slot);
         tell(&mut slot.space, &mut self.cx);
         if !std::mem::replace(&mut slot.in_line, true) {
-            self.line.join(id, slot.appetite);
+            self.line.join(id, slot.space.standing(slot.appetite));
         }
         self.account(id);
     }

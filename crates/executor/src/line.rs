@@ -7,10 +7,11 @@
 //!
 //! With equal turns, a backlog after a failure would be left to the few busiest spaces, for many seconds.
 //! So spaces that are far behind get half of the thread's time, as long as their runs are quick, and share
-//! that by how far behind they are. The half is counted in time and not in turns, since most turns of the
-//! others do next to nothing: counted in turns, one space's backlog made all its neighbours queue.
+//! that by the lengths of their backlogs, so that all of these end at about the same time. The half is counted
+//! in time and not in turns, since most turns of the others do next to nothing: counted in turns, one space's
+//! backlog made all its neighbours queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewell_model::Millis;
@@ -29,8 +30,10 @@ const SLOW_TURN: Duration = Duration::from_micros(400);
 const MAX_COUNTED: Duration = Duration::from_millis(1);
 
 /// An overloaded space is held to a shorter wait, so a flood gains nothing by it.
-const ARREARS_FOR_A_STEP: Millis = 250;
-const MAX_STEPS: u64 = 6;
+const BEHIND: Millis = 500;
+/// The bounds of what a backlog counts for, in events.
+const LEAST_WEIGHT: u64 = 16;
+const MOST_WEIGHT: u64 = 1_024;
 /// About what a turn takes beside its runs.
 const BOOKKEEPING: Duration = Duration::from_micros(15);
 
@@ -44,25 +47,22 @@ impl Appetite {
             self.0 = (3 * self.0 + runs_took.min(MAX_COUNTED)) / 4;
         }
     }
-
-    fn steps_in_a_turn(self, arrears: Millis) -> u64 {
-        if self.0 >= SLOW_TURN { 1 } else { (arrears / ARREARS_FOR_A_STEP).clamp(1, MAX_STEPS) }
-    }
 }
 
 pub struct Turn {
     pub space: SpaceId,
     earlier: u8,
-    /// For a space that is behind: how many more turns it gets before the next of those.
-    steps_left: Option<u64>,
+    is_behind: bool,
 }
 
-/// What a space that has more to do is like after its turn.
+/// What a space is like when it gets in line.
 #[derive(Clone, Copy, Default)]
 pub struct Standing {
     pub appetite: Appetite,
     pub has_long_run: bool,
     pub arrears: Millis,
+    /// Its events that have yet to start.
+    pub backlog: u64,
 }
 
 #[derive(Default)]
@@ -88,20 +88,22 @@ pub struct Line {
     fresh: VecDeque<Turn>,
     busy: Class,
     long: Class,
-    behind: VecDeque<Turn>,
+    /// By their places. The longer a backlog, the sooner after the last turn's place comes its own.
+    behind: BTreeMap<(u64, SpaceId), Turn>,
+    place: u64,
     /// The time that the others get before the next turn of a space that is behind.
     owed: Duration,
 }
 
 impl Line {
-    pub fn join(&mut self, space: SpaceId, appetite: Appetite) {
-        self.add(Turn { space, earlier: 0, steps_left: None }, Standing { appetite, ..Standing::default() });
+    pub fn join(&mut self, space: SpaceId, standing: Standing) {
+        self.add(Turn { space, earlier: 0, is_behind: false }, standing);
     }
 
     /// Every turn is charged before the next is given.
     pub fn charge(&mut self, turn: &Turn, runs_took: Duration) {
         let took = runs_took.min(MAX_COUNTED) + BOOKKEEPING;
-        self.owed = if turn.steps_left.is_some() { took } else { self.owed.saturating_sub(took) };
+        self.owed = if turn.is_behind { took } else { self.owed.saturating_sub(took) };
     }
 
     /// For a space that has more to do after its turn.
@@ -109,15 +111,13 @@ impl Line {
         self.add(Turn { earlier: turn.earlier.saturating_add(1), ..turn }, standing);
     }
 
-    fn add(&mut self, mut turn: Turn, Standing { appetite, has_long_run, arrears }: Standing) {
-        let (steps, steps_left) = (appetite.steps_in_a_turn(arrears), turn.steps_left.take());
+    fn add(&mut self, mut turn: Turn, Standing { appetite, has_long_run, arrears, backlog }: Standing) {
+        turn.is_behind = arrears >= BEHIND && appetite.0 < SLOW_TURN && !has_long_run;
         if has_long_run {
             self.long.turns.push_back(turn);
-        } else if steps > 1 {
-            match steps_left {
-                Some(left @ 1..) => self.behind.push_front(Turn { steps_left: Some(left - 1), ..turn }),
-                _ => self.behind.push_back(Turn { steps_left: Some(steps - 1), ..turn }),
-            }
+        } else if turn.is_behind {
+            let place = self.place + MOST_WEIGHT / backlog.clamp(LEAST_WEIGHT, MOST_WEIGHT);
+            self.behind.insert((place, turn.space), turn);
         } else if turn.earlier >= FRESH_TURNS || appetite.0 >= SLOW_TURN {
             self.busy.turns.push_back(turn);
         } else {
@@ -126,9 +126,15 @@ impl Line {
     }
 
     pub fn next(&mut self) -> Option<Turn> {
-        (self.behind.pop_front_if(|_| self.owed.is_zero()))
+        (self.owed.is_zero().then(|| self.next_behind()).flatten())
             .or_else(|| self.next_in_time())
-            .or_else(|| self.behind.pop_front())
+            .or_else(|| self.next_behind())
+    }
+
+    fn next_behind(&mut self) -> Option<Turn> {
+        let ((place, _), turn) = self.behind.pop_first()?;
+        self.place = place;
+        Some(turn)
     }
 
     fn next_in_time(&mut self) -> Option<Turn> {
@@ -149,31 +155,38 @@ mod tests {
         let (mut line, mut appetite) = (Line::default(), Appetite::default());
         for first in [0, 1] {
             appetite.record(Duration::from_millis(5));
-            line.join(0, appetite);
-            line.join(1, Appetite::default());
+            line.join(0, Standing { appetite, ..Standing::default() });
+            line.join(1, Standing::default());
             assert_eq!([(); 2].map(|()| line.next().unwrap().space), [first, 1 - first]);
         }
     }
 
     #[test]
-    fn only_a_space_that_is_behind_and_quick_gets_longer_turns() {
-        let (quick, slow) = (Appetite(SLOW_TURN / 4), Appetite(SLOW_TURN));
-        assert_eq!([400, 1_000, 60_000].map(|arrears| quick.steps_in_a_turn(arrears)), [1, 4, MAX_STEPS]);
-        assert_eq!(slow.steps_in_a_turn(60_000), 1);
+    fn a_long_backlog_passes_a_crowd_each_time_that_it_is_woken_unless_its_runs_are_slow() {
+        let (mut line, busiest, slow) = (Line::default(), 1_001, 1_000);
+        let behind = |backlog| Standing { arrears: BEHIND, backlog, ..Standing::default() };
+        (0..500).for_each(|space| line.join(space, Standing::default()));
+        (500..1_000).for_each(|space| line.join(space, behind(3)));
+        line.join(slow, Standing { appetite: Appetite(SLOW_TURN), ..behind(2_000) });
+        for _ in 0..20 {
+            line.join(busiest, behind(2_000));
+            assert_eq!(line.next().unwrap().space, busiest);
+        }
     }
 
     #[test]
-    fn spaces_that_are_behind_get_half_the_time_and_share_it_by_their_arrears() {
+    fn spaces_that_are_behind_get_half_the_time_and_share_it_by_their_backlogs() {
         let (mut line, mut micros) = (Line::default(), [0; 3]);
         let (far_behind, behind, keeping_up) = (0, 1, 2);
-        (0..3).for_each(|space| line.join(space, Appetite::default()));
+        (0..3).for_each(|space| line.join(space, Standing::default()));
         for _ in 0..100_000 {
             let turn = line.next().unwrap();
-            let (space, arrears) = (turn.space as usize, [1_500, 500, 0][turn.space as usize]);
+            let space = turn.space as usize;
+            let (arrears, backlog) = [(BEHIND, 96), (BEHIND, 32), (0, 1)][space];
             let took = if space == keeping_up { BOOKKEEPING } else { 20 * BOOKKEEPING };
             micros[space] += took.as_micros();
             line.charge(&turn, took - BOOKKEEPING);
-            line.again(turn, Standing { arrears, ..Standing::default() });
+            line.again(turn, Standing { arrears, backlog, ..Standing::default() });
         }
         let eighths = |space: usize| (16 * micros[space] / micros.iter().sum::<u128>()).div_ceil(2);
         assert_eq!([far_behind, behind, keeping_up].map(eighths), [3, 1, 4]);
@@ -183,7 +196,7 @@ mod tests {
     fn a_newcomer_passes_endless_loops_and_a_stream_of_newcomers_starves_nobody() {
         let (mut line, mut turns) = (Line::default(), [0; 3]);
         let (looping, busy, newcomer) = (0, 1, 2);
-        [looping; 100].into_iter().chain([busy]).for_each(|space| line.join(space, Appetite::default()));
+        [looping; 100].into_iter().chain([busy]).for_each(|space| line.join(space, Standing::default()));
         for round in 0..10_000 {
             let turn = line.next().unwrap();
             let space = turn.space;
@@ -192,7 +205,7 @@ mod tests {
                 line.again(turn, Standing { has_long_run: space == looping, ..Standing::default() });
             }
             if round >= 1_000 && line.fresh.is_empty() {
-                line.join(newcomer, Appetite::default());
+                line.join(newcomer, Standing::default());
             }
         }
         assert_eq!(turns.map(|count| (count + 45) / 90), [3, 19, 78], "shares in percent");

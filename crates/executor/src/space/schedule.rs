@@ -11,6 +11,7 @@ use super::job::{Losses, Task};
 use super::{Space, arrival};
 use crate::context::Context;
 use crate::engine::Engine;
+use crate::line::{Appetite, Standing};
 use crate::loader::Priority;
 use crate::queue::Next;
 
@@ -64,13 +65,18 @@ impl Space {
         progress != Progress::None && self.opening.is_none()
     }
 
-    /// How far behind it is, if that is for want of turns: it has events to start, and no long run.
-    pub fn arrears(&self) -> Millis {
-        if self.queue.has_turns() && self.preempted.is_empty() { self.arrears } else { 0 }
+    pub fn standing(&self, appetite: Appetite) -> Standing {
+        let backlog = self.queue.len() as u64;
+        Standing { appetite, has_long_run: self.has_long_run(), arrears: self.arrears(), backlog }
+    }
+
+    /// How far behind it is, if it has events that have not begun, and no long run.
+    pub(super) fn arrears(&self) -> Millis {
+        if self.queue.len() > 0 && self.preempted.is_empty() { self.arrears } else { 0 }
     }
 
     /// Whether one of its runs has used up several time slices, or waits for room to.
-    pub fn has_long_run(&self) -> bool {
+    fn has_long_run(&self) -> bool {
         let is_long = |id| {
             self.jobs
                 .get(id)
@@ -167,7 +173,8 @@ impl Space {
             Some(Next::Run(event, waited)) => {
                 cx.waits.record(waited);
                 // Programs take turns, and only some of them may be behind.
-                self.arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
+                let arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
+                self.arrears = if self.queue.len() > 0 { arrears } else { 0 };
                 let program = event.program.clone();
                 let job = self.spawn(Task::Handle(event), losses, false);
                 self.queue.on_started(&program, job);
