@@ -151,7 +151,9 @@ impl MemorySnapshot {
     fn apply(&mut self, write: EngineWrite<'_>) {
         match write {
             EngineWrite::Put { table, key, value } => {
-                self.set(table, key.to_vec().into(), Some(value.to_vec().into()));
+                // One block for both, since the map's nodes are copied again and again for snapshots.
+                let mut row = Bytes::from([key, value].concat());
+                self.set(table, row.split_to(key.len()), Some(row));
             }
             EngineWrite::Delete { table, key } => self.set(table, key.to_vec().into(), None),
             EngineWrite::DeleteRange { table, start, end } => {
