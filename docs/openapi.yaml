@@ -337,7 +337,7 @@ paths:
                         waitingFor: *text
                   targets:
                     type: array
-                    items: { type: object, properties: { space: *text, pending: *count, waitingFor: *text } }
+                    items: { type: object, properties: { space: *text, pending: *count, delivered: *count, waitingFor: *text } }
                   delayedSends: *count
                   httpRequests: *count
         default: *error

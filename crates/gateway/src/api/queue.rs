@@ -34,7 +34,14 @@ pub async fn queue(scope: &Scope<'_>) -> Answer {
             "waitingFor": wait_of(&waits.programs, program),
         })
     };
-    let target = |OutboxSpan { target, rows, .. }: &OutboxSpan| json!({ "space": target, "pending": rows, "waitingFor": wait_of(&waits.targets, target) });
+    let target = |OutboxSpan { target, rows, delivered, .. }: &OutboxSpan| {
+        json!({
+            "space": target,
+            "pending": rows,
+            "delivered": delivered,
+            "waitingFor": wait_of(&waits.targets, target),
+        })
+    };
     Ok(ok(&json!({
         "programs": backlog.programs.iter().map(program).collect::<Vec<_>>(),
         "targets": backlog.targets.iter().map(target).collect::<Vec<_>>(),

@@ -88,17 +88,15 @@ struct Look {
     lines: Vec<Line>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-struct Line {
-    /// A program, or a target space.
-    #[serde(alias = "program", alias = "space")]
-    name: Text,
-    pending: u64,
-    /// Only a program's is known.
-    oldest: Option<Oldest>,
+/// It stays equal for as long as nothing leaves it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(untagged)]
+enum Line {
+    Events { program: Text, oldest: Oldest },
+    Outbox { space: Text, delivered: u64 },
 }
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 struct Oldest {
     id: Text,
 }
@@ -126,8 +124,7 @@ struct Account(BTreeMap<Text, Progress>);
 #[derive(Default)]
 struct Progress {
     last: Look,
-    /// When each line last moved, or appeared.
-    moved_at: BTreeMap<Text, Duration>,
+    first_seen: BTreeMap<Line, Duration>,
     /// In the first two minutes, so that a backlog which keeps growing does not keep buying time.
     largest_backlog: u64,
     had_work_at: Duration,
@@ -156,14 +153,10 @@ impl Account {
 
 impl Progress {
     fn add(&mut self, now: Duration, look: Look) -> Result<()> {
-        let moved_at = look.lines.iter().map(|line| {
-            let before = self.last.lines.iter().find(|before| before.name == line.name);
-            let stands = before.is_some_and(|it| it.oldest == line.oldest && it.pending <= line.pending);
-            (line.name.clone(), if stands { self.moved_at[&line.name] } else { now })
-        });
-        self.moved_at = moved_at.collect();
-        for (line, &since) in &self.moved_at {
-            ensure!(now - since < STALL, "{line} in {} stood still from {since:?} to {now:?}", look.space);
+        let first_seen = |line: &Line| (line.clone(), self.first_seen.get(line).copied().unwrap_or(now));
+        self.first_seen = look.lines.iter().map(first_seen).collect();
+        for (line, &since) in &self.first_seen {
+            ensure!(now - since < STALL, "{line:?} in {} stood still from {since:?} to {now:?}", look.space);
         }
         if now < PATIENCE {
             self.largest_backlog = self.largest_backlog.max(look.backlog);
@@ -187,8 +180,7 @@ mod tests {
     /// A space whose one program had `events` when the wait began, and has `handled` some.
     fn space(name: &str, second: u64, events: u64, handled: u64) -> Look {
         let pending = events.saturating_sub(handled);
-        let oldest = Some(Oldest { id: handled.to_string().into() });
-        let lines = Vec::from_iter((pending > 0).then_some(Line { name: "a.0".into(), pending, oldest }));
+        let lines = Vec::from_iter((pending > 0).then(|| events_of("a.0", handled)));
         let longest_wait = Duration::from_secs(if pending > 0 { second } else { 0 });
         Look { space: name.into(), backlog: pending, longest_wait, lines }
     }
@@ -198,12 +190,12 @@ mod tests {
         space("busy", second, 2_000, 5 * second)
     }
 
-    fn with_line(mut look: Look, name: &str, oldest: Option<&str>) -> Look {
-        look.lines.push(Line {
-            name: name.into(),
-            pending: 1,
-            oldest: oldest.map(|id| Oldest { id: id.into() }),
-        });
+    fn events_of(program: &str, oldest: u64) -> Line {
+        Line::Events { program: program.into(), oldest: Oldest { id: oldest.to_string().into() } }
+    }
+
+    fn with_line(mut look: Look, line: Line) -> Look {
+        look.lines.push(line);
         look
     }
 
@@ -238,7 +230,9 @@ mod tests {
     fn no_stall_or_crawl_hides_behind_a_backlog() {
         assert_eq!(given_up_at(|second| vec![busy(second), space("stalled", second, 1, 0)]), 120);
         assert_eq!(given_up_at(|second| vec![busy(second), space("crawling", second, 30, second / 5)]), 120);
-        assert_eq!(given_up_at(|second| vec![with_line(busy(second), "a.1", Some("stalled"))]), 120);
-        assert_eq!(given_up_at(|second| vec![with_line(busy(second), "target", None)]), 120);
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), events_of("a.1", 7))]), 120);
+        let outbox = |delivered| Line::Outbox { space: "target".into(), delivered };
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), outbox(7))]), 120);
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), outbox(second))]), 409);
     }
 }
