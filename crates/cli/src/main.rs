@@ -1,6 +1,5 @@
 //! The `tidewell` command.
 
-mod allocator;
 mod client;
 mod commands;
 mod dev;
@@ -23,7 +22,7 @@ use crate::commands::{
 use crate::project::Project;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 
 /// Runs reactive TypeScript programs beside a replicated JSON document store.
 #[derive(Parser)]

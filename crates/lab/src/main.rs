@@ -6,7 +6,7 @@ use clap::Parser;
 use tidewell_lab::{bench, chaos, check, fleet, sim};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 
 /// Measures and tests a tidewell cluster.
 #[derive(Parser)]

@@ -2,6 +2,9 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{Batch, Passed, Summary, run_seed};
 
+#[global_allocator]
+static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
+
 /// Every seed that has ever failed. Any change to a core changes what a seed does, so each bug also has
 /// a test of its own, which `journal/simulator.md` names.
 const ONCE_FAILED: &[u64] = &[

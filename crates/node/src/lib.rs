@@ -4,6 +4,7 @@
 //! each role's threads, `membership` keeps the node in its cluster, and `switchboard` carries messages
 //! between all of them, the gateway and the transport.
 
+mod allocator;
 mod backend;
 mod clock;
 pub mod cores;
@@ -20,6 +21,7 @@ mod store;
 mod strain;
 mod switchboard;
 
+pub use allocator::Allocator;
 pub use files::read_secret;
 pub use https::install_cryptography;
 pub use options::Options;
