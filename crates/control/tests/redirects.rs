@@ -27,8 +27,8 @@ fn founder() -> Member {
     member
 }
 
-/// A node used to move on at every second report, redirected or not. Two redirects in a row then
-/// brought it back to the start for ever, just before it would have asked the right node.
+/// Were a node to move on at every second report, redirected or not, two redirects in a row would
+/// bring it back to the start for ever, just before it asked the right node.
 #[test]
 fn a_node_follows_redirects_to_a_controller_that_its_map_does_not_name() {
     let (mut member, controller) = (founder(), NodeId(9));

@@ -117,7 +117,7 @@ fn log_file(path: &Path, number: u64) -> PathBuf {
     path.join(format!("log/{number:016}.raftlog"))
 }
 
-/// The first used to fail every start with an I/O error, and the second with a panic.
+/// raft-engine meets the first with an I/O error at every start, and the second with a panic.
 #[test]
 fn an_older_log_file_whose_last_record_is_damaged_or_gone_is_corruption() {
     let damages: [fn(&mut Vec<u8>); 2] = [

@@ -355,7 +355,7 @@ fn the_log_is_kept_for_a_snapshot_during_which_more_than_its_size_is_written() {
     }
 }
 
-/// A leader used to go quiet on the word of a follower that had since lost its disk, and to go on
+/// A leader must not go quiet on the word of a follower that has since lost its disk, and go on
 /// counting it as caught up.
 #[test]
 fn a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled() {

@@ -1,13 +1,13 @@
 //! The rows of one space that its leader keeps decoded, so that a post or a wave reads no engine.
 //! All of it is a copy of stored state, and may be dropped between any two requests.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::event::Event;
 use tidewell_model::{HashMap, Name, Seq};
 
-use super::changes::Touched;
+use super::changes::Changes;
 use super::queue::event_weight;
 use super::triggers::Triggers;
 use crate::format::rows::{Installed, OutboxEnds, Size};
@@ -32,12 +32,6 @@ pub struct Cache {
     pub(super) size: Option<Size>,
     /// Bytes written that `size` does not include yet.
     pub(super) unsaved_growth: u64,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Changes {
-    pub rows: VecDeque<Touched>,
-    pub bytes: usize,
 }
 
 #[derive(Debug, Default)]

@@ -3,7 +3,7 @@
 //! Only these can come between what a wave read and its commit. So checking a wave against them, in
 //! memory, equals checking the version of every document, absence and range that it read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use tidewell_model::feed::{Change, FeedItem};
@@ -11,7 +11,6 @@ use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 
 use super::Edit;
-use super::cache::Changes;
 use crate::format::rows::CHANGES;
 use crate::format::{Span, decode, number_in};
 use crate::problem::{Problem, Result};
@@ -22,7 +21,7 @@ const ENTRY_WEIGHT: usize = 256;
 
 /// What a change touched, without its values.
 #[derive(Debug)]
-pub(super) struct Touched {
+struct Touched {
     seq: Seq,
     docs: Vec<DocId>,
     programs: Vec<Name>,
@@ -53,6 +52,12 @@ impl Touched {
         let ids: usize = self.docs.iter().map(|id| size_of::<DocId>() + id.len()).sum();
         size_of::<Self>() + ids + self.programs.len() * size_of::<Name>()
     }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Changes {
+    rows: VecDeque<Touched>,
+    pub bytes: usize,
 }
 
 impl Changes {

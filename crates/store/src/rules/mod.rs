@@ -1,4 +1,9 @@
 //! What each request does to one space. Every rule is a method of [`Edit`].
+//!
+//! - An event: `post` and `idempotency`, `queue`, `lease`, `wave`, then `outcomes`, `failures`, `logs` and `expiry`.
+//! - Its effects: `timers`, `outbox` and `deliver`, or `http`.
+//! - What clients change directly: `commit` and `deploy`, with their `changes` and `triggers`.
+//! - Under all of them: `edit`, `writes`, `cache`, `room` and `faults`.
 
 mod cache;
 mod changes;
