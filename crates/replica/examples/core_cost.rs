@@ -49,6 +49,10 @@ impl Engine for Sink {
     fn size(&self, _: HashRange) -> u64 {
         0
     }
+
+    fn is_full(&self) -> bool {
+        false
+    }
 }
 
 struct Cluster {

@@ -72,7 +72,7 @@ impl Space {
 
     /// How far behind it is, if it has events that have not begun, and no long run.
     pub(super) fn arrears(&self) -> Millis {
-        if self.queue.len() > 0 && self.preempted.is_empty() { self.arrears } else { 0 }
+        if !self.queue.is_empty() && self.preempted.is_empty() { self.arrears } else { 0 }
     }
 
     /// Whether one of its runs has used up several time slices, or waits for room to.
@@ -174,7 +174,7 @@ impl Space {
                 cx.waits.record(waited);
                 // Programs take turns, and only some of them may be behind.
                 let arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
-                self.arrears = if self.queue.len() > 0 { arrears } else { 0 };
+                self.arrears = if self.queue.is_empty() { 0 } else { arrears };
                 let program = event.program.clone();
                 let job = self.spawn(Task::Handle(event), losses, false);
                 self.queue.on_started(&program, job);
