@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::parse_duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
+use tokio::runtime::Handle;
 
 use super::cores::Cores;
 use super::trouble::{Fault, Runaway, beside_runaways};
@@ -104,6 +105,8 @@ struct Rig<'a> {
     /// `None` if the benchmark did not start it.
     cluster: Option<&'a mut LocalCluster>,
     threads: usize,
+    /// For `cold`'s burst. Opening thousands of connections would make the other spaces' posts late.
+    burst_threads: Handle,
     connections: usize,
 }
 
@@ -217,10 +220,17 @@ impl Args {
 
         cores.pin_this_thread()?;
         let threads = cores.count().min(GENERATOR_THREADS);
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-        let measured =
-            runtime.block_on(measure(Rig { client, cluster: cluster.as_mut(), threads, connections }));
+        let new_runtime =
+            || tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+        let (runtime, for_bursts) = (new_runtime()?, new_runtime()?);
+        let burst_threads = for_bursts.handle().clone();
+        let measured = runtime.block_on(measure(Rig {
+            client,
+            cluster: cluster.as_mut(),
+            threads,
+            burst_threads,
+            connections,
+        }));
         if let Some(Err(problem)) = cluster.as_ref().map(LocalCluster::check_health) {
             eprintln!("warning: {problem:#}");
         }
@@ -243,7 +253,7 @@ impl Args {
 
     async fn drive(&self, choice: Choice, rig: Rig<'_>, seed: u64) -> Result<Report> {
         let plans = self.plans(choice, rig.nodes());
-        let Rig { client, cluster, threads: generator_cores, connections } = rig;
+        let Rig { client, cluster, threads: generator_cores, burst_threads, connections } = rig;
         let mut service = None;
         let workload: Arc<dyn Workload> = match choice {
             Choice::Tidewell => service.insert(Arc::new(Tidewell::new(&self.shape))).clone(),
@@ -266,12 +276,12 @@ impl Args {
 
         let mut stages = Vec::new();
         if let Choice::Cold { single, .. } = choice {
-            let cold = Run::new(Arc::new(Cold::new(&self.shape)), client, seed);
+            let cold = Run::new(Arc::new(Cold::new(&self.shape)), client.apart(), seed);
             cold.prepare().await?;
             size = cold.workload.size();
             let events = if single { 1 } else { EVENTS_PER_COLD_PROGRAM * size.programs };
             for plan in plans {
-                stages.extend(cold_stages(&run, &cold, plan, events).await?);
+                stages.extend(cold_stages(&run, &cold, plan, events, &burst_threads).await?);
                 run.settle().await?;
             }
             cold.check().await?;
@@ -329,7 +339,13 @@ impl Args {
 }
 
 /// The other spaces alone; then the burst, and the other spaces for as long as it takes to drain.
-async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64) -> Result<[Stage; 3]> {
+async fn cold_stages(
+    others: &Arc<Run>,
+    cold: &Arc<Run>,
+    plan: Plan,
+    events: u64,
+    burst_threads: &Handle,
+) -> Result<[Stage; 3]> {
     const LEAD: Duration = Duration::from_secs(2);
     const LONGEST_DRAIN: Duration = Duration::from_secs(600);
     let named = |what: &str| format!("other spaces {what} the burst, {}", plan.name);
@@ -342,10 +358,11 @@ async fn cold_stages(others: &Arc<Run>, cold: &Arc<Run>, plan: Plan, events: u64
         tokio::time::sleep(LEAD).await;
         let name = format!("the cold space, a burst of {events}");
         let duration = Duration::from_secs(1);
-        let burst =
-            cold.stage(Plan { name, rate: events as f64, duration, even: true, ..Plan::default() }).await;
+        let (cold, burst) =
+            (cold.clone(), Plan { name, rate: events as f64, duration, even: true, ..Plan::default() });
+        let burst = burst_threads.spawn(async move { cold.stage(burst).await }).await;
         plan.stop.store(true, Ordering::Relaxed);
-        burst
+        burst?
     };
     let (burst, during) = tokio::join!(burst, others.stage(during));
     Ok([before, burst?, during?])

@@ -89,6 +89,11 @@ impl Client {
         Self { pools, next_node: Arc::default(), limits, ..self.clone() }
     }
 
+    /// The same with connections of its own.
+    pub fn apart(&self) -> Self {
+        self.limited(self.limits)
+    }
+
     /// Sends each space's requests to its own few nodes, instead of to all in turn.
     pub fn with_homes(self, homes: Arc<Homes>) -> Self {
         Self { homes: Some(homes), ..self }
