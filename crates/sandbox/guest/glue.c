@@ -22,7 +22,7 @@ static JSContext *ctx;
 
 // Kept from programs, for frames that the engine does not check and for reporting an error.
 #define STACK_RESERVE (64 * 1024)
-#define KEPT_BYTES 2048
+#define KEPT_BYTES (16 * 1024)
 
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);

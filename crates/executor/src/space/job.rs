@@ -169,13 +169,14 @@ impl Space {
         if first { ready.push_front(id) } else { ready.push_back(id) }
     }
 
-    /// Ends a job's wait, whatever it was for.
+    /// Ends a job's wait, whatever it was for. Unless it is to be first, it goes before younger jobs, so
+    /// that in a burst a few finish while their documents are still in the processor's caches.
     pub(super) fn wake(&mut self, id: JobId, first: bool) {
         let job = self.job(id);
         if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
             job.ticket += 1;
-            let is_writer = job.is_writer();
-            self.line_up(id, is_writer, first);
+            let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+            ready.insert(if first { 0 } else { ready.partition_point(|other| *other < id) }, id);
         }
     }
 
