@@ -54,6 +54,7 @@ pub enum Want {
         limit: u32,
     },
     OutboxCount,
+    LikelyReads,
 }
 
 /// Older jobs go first, so that a few finish and let go of their documents before all have half.

@@ -56,6 +56,8 @@ pub enum Load {
         after: u64,
         limit: u32,
     },
+    /// A few documents that the first pending event is likely to need. None will do.
+    LikelyReads,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub enum Loaded {
     Events(Page<Event>),
     OutboxSpans(Page<OutboxSpan>),
     OutboxRows(Page<OutboxRow>),
+    LikelyReads(Vec<(DocId, Option<Versioned>)>),
     /// No copy can read it.
     Unreadable,
     /// An outage: ask again later.

@@ -14,7 +14,7 @@ pub mod span;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
-use tidewell_model::load::Page;
+use tidewell_model::load::{Page, Versioned};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Json, Seq};
@@ -141,7 +141,12 @@ impl Cache {
     }
 
     /// Takes a loaded value, unless the feed has brought a newer one.
-    pub fn fill(&mut self, ix: CellIx, value: Value, version: Seq) {
+    pub fn fill_with(&mut self, ix: CellIx, found: Option<Versioned>) {
+        let (version, value) = found.map_or((0, None), |found| (found.version, Some(found.value)));
+        self.fill(ix, value, version);
+    }
+
+    fn fill(&mut self, ix: CellIx, value: Value, version: Seq) {
         if self[ix].stored.is_none() {
             self.set_stored(ix, value, version);
         }

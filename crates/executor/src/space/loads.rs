@@ -92,6 +92,7 @@ impl Space {
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
             Want::OutboxSpans { after } => Load::OutboxSpans { after },
             Want::OutboxRows { target, after, limit } => Load::OutboxRows { target, after, limit },
+            Want::LikelyReads => Load::LikelyReads,
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
         }
@@ -152,7 +153,7 @@ impl Space {
     ) {
         self.on_landed(&want, asked.seq);
         let is_own_record = !matches!(want, Want::Doc(_) | Want::Range { .. } | Want::Code(_));
-        let is_dispensable = matches!(want, Want::Changes { .. });
+        let is_dispensable = matches!(want, Want::Changes { .. } | Want::LikelyReads);
         if loaded == Loaded::Unreadable && is_own_record && !is_dispensable {
             self.report_unreadable(cx, &want);
         }
@@ -171,6 +172,12 @@ impl Space {
                 for waiter in self.loader.finish(&want) {
                     self.jobs.entry(waiter.job).and_modify(|job| job.code = code.clone());
                     self.on_load_settled(waiter, 0);
+                }
+            }
+            (Want::LikelyReads, loaded) => {
+                self.loader.finish(&want);
+                if let Loaded::LikelyReads(docs) = loaded {
+                    self.take_likely_reads(docs, snapshot.0);
                 }
             }
             (Want::OutboxCount, Loaded::Events(_)) => self.settle(&want, 0),
@@ -231,9 +238,8 @@ impl Space {
     }
 
     fn on_document(&mut self, ix: CellIx, found: Option<Versioned>) {
-        let (version, value) = found.map_or((0, None), |found| (found.version, Some(found.value)));
-        let size = value.size();
-        self.cache.fill(ix, value, version);
+        let size = found.as_ref().map_or(0, |found| found.value.size());
+        self.cache.fill_with(ix, found);
         self.recompute_if_missing(ix);
         self.settle(&Want::Doc(ix), size);
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::feed::Change;
-use tidewell_model::load::Page;
+use tidewell_model::load::{Page, Versioned};
 use tidewell_model::program::Program;
 use tidewell_model::wave::{GraphNode, WaveFate};
 use tidewell_model::{DocId, Name, Seq, mark};
@@ -48,6 +48,7 @@ impl Space {
         self.load_for_space(Want::Graph { after: None });
         self.load_for_space(Want::Changes { after: if start.changes_lost { start.min_seq } else { 0 } });
         self.rescan();
+        self.load_for_space(Want::LikelyReads);
     }
 
     pub(super) fn load_for_space(&mut self, want: Want) {
@@ -102,6 +103,15 @@ impl Space {
             self.load_for_space(Want::Changes { after });
         }
         self.finish_opening(cx);
+    }
+
+    /// They had no cells for changes to reach, so they are good only at their own snapshot's seq.
+    pub(super) fn take_likely_reads(&mut self, docs: Vec<(DocId, Option<Versioned>)>, seq: Seq) {
+        for (id, found) in docs.into_iter().filter(|_| seq == self.seq) {
+            mark!("a document comes with its space's opening");
+            let ix = self.cache.intern(&id);
+            self.cache.fill_with(ix, found);
+        }
     }
 
     fn finish_opening(&mut self, cx: &mut Context) {

@@ -18,7 +18,11 @@ pub fn stint(reply: &mut LoadReply, rng: &mut impl Rng) {
             Loaded::Events(page) => cut(page, rng),
             Loaded::OutboxSpans(page) => cut(page, rng),
             Loaded::OutboxRows(page) => cut(page, rng),
-            Loaded::Doc(_) | Loaded::Code(_) | Loaded::Unreadable | Loaded::Unavailable => {}
+            Loaded::Doc(_)
+            | Loaded::Code(_)
+            | Loaded::LikelyReads(_)
+            | Loaded::Unreadable
+            | Loaded::Unavailable => {}
         }
     }
 }

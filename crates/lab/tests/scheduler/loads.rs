@@ -77,7 +77,8 @@ fn an_event_that_waits_twice_for_one_document_is_released_by_one_load() {
     world.evict();
     let loads = world.record(|message| loads_in(message).any(|doc| doc == "doc"));
     let twice = vec![Op::Many(vec![id("doc"), id("absent"), id("@p/same"), id("doc"), id("absent")])];
-    let events = [world.post("p", twice.clone()), world.post("q", twice)];
+    // With "p" first, the document would come with the opening and nothing would wait for it.
+    let events = [world.post("q", twice.clone()), world.post("p", twice)];
     assert_eq!(events.map(|event| world.result(&event)), [15, 15]);
     assert_eq!(loads.borrow().iter().flat_map(loads_in).filter(|doc| *doc == "doc").count(), 1);
     world.finish();
@@ -169,5 +170,37 @@ fn a_program_that_has_loaded_its_documents_runs_its_next_event_before_they_are_e
     world.take_started();
     world.run_until("a second event starts", |world| !world.take_started().is_empty());
     assert!(world.total(|stats| stats.runs) < 10);
+    world.finish();
+}
+
+#[test]
+fn what_a_programs_derived_values_read_comes_with_the_opening_of_its_space() {
+    let mut world = World::default();
+    world.deploy("p", vec![("view", vec![get("count")])]);
+    world.put("count", 4);
+    world.settle();
+    world.evict();
+    world.settle();
+    let loads = world.record(|message| loads_in(message).any(|id| id == "count"));
+    assert_eq!(world.run("p", vec![get("count")]), 4);
+    assert!(loads.borrow().is_empty());
+    world.finish();
+}
+
+#[test]
+fn a_document_that_changes_while_its_space_opens_is_not_taken_from_the_opening() {
+    let mut world = World::default();
+    world.deploy("p", vec![("view", vec![get("count")])]);
+    world.put("count", 4);
+    world.settle();
+    world.evict();
+    world.settle();
+    world.filter = Box::new(|message| {
+        Some(if matches!(message, Message::Reply { result: Ok(Response::Loaded(_)), .. }) { 200 } else { 0 })
+    });
+    world.post("p", Vec::new());
+    world.run_for(50);
+    world.put("count", 5);
+    assert_eq!(world.run("p", vec![get("count")]), 5);
     world.finish();
 }

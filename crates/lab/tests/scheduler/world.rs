@@ -344,7 +344,11 @@ impl World {
                 Loaded::Events(page) => shorten(page),
                 Loaded::OutboxSpans(page) => shorten(page),
                 Loaded::OutboxRows(page) => shorten(page),
-                Loaded::Doc(_) | Loaded::Code(_) | Loaded::Unreadable | Loaded::Unavailable => {}
+                Loaded::Doc(_)
+                | Loaded::Code(_)
+                | Loaded::LikelyReads(_)
+                | Loaded::Unreadable
+                | Loaded::Unavailable => {}
             }
         }
     }

@@ -2,10 +2,10 @@
 
 use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
-use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page};
+use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::request::Response;
-use tidewell_model::wave::{GraphNode, IdRange};
+use tidewell_model::wave::{GraphNode, IdRange, Input};
 use tidewell_model::{DocId, Json, Name, Seq, mark};
 
 use super::faults::{Faults, Injected};
@@ -15,6 +15,9 @@ use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, OUTBOX, OUTBOX_END
 use crate::format::{Span, decode, encoded_size, name_in, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
+
+const LIKELY_READS: usize = 4;
+const LIKELY_BYTES: usize = 64 << 10;
 
 fn empty<T>() -> Result<Page<T>> {
     Ok(Page { items: Vec::new(), more: false })
@@ -77,7 +80,33 @@ impl Snapshot<'_> {
             Load::OutboxRows { target, after, limit } => {
                 self.outbox_rows(target, *after, *limit).map(Loaded::OutboxRows)
             }
+            Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
         }
+    }
+
+    /// What the derived values of the first event's program last read. Its handler mostly works on the same,
+    /// and they will need it next.
+    fn likely_reads(&self) -> Result<Vec<(DocId, Option<Versioned>)>> {
+        let (mut docs, mut bytes) = (Vec::new(), 0);
+        // A guess must not get round an injected fault.
+        let Some(event) = self.events(0, 1)?.items.pop().filter(|_| !self.header.has_faults) else {
+            return Ok(docs);
+        };
+        let span = Span::under(&IdRange::under(format!("@{}/", event.program)).prefix);
+        let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphNode>(row)))?;
+        for input in nodes.items.into_iter().flat_map(|node| node.inputs).take(LIKELY_READS) {
+            let Input::Doc(id) = input else { continue };
+            if id.is_derived() || docs.iter().any(|(other, _)| *other == id) {
+                continue;
+            }
+            let doc = self.rows.get(&DOCS, &id)?;
+            bytes += encoded_size(&doc);
+            if bytes > LIKELY_BYTES {
+                break;
+            }
+            docs.push((id, doc));
+        }
+        Ok(docs)
     }
 
     fn range(&self, range: &IdRange, reverse: bool, limit: u32) -> Result<Page<(DocId, Seq, Json)>> {
