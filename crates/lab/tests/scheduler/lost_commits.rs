@@ -67,7 +67,7 @@ fn rows_from_before_a_takeover_arrive_once_and_ahead_of_new_ones() {
         world.lose_commits(SPACE, &old);
         send(&mut world, 3);
         let Ok(Response::Backlog(backlog)) = world.ask(SPACE, Request::Backlog) else { panic!("no backlog") };
-        assert_eq!(backlog.targets[0].last - backlog.targets[0].delivered, 5);
+        assert_eq!(backlog.targets[0].rows, 5);
 
         world.filter = Box::new(|_| Some(0));
         world.settle();
