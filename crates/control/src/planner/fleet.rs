@@ -40,6 +40,7 @@ struct Store {
     strain: u64,
     handicap: u64,
     weights: [u64; 2],
+    leads: u64,
     spent: u64,
     rank: Option<Rank>,
 }
@@ -94,6 +95,7 @@ impl Fleet {
                 strain: activity.map_or(0, |it| it.strain.into()),
                 handicap: NO_HANDICAP,
                 weights: [0; 2],
+                leads: 0,
                 spent: 0,
                 rank: None,
             });
@@ -193,11 +195,18 @@ impl Fleet {
         stores.map(|store| store.weight(scale, more)).sum::<u64>() / nodes.len().max(1) as u64
     }
 
-    /// The open stores of the node's machine, and what their leaderships weigh without handicaps.
-    fn leads_on_machine(&self, node: NodeId) -> impl Iterator<Item = (u64, NodeId)> {
+    fn open_on_machine(&self, node: NodeId) -> impl Iterator<Item = &Store> {
         let siblings = self.store(node).into_iter().flat_map(|store| &self.machines[store.machine]);
-        let open = siblings.map(|&at| &self.stores[at]).filter(|store| store.open);
-        open.map(|store| (store.weights[Scale::Leads as usize], store.id))
+        siblings.map(|&at| &self.stores[at]).filter(|store| store.open)
+    }
+
+    pub fn count_leads_on_machine(&self, node: NodeId) -> u64 {
+        self.open_on_machine(node).map(|store| store.leads).sum()
+    }
+
+    /// What the leaderships of each store on the node's machine weigh, without handicaps.
+    fn leads_on_machine(&self, node: NodeId) -> impl Iterator<Item = (u64, NodeId)> {
+        self.open_on_machine(node).map(|store| (store.weights[Scale::Leads as usize], store.id))
     }
 
     /// Of equals, only one does.
@@ -246,6 +255,9 @@ impl Fleet {
         if let Some(&at) = self.index.get(&node) {
             let total = &mut self.stores[at].weights[scale as usize];
             *total = total.saturating_add_signed(weight);
+            if let (Scale::Leads, leads) = (scale, &mut self.stores[at].leads) {
+                *leads = leads.saturating_add_signed(weight.signum());
+            }
         }
     }
 

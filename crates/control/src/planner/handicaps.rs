@@ -1,8 +1,8 @@
 //! How much more a store's work weighs because its machine is slow, or busy with something else.
 //!
 //! Requests say nothing of what they cost a machine, so the machines' own strain corrects the weights. A
-//! handicap rises while a machine is far more strained than the others, until work has moved off it. It falls
-//! only once the machine is clearly better off than they are, and slowly, so that the work does not come
+//! handicap rises once a machine has long been far more strained than the others, until work moves off it. It
+//! falls only once the machine is clearly better off than they are, and slowly, so that the work does not come
 //! straight back. Machines that are all equally strained, as on one host, keep the handicaps they have.
 
 use tidewell_model::{HashMap, Millis, NodeId};
@@ -17,7 +17,9 @@ const FULL: u64 = 2_000;
 const MARGIN: u64 = 150;
 /// Enough for a store to lead nothing, and to hold half the copies that others do.
 const MAX_HANDICAP: u64 = 6_000;
-const RISE_PER_S: u64 = 100;
+/// A move costs cold caches, so a burst is sat out. Each move begins this wait anew.
+const PATIENCE: Millis = 20_000;
+const RISE_PER_S: u64 = 500;
 const FALL_PER_S: u64 = 10;
 const STEP: Millis = 1_000;
 
@@ -26,9 +28,17 @@ pub(super) fn is_worse_off(strain: u64, other: u64) -> bool {
     strain > STRAINED.max(other + MARGIN / 2)
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    handicap: u64,
+    /// How long it has been strained without a break, while its machine led so many shards.
+    strained_for: Millis,
+    leads: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Handicaps {
-    by_store: HashMap<NodeId, u64>,
+    by_store: HashMap<NodeId, Case>,
     step_at: Millis,
 }
 
@@ -39,31 +49,32 @@ impl Handicaps {
             self.step_at = now + STEP;
             self.step(fleet);
         }
-        fleet.set_handicaps(|node| self.of(node));
+        fleet.set_handicaps(|node| self.case(node).handicap);
     }
 
-    fn of(&self, node: NodeId) -> u64 {
-        self.by_store.get(&node).copied().unwrap_or(NO_HANDICAP)
+    fn case(&self, node: NodeId) -> Case {
+        self.by_store.get(&node).copied().unwrap_or(Case { handicap: NO_HANDICAP, strained_for: 0, leads: 0 })
     }
 
     fn step(&mut self, fleet: &Fleet) {
         let mean = fleet.strains().map(|(_, strain)| strain).sum::<u64>() / fleet.open_stores();
         let mean_leads = fleet.plain_mean_of_leads();
         let next = |(node, strain): (NodeId, u64)| {
-            let handicap = self.of(node);
+            let (case, leads) = (self.case(node), fleet.count_leads_on_machine(node));
             // Extra leaderships explain some strain. Passing those on would only strain the next machine.
             let explained =
                 fleet.excess_of_machine(node, mean_leads) * mean.min(FULL.saturating_sub(mean)) / 2_000;
+            let is_strained = strain > STRAINED.max(mean + explained + MARGIN) && leads >= case.leads;
+            let strained_for = if is_strained { case.strained_for + STEP } else { 0 };
             // One store of a machine sheds at a time, since that may be enough.
-            let may_rise =
-                strain > STRAINED.max(mean + explained + MARGIN) && fleet.leads_most_on_machine(node);
-            match strain {
-                _ if may_rise => (node, MAX_HANDICAP.min(handicap + RISE_PER_S)),
-                _ if strain < CALM || strain + MARGIN < mean => {
-                    (node, NO_HANDICAP.max(handicap - FALL_PER_S))
-                }
-                _ => (node, handicap),
-            }
+            let handicap = if strained_for > PATIENCE && fleet.leads_most_on_machine(node) {
+                MAX_HANDICAP.min(case.handicap + RISE_PER_S)
+            } else if strain < CALM || strain + MARGIN < mean {
+                NO_HANDICAP.max(case.handicap - FALL_PER_S)
+            } else {
+                case.handicap
+            };
+            (node, Case { handicap, strained_for, leads })
         };
         self.by_store = fleet.strains().map(next).collect();
     }

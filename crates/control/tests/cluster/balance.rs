@@ -99,6 +99,18 @@ fn a_slow_machine_gives_up_leaderships_until_it_keeps_pace_and_gets_them_back_wh
 }
 
 #[test]
+fn bursts_of_strain_move_nothing_however_many_there_are() {
+    let mut cluster = grown_to(12);
+    let (before, nodes) = (moves(&cluster), Vec::from_iter(cluster.members.keys().copied()));
+    for burst in 0..30 {
+        cluster.strains = nodes.iter().map(|&node| (node, 1_000)).collect();
+        cluster.strains.insert(nodes[burst % 2], 1_900);
+        cluster.run(15_000);
+    }
+    assert_eq!(moves(&cluster), before);
+}
+
+#[test]
 fn machines_that_are_all_saturated_move_nothing() {
     let mut cluster = grown_to(12);
     let before = moves(&cluster);
