@@ -64,38 +64,50 @@ impl Json {
     }
 }
 
-/// Rewrites valid JSON in the compact form, and measures its nesting.
+/// Rewrites valid JSON in the compact form, and measures its nesting. What needs no change is copied in stretches.
 fn compact(text: &[u8]) -> serde_json::Result<(Vec<u8>, usize)> {
     let mut out = Vec::with_capacity(text.len());
-    let (mut at, mut depth, mut nesting) = (0, 0, 0);
+    let (mut at, mut copied, mut depth, mut nesting) = (0, 0, 0, 0);
     while let Some(&byte) = text.get(at) {
         let start = at;
         at += 1;
         match byte {
-            b' ' | b'\t' | b'\n' | b'\r' => continue,
+            b' ' | b'\t' | b'\n' | b'\r' => {
+                out.extend_from_slice(&text[copied..start]);
+                copied = at;
+            }
             b'[' | b'{' => {
                 depth += 1;
                 nesting = nesting.max(depth);
             }
             b']' | b'}' => depth -= 1,
             b'"' => {
-                let mut escaped = false;
-                while text[at] != b'"' {
-                    escaped |= text[at] == b'\\';
-                    at += if text[at] == b'\\' { 2 } else { 1 };
-                }
-                at += 1;
-                if escaped {
+                let (length, is_escaped) = measure_string(&text[at..]);
+                at += length;
+                if is_escaped {
+                    out.extend_from_slice(&text[copied..start]);
                     // Also refuses lone surrogates, which the first pass lets through.
                     serde_json::to_writer(&mut out, &serde_json::from_slice::<String>(&text[start..at])?)?;
-                    continue;
+                    copied = at;
                 }
             }
             _ => {}
         }
-        out.extend_from_slice(&text[start..at]);
     }
+    out.extend_from_slice(&text[copied..]);
     Ok((out, nesting))
+}
+
+/// The length of a valid string from after its first quote to after its last, and whether it has an escape.
+fn measure_string(text: &[u8]) -> (usize, bool) {
+    let (mut at, mut is_escaped) = (0, false);
+    loop {
+        at += memchr::memchr2(b'"', b'\\', &text[at..]).expect("a valid string ends");
+        if text[at] == b'"' {
+            return (at + 1, is_escaped);
+        }
+        (at, is_escaped) = (at + 2, true);
+    }
 }
 
 impl fmt::Display for Json {
