@@ -7,28 +7,35 @@ use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 const READ_BYTES: usize = 64 << 10;
+/// Half of the least time for which Linux holds back an ACK.
+const DELAY_ACKS_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Socket {
     pub tcp: TcpStream,
     ahead: Bytes,
+    delayed_acks_at: Instant,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp, ahead: Bytes::new() }
+        Self { tcp, ahead: Bytes::new(), delayed_acks_at: Instant::now() }
     }
 
     /// Most messages are soon followed by one the other way, which can carry the ACK. Linux stops waiting for
     /// that whenever it has once waited in vain.
-    fn delay_acks(&self) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
-        self.tcp.set_quickack(false)?;
+    fn delay_acks(&mut self) -> io::Result<()> {
+        if self.delayed_acks_at.elapsed() >= DELAY_ACKS_EVERY {
+            self.delayed_acks_at = Instant::now();
+            #[cfg(target_os = "linux")]
+            self.tcp.set_quickack(false)?;
+        }
         Ok(())
     }
 
