@@ -8,6 +8,7 @@ use postcard::Error::{DeserializeBadEnum, DeserializeUnexpectedEnd};
 
 use crate::Message;
 use crate::cluster::ClusterMessage;
+use crate::prefetch::prefetch;
 use crate::request::Request;
 
 /// Nodes agree on this when they connect.
@@ -105,7 +106,11 @@ impl Sealed {
     pub fn open(self) -> postcard::Result<Message> {
         match self.label {
             Label::Replica => Ok(Message::Replica(self.body)),
-            _ => postcard::from_bytes(&self.body),
+            _ => {
+                // Another core wrote it.
+                prefetch(&self.body[..]);
+                postcard::from_bytes(&self.body)
+            }
         }
     }
 }

@@ -8,6 +8,8 @@ use crate::Error;
 const HEADER_BYTES: usize = 4;
 /// A frame takes no more messages once it is this long, so the receiver can start on a backlog early.
 pub const FULL_BYTES: usize = 256 * 1024;
+/// Room for a busy node's usual write, so that it is seldom copied to grow.
+const FIRST_BYTES: usize = 8 * 1024;
 /// How far a reader allocates ahead of what has arrived.
 const READ_AHEAD_BYTES: usize = 64 * 1024;
 const ANSWER: u32 = 1 << 31;
@@ -66,7 +68,7 @@ impl Frames {
         let mut header = self.last_header;
         if end == 0 || end - header >= FULL_BYTES {
             header = end;
-            self.bytes.reserve(1024);
+            self.bytes.reserve(FIRST_BYTES);
             self.bytes.extend(EMPTY);
         }
         let start = self.bytes.len();

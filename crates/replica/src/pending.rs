@@ -20,6 +20,8 @@ use crate::key::{Key, directed};
 /// Room for the rows of a few events.
 const FIRST_BYTES: usize = 4096;
 const FIRST_ROWS: usize = 28;
+const MOST_FIRST_BYTES: usize = 16 * FIRST_BYTES;
+const MOST_FIRST_ROWS: usize = 16 * FIRST_ROWS;
 
 /// Where each key's newest row starts in an entry.
 #[derive(Default)]
@@ -69,6 +71,8 @@ pub(crate) struct Pending {
     /// By the index of their entries.
     sealed: VecDeque<(u64, Bytes, Index)>,
     sealed_bytes: usize,
+    /// The bytes and rows that entries have lately had. A new one starts with room for as many.
+    usual: (usize, usize),
     /// Random, because users choose the keys.
     hasher: RandomState,
 }
@@ -77,8 +81,9 @@ impl Pending {
     pub fn write(&mut self, row: Row<'_>) {
         let hash = self.hasher.hash_one(row.key);
         let (writer, index) = self.open.get_or_insert_with(|| {
-            let index = Index { by_hash: HashTable::with_capacity(FIRST_ROWS), ..Index::default() };
-            (RowWriter::with_capacity(FIRST_BYTES), index)
+            let index =
+                Index { by_hash: HashTable::with_capacity(FIRST_ROWS.max(self.usual.1)), ..Index::default() };
+            (RowWriter::with_capacity(FIRST_BYTES.max(self.usual.0)), index)
         });
         let (entry, end) = (writer.written(), writer.written().len());
         let slot = index.by_hash.entry(hash, is_row(entry, hash, row.table, row.key), |&(hash, _)| hash);
@@ -110,6 +115,11 @@ impl Pending {
     pub fn seal(&mut self, number: u64) -> Bytes {
         let (writer, index) = self.open.take().expect("something has been written");
         let entry = writer.finish();
+        let follow = |usual: usize, last: usize, most| (usual - usual / 8).max(last).min(most);
+        self.usual = (
+            follow(self.usual.0, entry.len(), MOST_FIRST_BYTES),
+            follow(self.usual.1, index.by_hash.len(), MOST_FIRST_ROWS),
+        );
         self.sealed_bytes += entry.len();
         self.sealed.push_back((number, entry.clone(), index));
         entry

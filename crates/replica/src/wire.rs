@@ -230,6 +230,13 @@ pub fn is_sign_of_life(envelope: &[u8]) -> bool {
 }
 
 pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
+    if let Message::Raft { message: RaftMessage::Append(append), .. } = message {
+        // An envelope that fitted exactly would be copied whole for the next message.
+        let bytes: usize = append.entries.iter().map(|entry| entry.data.len()).sum();
+        if envelope.capacity() - envelope.len() < bytes {
+            envelope.reserve(2 * bytes);
+        }
+    }
     postcard::to_io(&(group, message), envelope).expect("encoding into memory");
 }
 

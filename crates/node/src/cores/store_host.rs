@@ -155,6 +155,7 @@ impl<E: Engine> StoreHost<E> {
             self.work.flush_engine |= output.flush_engine;
             self.work.snapshot_jobs.extend(output.snapshot_jobs);
             let had_events = !output.events.is_empty();
+            self.work.messages.reserve(output.events.len());
             output.events.into_iter().for_each(|event| self.on_event(event));
             if !had_events && !self.around.replicas.needs_flush() {
                 break;

@@ -29,6 +29,10 @@ impl OpenFeed {
         nudge: bool,
     ) {
         let mut feed = self.continuing(held, space, holder, after);
+        // Most feeds have one item, and a vector's first guess is four.
+        if feed.items.is_empty() {
+            feed.items.reserve_exact(items.len());
+        }
         for item in items {
             // An event starts a new seq, so a feed can end just before one.
             if let FeedItem::Event(event) = &item

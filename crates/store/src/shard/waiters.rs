@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::request::{HeldUp, Response};
-use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name};
+use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name, SpaceHash};
 
 use crate::Action;
 use crate::context::Asker;
@@ -14,6 +15,14 @@ const MAX_WAITERS: usize = 100_000;
 
 /// A deadline, and a number to tell equal ones apart.
 type Ticket = (Millis, u64);
+
+/// Nearly always tells events apart, and is cheaper to keep than their names.
+type Bucket = (SpaceHash, u64);
+
+fn bucket_of(space: &Name, id: &EventId) -> Bucket {
+    let (EventId::Local { seq: number, .. } | EventId::Effect { number, .. }) = id;
+    (space.space_hash(), *number)
+}
 
 #[derive(Debug)]
 struct Waiter {
@@ -25,7 +34,7 @@ struct Waiter {
 #[derive(Debug, Default)]
 pub struct Waiters {
     by_deadline: BTreeMap<Ticket, Box<Waiter>>,
-    by_event: HashMap<(Name, EventId), Vec<Ticket>>,
+    by_event: HashMap<Bucket, SmallVec<[Ticket; 1]>>,
     issued: u64,
 }
 
@@ -37,14 +46,20 @@ impl Waiters {
     pub fn add(&mut self, space: &Name, asker: Asker, pending: EventStatus, deadline: Millis) {
         self.issued += 1;
         let ticket = (deadline, self.issued);
-        self.by_event.entry((space.clone(), pending.id.clone())).or_default().push(ticket);
+        self.by_event.entry(bucket_of(space, &pending.id)).or_default().push(ticket);
         self.by_deadline.insert(ticket, Box::new(Waiter { space: space.clone(), asker, pending }));
     }
 
     pub fn finish(&mut self, space: &Name, status: EventStatus, out: &mut Vec<Action>) {
-        for ticket in self.by_event.remove(&(space.clone(), status.id.clone())).unwrap_or_default() {
+        let bucket = bucket_of(space, &status.id);
+        for ticket in self.by_event.remove(&bucket).unwrap_or_default() {
             let waiter = self.by_deadline.remove(&ticket).expect("every ticket has its waiter");
-            out.push(waiter.asker.reply(Ok(Response::Event(status.clone()))));
+            if waiter.space == *space && waiter.pending.id == status.id {
+                out.push(waiter.asker.reply(Ok(Response::Event(status.clone()))));
+            } else {
+                self.by_deadline.insert(ticket, waiter);
+                self.by_event.entry(bucket).or_default().push(ticket);
+            }
         }
     }
 
@@ -80,12 +95,41 @@ impl Waiters {
 
     fn remove(&mut self, ticket: Ticket) -> Box<Waiter> {
         let waiter = self.by_deadline.remove(&ticket).expect("every ticket has its waiter");
-        let event = (waiter.space.clone(), waiter.pending.id.clone());
+        let event = bucket_of(&waiter.space, &waiter.pending.id);
         let tickets = self.by_event.get_mut(&event).expect("every waiter has its ticket");
-        tickets.retain(|&other| other != ticket);
+        tickets.retain(|other| *other != ticket);
         if tickets.is_empty() {
             self.by_event.remove(&event);
         }
         waiter
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::message::CallId;
+    use tidewell_model::{Message, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn events_with_the_same_number_do_not_get_each_others_outcomes() {
+        let (space, other) = (Name::new("a").unwrap(), Name::new("b").unwrap());
+        let ids = [
+            EventId::Local { space: space.clone(), seq: 7 },
+            EventId::Effect { source: other, target: space.clone(), number: 7 },
+        ];
+        let status = |id: &EventId| EventStatus { id: id.clone(), seq: 7, finished: None };
+        let mut waiters = Waiters::default();
+        for (node, id) in (0..).zip(&ids) {
+            let asker = Asker { node: NodeId(node), id: CallId { boot: 0, lane: 0, number: 0 } };
+            waiters.add(&space, asker, status(id), 100);
+        }
+        for (node, id) in (0..).zip(&ids) {
+            let mut out = Vec::new();
+            waiters.finish(&space, status(id), &mut out);
+            assert!(matches!(out[..], [Action::Send(to, Message::Reply { .. })] if to == NodeId(node)));
+        }
+        assert!(!waiters.any_lapses_by(100));
     }
 }
