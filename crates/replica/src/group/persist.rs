@@ -144,12 +144,13 @@ impl<T> Group<T> {
         if !self.is_active() {
             self.mark_dirty(context);
         }
-        if self.is_follower_catching_up() && context.now < self.log_needed_until {
+        let (held, is_in_use) = (self.index_held_by_all(), context.now < self.log_needed_until);
+        if is_in_use && self.is_follower_catching_up(held) {
             self.keep_log(context);
         }
-        let is_in_use = context.now < self.log_needed_until;
+        self.held_at_last_flush = held;
         let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
-        let unneeded = if is_in_use { 0 } else { self.index_held_by_all() };
+        let unneeded = if is_in_use { 0 } else { held };
         let bytes_kept =
             self.claim().filter(|_| is_in_use).map(|range| SIZES_KEPT_FOR_TRANSFER * size_of(range));
         let mut base = self.log().base();
@@ -176,16 +177,10 @@ impl<T> Group<T> {
         }
     }
 
-    /// Whether the slowest follower has advanced since the last call, but needs more than is kept for mere lag.
-    fn is_follower_catching_up(&mut self) -> bool {
-        let held = self.index_held_by_all();
-        let has_advanced = std::mem::replace(&mut self.held_at_last_flush, held) < held;
-        has_advanced
-            && self
-                .checkpoints
-                .iter()
-                .nth_back(FLUSHES_KEPT_FOR_LAG - 1)
-                .is_some_and(|it| held < it.applied.index)
+    /// Whether the slowest follower has advanced since the last flush, but needs more than is kept for mere lag.
+    fn is_follower_catching_up(&self, held: u64) -> bool {
+        let oldest_for_lag = self.checkpoints.iter().nth_back(FLUSHES_KEPT_FOR_LAG - 1);
+        self.held_at_last_flush < held && oldest_for_lag.is_some_and(|it| held < it.applied.index)
     }
 
     /// Only a leader knows of anyone who lags.
