@@ -165,10 +165,10 @@ impl<E: Engine, T> Replicas<E, T> {
         }
     }
 
-    /// How long the next tick can wait: until the next heartbeat if all groups are quiet, or else not at all.
+    /// How long the next tick can wait: until the next heartbeat if no group needs one sooner, or else not at all.
     pub fn quiet_for(&self) -> Millis {
-        let is_quiet = self.groups.values().all(|group| group.is_quiet() || group.is_dormant());
-        if is_quiet { self.next_beat.saturating_sub(self.context.now) } else { 0 }
+        let can_rest = self.groups.values().all(|group| group.can_rest_until(self.next_beat));
+        if can_rest { self.next_beat.saturating_sub(self.context.now) } else { 0 }
     }
 
     fn on_peer_change(&mut self, node: NodeId, change: PeerChange) {

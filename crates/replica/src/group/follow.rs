@@ -16,7 +16,7 @@ pub(super) struct Election {
     heard_leader: Millis,
     /// How much silence this copy puts up with. Random, so that one copy gives up first.
     patience: Millis,
-    campaign_at: Millis,
+    pub campaign_at: Millis,
     /// The elections that it has stood in since it last had a leader, and the last one's term.
     attempts: u64,
     attempt_term: u64,

@@ -20,6 +20,7 @@ mod witness;
 use std::collections::VecDeque;
 
 use raft::{Raft, StateRole};
+use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, mark};
@@ -122,8 +123,16 @@ impl<T> Group<T> {
         })
     }
 
-    pub fn is_quiet(&self) -> bool {
-        self.quiet_until.is_some()
+    /// Whether it can do without a tick until the next heartbeat. A shard's leader has rules with deadlines of
+    /// their own, but nothing that the control group does is in a hurry.
+    pub fn can_rest_until(&self, beat: Millis) -> bool {
+        match self.phase {
+            _ if self.quiet_until.is_some() => true,
+            Phase::Dormant => true,
+            Phase::Recovering(_) => false,
+            Phase::Active if self.leadership.is_some() => self.id == CONTROL_GROUP,
+            Phase::Active => self.election.campaign_at >= beat,
+        }
     }
 
     pub fn mark_dirty(&mut self, context: &mut Context<T>) {
