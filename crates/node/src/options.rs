@@ -1,5 +1,6 @@
 //! The command line of one node.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -38,20 +39,20 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
     /// Where other nodes reach this one [default: the --listen address]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise: Option<String>,
     /// A node to join through; repeat it. Stores that are given the same list, themselves included,
     /// found a new cluster if none of them knows one
-    #[arg(long = "seed", value_name = "HOST:PORT", required = true, value_delimiter = ',')]
+    #[arg(long = "seed", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = host_and_port)]
     pub seeds: Vec<String>,
     /// A file with the cluster's secret, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: PathBuf,
     /// Copies of a shard never share a machine [default: the host name]
-    #[arg(long)]
+    #[arg(long, value_parser = label)]
     pub machine: Option<String>,
     /// Copies of a shard are spread over zones
-    #[arg(long)]
+    #[arg(long, value_parser = label)]
     pub zone: Option<String>,
     /// How many cores to plan threads for [default: those the process may use, at most 8]
     #[arg(long)]
@@ -75,6 +76,19 @@ pub struct Options {
     /// Lets the admin token inject faults through /v1/faults
     #[arg(long)]
     pub allow_faults: bool,
+}
+
+/// A node would try a malformed address for ever, as if it were down.
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
+    let authority = text.parse::<http::uri::Authority>().ok().filter(|it| !it.as_str().contains('@'));
+    let is_valid = authority.is_some_and(|it| !it.host().is_empty() && it.port_u16().is_some());
+    is_valid.then(|| text.into()).ok_or("expected HOST:PORT, such as 10.0.0.1:7401")
+}
+
+/// With a stray carriage return, one machine would count as two.
+fn label(text: &str) -> Result<String, Infallible> {
+    Ok(text.trim().into())
 }
 
 impl Options {
@@ -106,5 +120,29 @@ impl Options {
     pub(crate) fn cores(&self) -> usize {
         let available = || std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
         self.threads.map_or_else(available, |threads| threads.get().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    fn parse(seeds: &str) -> Result<Options, clap::Error> {
+        let line = "node --role executor --name e --secret-file s --machine m\r --zone z\r --seed".split(' ');
+        let matches =
+            Options::augment_args(Command::new("node")).try_get_matches_from(line.chain([seeds]))?;
+        Options::from_arg_matches(&matches)
+    }
+
+    #[test]
+    fn white_space_around_a_name_or_address_is_dropped_and_a_malformed_address_refused() {
+        let options = parse("store_1:7401, [::1]:7401\r").unwrap();
+        assert_eq!(options.seeds, ["store_1:7401", "[::1]:7401"]);
+        assert_eq!((options.machine.as_deref(), options.zone.as_deref()), (Some("m"), Some("z")));
+        for seeds in ["a", "http://a:7401", "a:1 b:1", "a:1,", ":1"] {
+            assert!(parse(seeds).unwrap_err().to_string().contains("expected HOST:PORT"), "{seeds}");
+        }
     }
 }
