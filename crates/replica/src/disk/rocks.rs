@@ -30,7 +30,7 @@ use crate::{EngineWrite, WriteError};
 
 const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
-const READ_BACK_BYTES: u64 = 1 << 20;
+const READ_BACK_BYTES: usize = 512 << 10;
 /// A seek searches every file of the first level, and costs about as much as this many steps.
 const STEPS_BEFORE_A_SEEK: usize = 64;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
@@ -243,11 +243,12 @@ impl Rocks {
     }
 }
 
-/// Between two files, the kernel does this without copying.
+/// In small pieces. The kernel would read megabytes ahead, and the log's syncs would wait behind those.
 fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
-    let (file, mut nowhere) = (File::open(path)?, File::options().write(true).open("/dev/null")?);
-    while let bytes @ 1.. = io::copy(&mut (&file).take(READ_BACK_BYTES), &mut nowhere)? {
-        stints.count(bytes as usize);
+    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    while let bytes @ 1.. = file.read(&mut piece)? {
+        stints.count(bytes);
     }
     Ok(())
 }
