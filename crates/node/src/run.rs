@@ -45,6 +45,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((options.cores() / 4).max(1))
         .thread_name("sockets")
+        .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
         .build()?;
     let result = runtime.block_on(Node::new(options)?.serve());

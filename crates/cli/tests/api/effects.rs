@@ -120,6 +120,11 @@ fn an_endless_chain_of_events_is_cut_visibly() {
     assert_eq!(space.wait_for_failures(1)[0]["error"]["code"], "limit_exceeded");
     space.wait_until_drained();
     assert!((64..=65).contains(&space.doc("hops").as_u64().unwrap()));
+
+    let direct = space.doc("hops").as_u64().unwrap();
+    space.run("send", json!([["p/again", null, { "delayMs": 1000 }]]));
+    space.wait_for_failures(2);
+    assert_eq!(space.doc("hops"), 2 * direct, "a chain that a timer begins is just as long");
 }
 
 #[test]

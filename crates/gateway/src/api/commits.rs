@@ -12,6 +12,7 @@ use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{Pairs, Upload, bad_request, decode, parse_object};
+use crate::shedder::Seat;
 
 /// Larger commits are parsed off the threads that serve connections.
 const INLINE_BYTES: usize = 128 * 1024;
@@ -34,8 +35,9 @@ pub async fn put(scope: &Scope<'_>, id: &str, body: &mut Upload<'_>) -> Answer {
     scope.claims.require(Right::Write, &id)?;
     let expect = write_precondition(scope)?.map(|expect| (id.clone(), expect));
     let text = body.read("the document", limits::DOC_BYTES).await?;
+    let pass = admit(scope)?;
     let value = Json::parse(&text, "the document", limits::DOC_BYTES)?;
-    let seq = send(scope, expect.into_iter().collect(), vec![(id, Some(value))]).await?;
+    let seq = send(scope, pass, expect.into_iter().collect(), vec![(id, Some(value))]).await?;
     Ok(with_etag(ok(&json!({ "seq": seq })), seq))
 }
 
@@ -43,7 +45,8 @@ pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
     let id = DocId::writable(&decode(id)?)?;
     scope.claims.require(Right::Write, &id)?;
     let given = write_precondition(scope)?;
-    match send(scope, vec![(id.clone(), given.unwrap_or(Expect::Present))], vec![(id.clone(), None)]).await {
+    let expect = vec![(id.clone(), given.unwrap_or(Expect::Present))];
+    match send(scope, admit(scope)?, expect, vec![(id.clone(), None)]).await {
         Err(error) if error.code == ErrorCode::VersionMismatch && given.is_none() => {
             Err(no_such_document(&id))
         }
@@ -54,6 +57,7 @@ pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
 pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Write)?;
     let text = body.read("the commit", limits::COMMIT_BYTES).await?;
+    let pass = admit(scope)?;
     let (expect, writes) = if text.len() <= INLINE_BYTES {
         parse(&text)?
     } else {
@@ -66,12 +70,27 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     for (id, _) in expect.iter().filter(|(id, _)| !scope.claims.covers(Right::Write, id)) {
         scope.claims.require(Right::Read, id)?;
     }
-    Ok(ok(&json!({ "seq": send(scope, expect, writes).await? })))
+    Ok(ok(&json!({ "seq": send(scope, pass, expect, writes).await? })))
 }
 
-async fn send(scope: &Scope<'_>, expect: Vec<(DocId, Expect)>, writes: Writes) -> Result<Seq, ApiError> {
-    let (user, key) = (scope.claims.user_name().clone(), scope.idempotency_key()?);
-    let seat = scope.admit()?;
+/// A write that has been let in, which comes before parsing so that a refusal is cheap.
+struct Pass<'a> {
+    seat: Seat<'a>,
+    key: Option<Text>,
+}
+
+fn admit<'a>(scope: &'a Scope<'_>) -> Result<Pass<'a>, ApiError> {
+    let key = scope.idempotency_key()?;
+    Ok(Pass { seat: scope.admit(key.as_ref())?, key })
+}
+
+async fn send(
+    scope: &Scope<'_>,
+    Pass { seat, key }: Pass<'_>,
+    expect: Vec<(DocId, Expect)>,
+    writes: Writes,
+) -> Result<Seq, ApiError> {
+    let user = scope.claims.user_name().clone();
     let response = scope.ask(Request::Commit(Commit { expect, writes, user, key })).await?;
     let Response::Committed(seq) = response else { return Err(wrong_response()) };
     scope.finish(seat);

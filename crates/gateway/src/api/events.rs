@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper::StatusCode;
 use serde::{Serialize, Serializer};
 use tidewell_model::event::{EventId, EventStatus};
@@ -35,14 +36,16 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let [wait] = query_params(scope.query, ["wait"])?;
     let wait = parse_wait(wait)?;
     let key = scope.idempotency_key()?;
-    let payload = read_payload(body).await?;
+    // A refusal that left the body unread would cost the connection.
+    let text = body.read("the payload", limits::PAYLOAD_BYTES).await?;
+    let seat = scope.admit(key.as_ref())?;
+    let payload = parse_payload(text)?;
 
-    let seat = scope.admit()?;
     let until = wait.map(|wait| Instant::now() + wait);
     let user = scope.claims.user_name().clone();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let request = Request::Post { program, stream, payload, user, key, wait };
-    let mut status = event_status(scope.ask(request).await?)?;
+    let mut status = event_status(scope.ask(request).await.inspect_err(|error| seat.on_error(error))?)?;
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
         None => status.finished = None,
@@ -72,8 +75,7 @@ pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
 }
 
 /// An empty body is the payload `null`.
-async fn read_payload(body: &mut Upload<'_>) -> Result<Json, ApiError> {
-    let text = body.read("the payload", limits::PAYLOAD_BYTES).await?;
+fn parse_payload(text: Bytes) -> Result<Json, ApiError> {
     if text.is_empty() { Ok(Json::NULL) } else { Json::parse(&text, "the payload", limits::PAYLOAD_BYTES) }
 }
 

@@ -29,6 +29,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidewell_model::load::Page;
 use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Json, Name, Text, limits};
 
 use crate::auth::Claims;
@@ -60,8 +61,10 @@ impl Scope<'_> {
     }
 
     /// For new work, which is refused while the cluster is overloaded.
-    fn admit(&self) -> Result<Seat<'_>, ApiError> {
-        self.gateway.shedder.admit(self.space.space_hash(), self.gateway.backend.now().mono)
+    fn admit(&self, key: Option<&Text>) -> Result<Seat<'_>, ApiError> {
+        let space = self.space.space_hash();
+        let ticket = Ticket::new(space, self.claims.user_name(), key);
+        self.gateway.shedder.admit(space, ticket, self.gateway.backend.now().mono)
     }
 
     fn finish(&self, seat: Seat<'_>) {
