@@ -78,8 +78,3 @@ impl Context {
         self.bytes_used() > self.config.memory_budget + self.config.memory_budget / 4
     }
 }
-
-/// The wait before the next try, after `failures` in a row.
-pub fn backoff(first: Millis, max: Millis, failures: u32) -> Millis {
-    max.min(first << failures.min(16))
-}

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{CodeHash, DocId, HashMap, Millis, Name, Seq};
 
+use crate::backoff::backoff;
 use crate::cache::{CellIx, JobId};
-use crate::context::backoff;
 use crate::size::room_for;
 
 const FIRST_RETRY: Millis = 10;

@@ -11,7 +11,7 @@ use tidewell_model::load::Page;
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
-use crate::context::backoff;
+use crate::backoff::backoff;
 use crate::loader::Want;
 use crate::size::{MIB, Size, room_for};
 

@@ -5,22 +5,25 @@
 //! in the order in which it read them, and runs only if one of them turns out to have changed.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::LogLine;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
-use tidewell_model::{DocId, HashSet, Millis};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis};
 
 use super::Space;
 use super::job::{Losses, Task};
-use super::wait::CYCLE;
+use crate::backoff::backoff;
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
-use crate::context::backoff;
 use crate::loader::{Priority, Want};
 use crate::size::Size;
 
 const FIRST_STUCK_RETRY: Millis = 1_000;
 const MAX_STUCK_RETRY: Millis = 20_000;
+
+pub static CYCLE: LazyLock<DerivedValue> = LazyLock::new(|| {
+    Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "the derived value depends on itself")))
+});
 
 /// Who changed the view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

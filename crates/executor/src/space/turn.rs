@@ -21,8 +21,9 @@ use tidewell_model::{Millis, Seq, mark};
 use super::Space;
 use super::graph::{Cause, downstream};
 use super::job::{Task, Wait};
+use crate::backoff::backoff;
 use crate::cache::JobId;
-use crate::context::{Context, Purpose, backoff};
+use crate::context::{Context, Purpose};
 
 const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;

@@ -5,12 +5,13 @@
 //! Each run reads in an order that its inputs alone decide, so which derived values end up in a ring
 //! does not depend on where evaluation began. All of them get the same error, and none can catch it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, EventError, EventErrorCode, Name, mark};
 
 use super::Space;
+use super::graph::CYCLE;
 use super::job::{Losses, Task, Wait};
 use super::run::failed;
 use crate::cache::{CellIx, Edge, JobId};
@@ -19,10 +20,6 @@ use crate::loader::{Waiter, Want};
 
 /// How many derived values, with how many inputs each, may tell what their program's handler will read.
 const FEW_TO_GUESS_FROM: usize = 4;
-
-pub static CYCLE: LazyLock<DerivedValue> = LazyLock::new(|| {
-    Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "the derived value depends on itself")))
-});
 
 impl Space {
     pub(super) fn wait_for_loads(&mut self, id: JobId, wants: Vec<Want>) {

@@ -1,0 +1,8 @@
+//! Waits that double.
+
+use tidewell_model::Millis;
+
+/// The wait before the next try, after `failures` in a row.
+pub fn backoff(first: Millis, max: Millis, failures: u32) -> Millis {
+    max.min(first << failures.min(16))
+}

@@ -1,0 +1,8 @@
+//! Ids, values, limits, errors and time.
+
+pub mod error;
+pub mod event_error;
+pub mod ids;
+pub mod json;
+pub mod limits;
+pub mod time;

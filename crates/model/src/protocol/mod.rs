@@ -1,0 +1,13 @@
+//! What nodes say to each other, and how a call finds its leader.
+
+pub mod caller;
+pub mod cluster;
+pub mod feed;
+pub mod load;
+pub mod message;
+pub mod request;
+pub mod routing;
+pub mod seniority;
+pub mod watch;
+pub mod wave;
+pub mod wire;

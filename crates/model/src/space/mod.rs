@@ -1,0 +1,8 @@
+//! What a space holds, and the numbers that order it.
+
+pub mod backlog;
+pub mod era;
+pub mod event;
+pub mod hops;
+pub mod outbox;
+pub mod program;
