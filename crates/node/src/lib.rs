@@ -16,6 +16,7 @@ mod membership;
 mod metrics;
 mod options;
 mod run;
+mod spare_pages;
 mod stop;
 mod store;
 mod strain;

@@ -24,7 +24,7 @@ use crate::membership::Membership;
 use crate::metrics::NodeMetrics;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, https, store};
+use crate::{Options, https, spare_pages, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
@@ -85,6 +85,7 @@ impl Node {
         let certificate = options.tls_cert.as_deref().zip(options.tls_key.as_deref());
         let tls =
             certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
+        spare_pages::start(options.cores(), options.memory.as_u64() as usize)?;
         let sandbox = self.start_sandbox()?;
         let duty = match options.role {
             Role::Store => Duty::Store(self.start_store(&stop)?),
