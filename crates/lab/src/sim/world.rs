@@ -34,6 +34,8 @@ pub struct Weather {
     /// Held back for up to `max_lateness`, while later ones pass.
     pub late: u32,
     pub max_lateness: Millis,
+    /// Every call that may be repeated comes again, up to `max_lateness` later.
+    pub echoes: bool,
 }
 
 struct Packet {
@@ -136,19 +138,20 @@ impl World {
         let weather = network.weather;
         // The real transport doubles nothing, and a request without a key relies on that.
         let may_double = !matches!(&message, Message::Call { request, .. } if !request.is_repeatable());
+        let is_echoed = weather.echoes && may_double && matches!(message, Message::Call { .. });
         let copies = if rng.random_ratio(weather.lost, 1_000) {
             0
         } else {
-            1 + usize::from(may_double && rng.random_ratio(weather.doubled, 1_000))
+            1 + usize::from(is_echoed || may_double && rng.random_ratio(weather.doubled, 1_000))
         };
         // A real message is lost with its connection, which the sender may or may not notice soon.
         if (copies == 0 || network.cuts.contains(&(from, to))) && rng.random_ratio(1, 20) {
             network.deliver(from, Input::LinkDown(to));
         }
-        for bytes in std::iter::repeat_n(bytes, copies) {
+        for (copy, bytes) in std::iter::repeat_n(bytes, copies).enumerate() {
             let last = network.last_arrival.entry((from, to)).or_default();
             *last = (*last).max(now + rng.random_range(1..=self.knobs.max_link_delay));
-            let is_late = rng.random_ratio(weather.late, 1_000);
+            let is_late = is_echoed && copy > 0 || rng.random_ratio(weather.late, 1_000);
             let arrival = *last + if is_late { rng.random_range(0..=weather.max_lateness) } else { 0 };
             network.sent += 1;
             network.under_way.insert((arrival, network.sent), Packet { from, to, bytes });

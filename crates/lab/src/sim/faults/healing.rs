@@ -52,7 +52,8 @@ impl Injector {
             Cure::Unstall(node) => self.machines[node].conditions().thread_stalled = false,
             Cure::Reconnect(links) => self.world.network().cuts.retain(|link| !links.contains(link)),
             Cure::CalmWeather => {
-                if std::mem::take(&mut self.world.network().weather).late > 0 {
+                let weather = std::mem::take(&mut self.world.network().weather);
+                if weather.late > 0 || weather.echoes {
                     self.calm_at = self.world.elapsed() + MAX_LATENESS;
                 }
             }

@@ -42,7 +42,8 @@ impl Injector {
         let (lost, doubled, late) = (share(), share(), share());
         let max_lateness = self.span().min(MAX_LATENESS);
         self.calm_at = self.world.elapsed() + MAX_LATENESS;
-        self.world.network().weather = Weather { lost, doubled, late, max_lateness };
+        let echoes = self.rng.random_ratio(1, 3);
+        self.world.network().weather = Weather { lost, doubled, late, max_lateness, echoes };
         self.cure_later(Cure::CalmWeather);
     }
 }
