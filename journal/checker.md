@@ -192,9 +192,9 @@ After the round of work on speed, each change to a fault test since the release 
 
 | Change | Verdict |
 |---|---|
-| A drain, or the probe of an outage, may take 15 minutes while a backlog is worked off | **Too wide.** Real processes and idle seeds got it too, where one run a second would have passed. All nine seeds that had missed the deadline offered one space 20 requests a second or more, so only such seeds get it now. In those it is still looser than two minutes. |
+| A drain, or the probe of an outage, may take 15 minutes while a backlog is worked off | **Too wide.** Real processes and idle seeds got it too, where one run a second would have passed. All nine seeds that had missed the deadline offered one space 20 requests a second or more, so only such seeds get it now. In those it was still looser than two minutes, and has [since been replaced](simulator.md#a-stricter-rule-for-backlogs). |
 | The replica's storm judges recovery by the store's own readiness | Right, but **it harmed less**. In 300 storms a harm passed to another node's disk 1,663 times, where the old rule would have allowed 2,192 at the same moments. There are now 400 storms. |
-| The probe of an outage leaves out the node that is out | As strict: nothing is promised of that node, and the outage lasts until the probe is handled. It no longer notices that an overloaded space can keep one slow client out for minutes. |
+| The probe of an outage leaves out the node that is out | As strict: nothing is promised of that node, and the outage lasts until the probe is handled. It no longer noticed that an overloaded space can keep one slow client out for minutes, so it has since been undone. |
 | Tests wait for whole shards after the proxies are put in | As strict. They had been outside the documented model, in which a restart and a second fault stop a shard. |
 | A leader with a stuck disk | Stricter: it must commit within 50 ms and be replaced within 1.5 s. A new test shows that its own unsynced entry does not count. |
 | A new leader no longer allows a holder a full timeout | The behaviour changed on purpose, and costs only time. The old test stays for a leader that was cut off. |

@@ -153,7 +153,7 @@ its probe has been handled, so a cluster that waits for the node's return fails 
 | Do not draw those limits together | Not built. It simulates less, just where the executor is under the most strain. |
 | Each committed run buys time | Not built. A cluster that first works fast could then stand still for minutes and pass. |
 | Renew the deadline at each new low of the backlog | Not built. Events cause events, so a backlog that is being worked off need not fall. |
-| **Go past two minutes only if all but 30 s were steady work** | Chosen. What stands still fails when it did before. What it gives up: one space's stall can hide behind another's longer backlog. |
+| **Go past two minutes only if all but 30 s were steady work** | Chosen, and [since replaced](#a-stricter-rule-for-backlogs). What stands still fails when it did before. What it gives up: one space's stall can hide behind another's longer backlog. |
 
 With these changes, 10,150 seeds passed over eight successive builds up to 8c246ab, and so did 620 with some or all of the worst
 limits forced. None failed. At the earlier rate, about four would have.
@@ -183,7 +183,7 @@ The first form of the first test passed without the fix: the write only comes on
 | `810e5b5`, with the fix below | 21,000, from 2,000,000 | 0 |
 
 The first two simulated 874 hours, and reached 99 of 103 marks. On a full machine a seed took about 0.7 s of a core, and
-link-time optimisation made it no faster. No seed draws a limit on a space's size, so its count is tested only directly.
+link-time optimisation made it no faster. No seed then drew a limit on a space's size.
 
 1,077,427 and 1,089,938 gave no wrong answer, but a copy installed one snapshot after another and never caught up. The log was kept
 during a snapshot only while it was smaller than the shard, on the reasoning that a new snapshot is then less to send. But the new
@@ -194,3 +194,63 @@ where the real one counts all, so it had kept less log than a real store would. 
 anyway: with the size put right, the old rule still looped with a write every 40 ms or less. The log is now kept up to four times the size, and for as
 long as a follower that needs it advances: `the_log_is_kept_for_a_snapshot_during_which_more_than_its_size_is_written`.
 Beyond that factor the copy still waits for the load to fall. Slowing the shard's writers meanwhile would close that, and was not built.
+
+## A stricter rule for backlogs
+
+The rule above watched only the space with the longest backlog, and asked one run a second of it. So another space, another
+program or an outbox could stand still for as long as that backlog lasted. The probe that left out the dead node also hid a real flaw:
+an overloaded space could keep a slow client out for minutes.
+
+| Option | Verdict |
+|---|---|
+| Two minutes again, and a faster drain (*reasoned*) | A space has one wave under way, the seed makes it 4 KiB, and a commit takes about 200 ms on its links and disks. Nothing in the system can change that. |
+| Two minutes plus the backlog's time at a floor rate (*reasoned*) | A small backlog could then crawl for a little over two minutes, which the first rule refused. |
+| **The larger of the two for each space, and only if no line has stood still for 10 s** | Chosen. |
+
+**Why it is as strict.** Until two minutes it is the first rule. A wait that passes later has had no program and no outbox stand
+still for 10 s, and each space that took longer has worked off its own backlog at 4 a second or more. So all that it lets through beyond the
+first rule is steady work on more than 480 items. Pauses of under 10 s within such work pass, as they always did in a shorter drain.
+The floor is about the slowest rate seen, 10 runs a second, divided by the two runs to which an event leads.
+
+Stalls of 130 s were planted at the start of a drain of two strained spaces, with and without a backlog of about 3,980 events in the
+first, and all three rules watched each run. Seeds 1 and 3 gave these verdicts. Seed 2 refused most of the backlog, and the rules agreed in it.
+
+| Planted | Backlog | Two minutes | The rule above | This rule |
+|---|---|---|---|---|
+| Nothing | None | Passes | Passes | Passes |
+| Nothing | Drained in 190 to 200 s | Fails | Passes | Passes |
+| Each of the four below | None | Fails | Fails | Fails |
+| The other space's loads fail | Yes | Fails | **Passes** | Fails at 120 s |
+| Those of one room in the busy space fail | Yes | Fails | **Passes** | Fails at 120 s |
+| The other space's deliveries are dropped | Yes | Fails | **Passes** | Fails at 120 s |
+| The other space crawls, with loads of 4 s | Yes | Fails | **Passes** | Fails at 121 s |
+
+An outbox first counted as moving when its length fell. That took two growing outboxes for stalled in 120 strained seeds, so the
+queue's view now says how far each has been delivered. The planted outbox and the plain backlog were repeated with that, in seed 1.
+
+**The probe is the first one again**: it tries every node, and must be accepted within two minutes whatever the backlog. Only its wait
+behind accepted events falls under the rule. Before admission was made fair, 9 of 120 strained seeds failed it. Afterwards, none of 58 did.
+
+## Secrets, full spaces and cycles
+
+| Addition | Found |
+|---|---|
+| A secret that clients replace and the server echoes, and an audit of every message for it | **A leak**, in 12 of the first 40 seeds. An answer was redacted with the secrets as stored when it arrived, so one that had been replaced meanwhile reached the program. The attempt now keeps its own: `a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_answer`. A server that repeats the secret of an earlier attempt still shows it. |
+| Stores that restart with a small limit on a space's size | Nothing in the system. A retried trigger loses its place, so the checker matches those out of order. |
+| Two derived values that form a cycle while two cells are present | Nothing. |
+
+Filling a space with ballast under a fixed limit was reasoned about and not built: receipts are never deleted, so the limit would have to be
+megabytes, and every snapshot would carry them.
+
+## Speed again
+
+| Tried | Result |
+|---|---|
+| The nodes' allocator, which prefetches the next free block | Allocating fell from 8.6% of the profile to 3.3%. |
+| glibc, jemalloc with and without huge pages, or no purging | 40 seeds side by side, once: 18.6 to 20.0 s, against 18.1 s. A second run of the plain build beside them took 29.8 s, which shows the noise. |
+| No backtrace for each refused connection | Under 1% of the profile, but it takes a lock that all threads share. |
+| 16 threads, against 16 processes with 30 seeds each | 0.73 and 0.80 s of CPU a seed, and 27 and 33 s for 480 seeds, beside a load of about 60. |
+
+We guessed that setting up, compiling and checking would be worth saving. Programs are compiled once in a process, the checker is 0.8% of the profile, and
+setting up does not show in it. The largest part that is not production code is the engine in memory, about a tenth, mostly in copying nodes for snapshots.
+Versioned rows in a plain map were reasoned about and not built.
