@@ -50,7 +50,7 @@ pub const PENDING_EVENTS_FOR_EFFECTS: u64 = 1_000_000;
 pub const OUTBOX_ROWS: u64 = 1_000_000;
 
 /// Why a space that is over `--space-size` takes nothing more.
-pub const SPACE_IS_FULL: &str = "the space is full: it stores more than the stores' `--space-size`";
+pub const SPACE_IS_FULL: &str = "the space is full: it stores more than the limit";
 
 /// The largest encoded message between nodes.
 pub const MESSAGE_BYTES: usize = 64 * MIB;
