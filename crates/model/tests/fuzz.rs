@@ -1,7 +1,8 @@
 //! Targets for `cargo bolero`. Under `cargo test` each gets a second of random inputs.
 
 use serde_json::Value;
-use tidewell_model::{ErrorCode, Json, limits, wire};
+use tidewell_model::wire::{self, Label, Sealed};
+use tidewell_model::{ErrorCode, Json, limits};
 
 fn nesting(value: &Value) -> usize {
     match value {
@@ -56,11 +57,16 @@ fn documents_from_pieces() {
 
 #[test]
 fn messages() {
-    bolero::check!().for_each(|frame: &[u8]| {
-        let messages: Vec<_> = wire::decode(frame.to_vec().into()).map_while(Result::ok).collect();
-        let mut again = Vec::new();
-        messages.iter().for_each(|message| wire::encode(message, &mut again));
-        assert!(again.len() <= frame.len());
-        assert_eq!(wire::decode(again.into()).collect::<Result<Vec<_>, _>>(), Ok(messages));
+    bolero::check!().for_each(|bytes: &[u8]| {
+        let mut messages: Vec<_> = wire::decode(bytes.to_vec().into()).map_while(Result::ok).collect();
+        // Random bytes are seldom a frame, so they are also taken as one message's body.
+        for label in [Label::Call, Label::Replica] {
+            messages.extend(Sealed { label, body: bytes.to_vec().into() }.open());
+        }
+        let mut frame = Vec::new();
+        messages.iter().for_each(|message| wire::encode(message, &mut frame));
+        let labels = wire::split(frame.clone().into()).map(|sealed| sealed.unwrap().label);
+        assert!(labels.eq(messages.iter().map(Label::of)));
+        assert_eq!(wire::decode(frame.into()).collect::<Result<Vec<_>, _>>(), Ok(messages));
     });
 }

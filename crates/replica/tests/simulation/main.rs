@@ -10,6 +10,7 @@ mod fuzz;
 mod history;
 mod pace;
 mod recovery;
+mod rest;
 mod revival;
 mod serving;
 mod slow_copies;
