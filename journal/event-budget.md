@@ -181,5 +181,5 @@ None of this was built.
   compaction's output was 9% of one `tidewell` profile.
 - **Fewer rows.** A key, an outcome, a mark and an outbox counter are each compacted several times. Keeping
   keys and outcomes in files by age, dropped whole, would spare most of that, and the sweep.
-- **Fewer messages.** A wave's reply repeats its feed, and trims could ride on waves: about a sixth of them.
+- **Fewer messages** ([since looked into](per-message-costs.md)). A wave's reply repeats its feed, and trims could ride on waves: about a sixth of them.
 - Fat link-time optimisation and profile-guided builds were not tried.

@@ -19,6 +19,8 @@ So a lease lasts until the leader ends it, and the leader asks two separate ques
 | Does the process live? | Each executor, answered off the handler threads | 200 ms | 1 s of silence; at once for a new boot id, a drain or a refused connection |
 | Does this space progress? | A space with work and no recent wave, answered by its own loop | 250 ms | 8 unanswered nudges |
 
+With no event pending, the first nudge comes only after 1.25 s, [since the holder may just be putting off a trim](per-message-costs.md#what-was-kept).
+
 Nudges are counted, not timed, so a store that was itself paused blames nobody. Silence has to be timed, so
 a gap of over 400 ms between the store's own ticks starts the second again, and so does a change of leader, if
 the new one has heard no executor for a second.
