@@ -1,9 +1,9 @@
 //! The HTTP API and its tokens.
 //!
-//! `http` reads requests and writes replies, `auth` says what a token may do, `api` has one file for
-//! each kind of resource, and `calls` carries their requests to the cluster. `live` keeps watches,
-//! and `socket` is the WebSocket. The gateway keeps no state that matters:
-//! any node may answer any request, and any retry of it.
+//! `server` accepts connections, `http` reads requests and writes replies, `auth` says what a token may do,
+//! `api` has one file for each kind of resource, and `calls` carries their requests to the cluster. `live`
+//! keeps watches, and `socket` is the WebSocket. The gateway keeps no state that matters: any node may
+//! answer any request, and any retry of it.
 
 mod api;
 mod auth;
@@ -13,7 +13,9 @@ mod compiler;
 mod http;
 mod live;
 mod metrics;
+mod server;
 mod shedder;
+mod shown_doc;
 mod socket;
 mod turns;
 
@@ -96,14 +98,14 @@ impl Gateway {
         tokio::join!(
             self.calls.keep_time(),
             live::keep_up(&self),
-            http::accept(self.clone(), listener, max_connections, tls)
+            server::accept(self.clone(), listener, max_connections, tls)
         );
     }
 
     /// Like [`Gateway::serve`], for connections that are no sockets.
     pub async fn serve_streams(self: Arc<Self>, streams: impl Stream<Item: AsyncRead + AsyncWrite + Unpin>) {
         let conversations =
-            streams.for_each_concurrent(None, |stream| http::converse(&self, stream).map(drop));
+            streams.for_each_concurrent(None, |stream| server::converse(&self, stream).map(drop));
         join3(self.calls.keep_time(), live::keep_up(&self), conversations).await;
     }
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 use tidewell_model::{ApiError, ErrorCode, Name};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::calls::PATIENCE;
-
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Spaces are spread over this many shares.
 const SHARES: usize = 1024;
 
@@ -24,6 +23,6 @@ impl Turns {
 }
 
 pub async fn wait_for_turn(turns: &Arc<Semaphore>, refusal: &str) -> Result<OwnedSemaphorePermit, ApiError> {
-    let turn = tokio::time::timeout(Duration::from_millis(PATIENCE), turns.clone().acquire_owned());
+    let turn = tokio::time::timeout(LONGEST_WAIT, turns.clone().acquire_owned());
     turn.await.ok().and_then(Result::ok).ok_or_else(|| ApiError::new(ErrorCode::Overloaded, refusal))
 }

@@ -6,6 +6,7 @@ mod console;
 mod events;
 mod faults;
 mod graph;
+mod handshake;
 mod operations;
 mod programs;
 mod queue;
@@ -32,6 +33,7 @@ use tidewell_model::request::{Docs, Request, Response, Selection};
 use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Json, Name, Text, limits};
 
+use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
 use crate::http::{
@@ -39,10 +41,7 @@ use crate::http::{
     reply_of,
 };
 use crate::shedder::Seat;
-use crate::{Gateway, socket};
-pub use reads::ShownDoc;
 use route::{Route, SpaceRoute};
-pub use watches::{HEARTBEAT, require_rights, targets};
 
 type Answer = Result<Reply, ApiError>;
 
@@ -114,7 +113,7 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
             Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
             Err(error) => plain(Err(error)),
         },
-        Some(Route::Connect) => plain(socket::handshake(gateway, &head)),
+        Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
         None if is_preflight(&head) => plain(Ok(Reply::default())),
         _ => respond(gateway, route, &head, Source::Arriving(body), |_| {})
             .await

@@ -14,6 +14,7 @@ use crate::calls::wrong_response;
 use crate::http::{
     JSON, Reply, Upload, decode, error_reply_with, page_limit, parse_object, query_params, reply_of,
 };
+use crate::shown_doc::ShownDoc;
 
 const READ_IDS: usize = limits::COMMIT_DOCS;
 const READ_BODY_BYTES: usize = 2 << 20;
@@ -25,27 +26,6 @@ struct Shown<'a> {
     /// Only a list has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     next: Option<Option<&'a DocId>>,
-}
-
-#[derive(Serialize)]
-pub struct ShownDoc<'a> {
-    id: &'a DocId,
-    version: Seq,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    value: Option<&'a Json>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<Json>,
-}
-
-impl<'a> ShownDoc<'a> {
-    pub fn new(id: &'a DocId, doc: Option<&'a Versioned>) -> Self {
-        Self {
-            id,
-            version: doc.map_or(0, |doc| doc.version),
-            value: doc.and_then(|doc| doc.value.as_ref().ok()),
-            error: doc.and_then(|doc| doc.value.as_ref().err()).map(|error| error.to_json()),
-        }
-    }
 }
 
 impl<'a> From<&'a Docs> for Shown<'a> {

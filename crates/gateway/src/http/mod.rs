@@ -1,10 +1,9 @@
-//! HTTP itself: connections, bodies, URLs and replies. Nothing here knows a route.
+//! HTTP itself: bodies, URLs and replies. Nothing here knows a route.
 
 mod body;
 mod fields;
 mod origins;
 mod reply;
-mod server;
 mod url;
 
 use tidewell_model::{ApiError, ErrorCode};
@@ -13,7 +12,6 @@ pub use body::{BodyMemory, Source, Tab, Upload};
 pub use fields::{Pairs, parse_object, present};
 pub use origins::{AllowedOrigin, Origins, is_preflight};
 pub use reply::{JSON, Reply, error_reply, error_reply_with, json_reply, reply_of};
-pub use server::{accept, converse};
 pub use url::{decode, page_limit, parse_param, query_pairs, query_params};
 
 pub fn bad_request(message: impl Into<String>) -> ApiError {

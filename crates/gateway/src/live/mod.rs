@@ -11,6 +11,7 @@
 //! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls.
 
 mod hub;
+mod targets;
 mod topic;
 mod upkeep;
 mod watcher;
@@ -19,8 +20,9 @@ use parking_lot::Mutex;
 use tidewell_model::NodeId;
 use tidewell_model::watch::Push;
 
+pub use targets::{require_rights, targets};
 pub use upkeep::keep_up;
-pub use watcher::{Framing, Watcher};
+pub use watcher::{Framing, HEARTBEAT, Watcher};
 
 #[derive(Default)]
 pub struct Watches(Mutex<hub::Hub>);

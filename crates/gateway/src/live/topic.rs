@@ -12,7 +12,7 @@ use tidewell_model::load::Versioned;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, DocId, ErrorCode, Seq, limits, mark};
 
-use crate::api::ShownDoc;
+use crate::shown_doc::ShownDoc;
 
 /// Small states keep this much more than their own size in changes, so that a burst resets nobody.
 const SPARE_BYTES: usize = 16 * 1024;

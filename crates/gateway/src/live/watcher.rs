@@ -14,6 +14,8 @@ use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
 use crate::Gateway;
 
+/// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
+pub const HEARTBEAT: Duration = Duration::from_secs(15);
 /// How long an update waits for the memory that slow clients hold.
 const ROOM_RETRY: Duration = Duration::from_millis(100);
 const FRAMING_BYTES: usize = 96;

@@ -3,7 +3,6 @@
 //! One future serves a connection. While the client takes no bytes, nothing is read from it and no
 //! update is made for it, so all that can pile up is one answer for each request that it had started.
 
-mod handshake;
 mod metered;
 mod session;
 mod wire;
@@ -22,9 +21,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
 
 use crate::Gateway;
-use crate::api::HEARTBEAT;
 use crate::auth::unauthorized;
-pub use handshake::handshake;
+use crate::live::HEARTBEAT;
 use metered::Metered;
 use session::Session;
 

@@ -18,7 +18,7 @@ use tidewell_model::{ApiError, ErrorCode, Name};
 use super::wire::{self, Wish};
 use crate::auth::{Claims, unauthorized};
 use crate::http::{bad_request, json_reply};
-use crate::live::{Framing, Watcher};
+use crate::live::{Framing, Watcher, require_rights};
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
@@ -112,8 +112,7 @@ impl<'a> Session<'a> {
             (_, None) => return Err(unauthorized("the first message must be { id, token }")),
             (Ok(Wish::Request(head, body)), _) => self.start_request(id, head, body),
             (Ok(Wish::Watch(space, targets)), Some((_, claims))) => {
-                api::require_rights(claims, &space, &targets)
-                    .and_then(|()| self.start_watch(id, space, targets))
+                require_rights(claims, &space, &targets).and_then(|()| self.start_watch(id, space, targets))
             }
             (Err(error), _) => Err(error),
         };
@@ -125,7 +124,7 @@ impl<'a> Session<'a> {
         let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now().wall)?;
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
         let uncovered = self.watches.by_id.iter().filter_map(|(&id, (_, (space, targets)))| {
-            api::require_rights(&claims, space, targets).err().map(|error| (id, error))
+            require_rights(&claims, space, targets).err().map(|error| (id, error))
         });
         for (id, error) in uncovered.collect::<Vec<_>>() {
             self.watches.stop(id);

@@ -10,9 +10,9 @@ use serde_json::value::RawValue;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Json, Name, Text};
 
-use crate::api;
 use crate::auth::unauthorized;
 use crate::http::{JSON, Reply, bad_request, error_reply, parse_object, present};
+use crate::live::targets;
 
 pub enum Wish {
     /// As an `Authorization` header.
@@ -89,7 +89,7 @@ fn wish(fields: Fields<'_>, text: &Bytes, authorization: Option<&HeaderValue>) -
             Ok(Wish::Request(Box::new(head), body.unwrap_or_default()))
         }
         (None, None, Some(Watch { space, ids, prefixes }), None) => {
-            Ok(Wish::Watch(Name::new(&space)?, api::targets(ids, prefixes)?))
+            Ok(Wish::Watch(Name::new(&space)?, targets(ids, prefixes)?))
         }
         (None, None, None, Some(true)) => Ok(Wish::Cancel),
         _ => {
