@@ -8,8 +8,7 @@
 //! and the cluster never runs dry.
 //!
 //! A space may hold a multiple of the seats that are free, so one that floods always leaves some to the
-//! others. Equal shares would refuse nearly all of the busiest spaces' events, which are the cheapest,
-//! since they share waves and find their documents cached.
+//! others. Equal shares would refuse nearly all of the popular spaces' events when every space sends too much.
 
 use std::cell::Cell;
 use std::time::Duration;
