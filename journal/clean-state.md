@@ -77,3 +77,15 @@ The two columns were not taken in turn, and the second includes the guest's [oth
 Restoring and resetting are still 7% of that thread.
 
 A deploy no longer leaves a snapshot behind. The cache now also hands out code, and at that moment the code has no manifest.
+
+## On the main workload
+
+The options above were compared on single runs. Two were later put behind a throw-away switch and run under `tidewell` at 8,000 a second, with one
+executor on `cards` and the other on the rival. Leases moved away from the slower one, which adds to its cost for each event.
+
+| Rival | Handlers, µs for a committed event: `cards`; the rival | The rival's share of events |
+|---|---|---|
+| Copying back all 3 MiB, with the barrier still in | 138; 579 | 23% |
+| A new instance and fiber for each run, without wasmtime's pool | 142; it fell behind | 1% |
+
+The pooled instances and `keep` were not run on it.

@@ -43,6 +43,9 @@ medians of three executions. The large document has 479 objects in one array.
 Views win fifteenfold where they apply, and cost one more scan where they do not. They also let a number
 such as `1.50` keep its spelling when a handler changes the field beside it.
 
+Under `tidewell`, with one executor of a cluster parsing whole behind a throw-away switch, handlers took 200 against 159 µs for a committed event at
+8,000 a second, and 132 against 110 at 14,000. Both times that executor had fewer events, which by itself costs about a tenth. So views save about a tenth there.
+
 ## What they do not do
 
 Elements of an array are not lazy, so reading one builds them all. The engine's fast arrays have no lazy

@@ -165,6 +165,28 @@ compiled programs costs over a microsecond of each event.
 We had guessed that threads woke too often to keep their code in the processor's caches. That may hold at 5,000 a second, where a `counter` event
 with its load cost 200 µs, but not at 15,000. What is left would take fewer dependent look-ups between a space and its snapshot, or fetching them for a whole batch at once. Neither was built.
 
+### A second attempt
+
+The aims were now 80 and 40 µs. **They were not reached: the gain is 7 to 9% for `tidewell`.** On the shared machine, which is slower than
+the one above, handlers still take about 160 µs for a client event of `tidewell` at 14,000 a second, and 70 for `counter` at 25,000.
+
+A log of one thread's rounds under `tidewell` at 16,000 a second showed 1,300 rounds a second. A round without a run took 63 µs, and each run added
+about 28. So the same code costs 110 µs for a committed event at that rate, and 250 at 5,000 a second, where nearly every event has rounds of its own.
+The guest was a fifth of the profile. One instruction was 8%: mimalloc reading the link in a free block.
+
+| Change | Outcome |
+|---|---|
+| After each allocation, prefetch the next free block | Kept. That function and its caller fell from 2,320 samples to 910, of 30,000 on each side. |
+| Prefetch a document's text, a program's config, the payload and the snapshot | Kept. Parsing fell from 1,480 samples to 850, and restoring from 1,000 to 760. Some of that moved to the prefetches. |
+| Ask the process's cache of modules first, in place of the thread's table of code | Kept. 220 samples fewer there, 90 more in the cache. |
+| All three, side by side with the old code, and again with the executors swapped | 57 against 61 µs a run, and 61 against 66. The new code had 6 and 9% more events, which flatters it. |
+| Rounds at least 2 ms apart | 49 against 53 µs a run, with 18% more events. Within what that imbalance gives alone, and it costs latency. Not kept. |
+| The epoch's ticker stays awake while runs keep starting, so that no runner has to wake it | Kept. Not measured alone. |
+
+No function is now above 5% of the thread, and small ones that touch no cold data are slow too. We take that for misses on code and on page tables,
+which prefetching data cannot reach; this machine has no counters to confirm it. Profile-guided builds would be the next thing to try. Fetching the cells and programs of a whole
+round together was reasoned about and not built: a round holds two or three events.
+
 ## Wrong guesses
 
 - That a cheaper engine would be enough. It saved 25 µs of about 270 on B, and no other part is large.

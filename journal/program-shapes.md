@@ -41,8 +41,8 @@ Medians in ms, from `bench shapes --each 300ms` at a load of 116. The CPU time o
 ## What remains
 
 - **Compiling a module with thousands of top-level names grows faster than its size**: 20 to 24 times for ten times
-  the functions. Most of the time is inside the guest engine, once at the deploy and once on each executor. We
-  suspect its linear searches of a module's names, and did not confirm it. 10,000 exported functions took 1.3 s for
+  the functions. Most of the time is inside the guest engine, once at the deploy and once on each executor. A profile
+  puts it in the functions that search a module's variables and exports one by one; mending that means patching the engine. 10,000 exported functions took 1.3 s for
   the two together, so not many more would meet the limit of a run.
 - A direct listing of everything grew 10, 16 and 17 times in three runs, and its CPU time 10, 18 and 12 times. One page costs about the same
   at either size. We did not look further.
@@ -50,6 +50,9 @@ Medians in ms, from `bench shapes --each 300ms` at a load of 116. The CPU time o
   program's own work; only an incremental operator in the interface would avoid it.
 - Changing one element of an array still builds them all. At 10,000 elements the event takes 19 ms, where writing a slightly larger
   document directly takes 16, so the sandbox is not the larger part and [lazy elements](documents-in-the-sandbox.md) stay unbuilt.
+
+A later run, after `getMany` and `list` came to [share one tape](cold-start.md#a-second-attempt), had twelve cores of its own. Of 27 operations, 25 grew 9 times or less.
+A handler's listing took 8.8 and 122 ms (14 times, and 9 in CPU time), and a direct listing of everything grew 9 times. The source with many functions took 37 and 525 ms (14 times).
 
 ## The hot and the cold space
 
