@@ -118,6 +118,7 @@ impl<'a> Subject<'a> {
         let mut add = |scale, node| fleet.add(scale, node, sign * self.weight(scale) as i64);
         members.iter().for_each(|&member| add(Scale::Copies, member));
         leader.into_iter().for_each(|leader| add(Scale::Leads, leader));
+        leader.into_iter().filter(|_| self.id() != CONTROL_GROUP).for_each(|it| fleet.count_lead(it, sign));
     }
 
     /// Counts a new order in the fleet's tally.
@@ -184,7 +185,7 @@ impl<'a> Subject<'a> {
             return lead().filter(|_| self.id() != CONTROL_GROUP);
         }
         if self.id() == CONTROL_GROUP {
-            return self.better_members(fleet, |_| true);
+            return self.better_members(fleet);
         }
         // Light shards spread before they multiply. Heavy ones split first, to move in smaller parts.
         let for_growth = || self.even_split(self.pieces.min(MAX_PIECES));
@@ -220,7 +221,7 @@ impl<'a> Subject<'a> {
     fn better_home(&self, fleet: &Fleet, teams: &Teams) -> Option<Order> {
         let old = &self.route.replicas;
         let Some(near) = old.iter().map(|&node| teams.of(node)).collect::<Option<Vec<_>>>() else {
-            return self.better_members(fleet, |_| true);
+            return self.better_members(fleet);
         };
         let weight = self.weight(Scale::Copies);
         let newcomers = |team: &Team| without(team, old);
@@ -228,18 +229,39 @@ impl<'a> Subject<'a> {
             team.iter().all(|&node| fleet.is_open(node))
                 && newcomers(team).iter().all(|&it| fleet.has_budget(it))
         };
-        let lighter_than =
-            |team: &Team| teams.lightest().filter(|to| fleet.would_even_out(Scale::Copies, weight, team, to));
         let home = near
             .into_iter()
             .min_by_key(|it| (newcomers(it).len(), fleet.mean_weight(Scale::Copies, it, 0)))?;
-        match lighter_than(&home).unwrap_or(home) {
-            team if newcomers(&team).is_empty() => self.better_members(fleet, |to| teams.is_loner(to)),
+        let evens_out = |to: &[NodeId]| fleet.would_even_out(Scale::Copies, weight, &home, to);
+        // A team with one empty member is light only until its own strays are back.
+        let has_room = |to: &Team| {
+            if newcomers(&home).is_empty() { to.iter().all(|&it| evens_out(&[it])) } else { evens_out(to) }
+        };
+        match teams.lightest().filter(has_room).unwrap_or(home) {
+            team if newcomers(&team).is_empty() => self.loan(fleet, teams),
             team => self.placement(fleet, team.into()).filter(|_| can_take(&team)),
         }
     }
 
-    fn better_members(&self, fleet: &Fleet, may_take: impl Fn(NodeId) -> bool) -> Option<Order> {
+    /// A team's heaviest member gives its copy to a loner, unless it is short of copies itself.
+    fn loan(&self, fleet: &Fleet, teams: &Teams) -> Option<Order> {
+        let (old, weight) = (&self.route.replicas, self.weight(Scale::Copies));
+        let offer = |&from: &NodeId| {
+            let kept = without(old, &[from]);
+            let fits = |&&to: &&NodeId| {
+                fleet.would_even_out(Scale::Copies, weight, &[from], &[to])
+                    && fleet.has_budget(to)
+                    && !fleet.shares_machine(to, &kept)
+                    && fleet.crowding(to, &kept) <= fleet.crowding(from, &kept)
+            };
+            let to = *teams.lightest_loners().iter().find(fits)?;
+            Some((fleet.burden(Scale::Copies, from), [kept, vec![to]].concat()))
+        };
+        let (_, members) = old.iter().filter(|&&it| fleet.has_its_share(it)).filter_map(offer).max()?;
+        self.placement(fleet, members)
+    }
+
+    fn better_members(&self, fleet: &Fleet) -> Option<Order> {
         let old = &self.route.replicas;
         let mut heaviest_first = old.clone();
         heaviest_first.sort_by_key(|&node| Reverse(fleet.burden(Scale::Copies, node)));
@@ -250,7 +272,7 @@ impl<'a> Subject<'a> {
                 let (before, after) = (fleet.crowding(from, &kept), fleet.crowding(to, &kept));
                 let evens_out = self.id() != CONTROL_GROUP
                     && fleet.would_even_out(Scale::Copies, self.weight(Scale::Copies), &[from], &[to]);
-                may_take(to) && (after < before || after == before && evens_out)
+                after < before || after == before && evens_out
             };
             // A move within a machine has two copies there for a moment, so it is the last choice.
             let elsewhere = fleet.taker(&kept, |to| !fleet.shares_machine(to, old)).filter(is_better);

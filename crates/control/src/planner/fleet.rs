@@ -40,6 +40,7 @@ struct Store {
     strain: u64,
     handicap: u64,
     weights: [u64; 2],
+    /// The shards that it leads.
     leads: u64,
     spent: u64,
     rank: Option<Rank>,
@@ -166,6 +167,16 @@ impl Fleet {
         self.store(node).is_none_or(|store| store.draining)
     }
 
+    /// Whether it has less than half its share of copies.
+    pub fn is_short(&self, node: NodeId) -> bool {
+        2 * self.mean_weight(Scale::Copies, &[node], 0) < self.means[Scale::Copies as usize]
+    }
+
+    /// Or nearly.
+    pub fn has_its_share(&self, node: NodeId) -> bool {
+        self.mean_weight(Scale::Copies, &[node], 0) * 100 >= self.means[Scale::Copies as usize] * 85
+    }
+
     pub fn has_budget(&self, node: NodeId) -> bool {
         self.store(node).is_none_or(|store| store.spent < BUDGET)
     }
@@ -204,14 +215,9 @@ impl Fleet {
         self.open_on_machine(node).map(|store| store.leads).sum()
     }
 
-    /// What the leaderships of each store on the node's machine weigh, without handicaps.
-    fn leads_on_machine(&self, node: NodeId) -> impl Iterator<Item = (u64, NodeId)> {
-        self.open_on_machine(node).map(|store| (store.weights[Scale::Leads as usize], store.id))
-    }
-
     /// Of equals, only one does.
     pub fn leads_most_on_machine(&self, node: NodeId) -> bool {
-        self.leads_on_machine(node).max().is_some_and(|(_, most)| most == node)
+        self.open_on_machine(node).max_by_key(|store| store.leads).is_some_and(|store| store.id == node)
     }
 
     pub fn plain_mean_of_leads(&self) -> u64 {
@@ -220,7 +226,8 @@ impl Fleet {
 
     /// By how many thousandths the leaderships on the node's machine weigh more than `mean` for each store.
     pub fn excess_of_machine(&self, node: NodeId, mean: u64) -> u64 {
-        let (sum, due) = self.leads_on_machine(node).fold((0, 0), |(sum, due), it| (sum + it.0, due + mean));
+        let weights = self.open_on_machine(node).map(|store| store.weights[Scale::Leads as usize]);
+        let (sum, due) = weights.fold((0, 0), |(sum, due), weight| (sum + weight, due + mean));
         1_000 * sum.saturating_sub(due) / due.max(1)
     }
 
@@ -255,9 +262,12 @@ impl Fleet {
         if let Some(&at) = self.index.get(&node) {
             let total = &mut self.stores[at].weights[scale as usize];
             *total = total.saturating_add_signed(weight);
-            if let (Scale::Leads, leads) = (scale, &mut self.stores[at].leads) {
-                *leads = leads.saturating_add_signed(weight.signum());
-            }
+        }
+    }
+
+    pub fn count_lead(&mut self, node: NodeId, change: i64) {
+        if let Some(&at) = self.index.get(&node) {
+            self.stores[at].leads = self.stores[at].leads.saturating_add_signed(change);
         }
     }
 

@@ -6,6 +6,9 @@
 //! Teams are not stored. Each round reads them off the placement: the member sets with the most shards win,
 //! and the stores that are left form new ones. A move into a team strengthens it, so the next round, or the next
 //! controller, finds the same. Stores that fit no team are loners, and take single copies from all.
+//!
+//! The two survivors of a loss wait for a third that is short of copies, so nothing is copied a second time
+//! until a new store has to be filled anyway.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,19 +21,44 @@ use crate::COPIES;
 /// In a smaller cluster a store has few peers anyway, and repairs are faster with all of them.
 const LEAST_STORES: u64 = 9;
 
+/// So many loners can take copies from the teams in one round.
+const LONERS_SERVED: usize = 8;
+
 pub(super) type Team = [NodeId; COPIES];
 
-/// How many shards each set of members has, or will have once they have split.
+/// How many shards each set of members has, and each store, or will have once they have split.
 #[derive(Debug, Default)]
-pub(super) struct Census(BTreeMap<Team, u64>);
+pub(super) struct Census {
+    sets: BTreeMap<Team, u64>,
+    held: HashMap<NodeId, u64>,
+}
 
 impl Census {
     pub fn count(&mut self, members: &[NodeId], shards: u64) {
         if let Ok(mut team) = Team::try_from(members) {
             team.sort_unstable();
-            *self.0.entry(team).or_default() += shards;
+            *self.sets.entry(team).or_default() += shards;
+            team.into_iter().for_each(|node| *self.held.entry(node).or_default() += shards);
         }
     }
+
+    /// The pairs of free stores that have nearly all their shards in common, those with the most first.
+    fn survivors(&self, is_free: impl Fn(NodeId) -> bool) -> Vec<[NodeId; 2]> {
+        let mut pairs = BTreeMap::new();
+        for (&[a, b, c], &shards) in &self.sets {
+            for pair in [[a, b], [a, c], [b, c]].into_iter().filter(|&[x, y]| is_free(x) && is_free(y)) {
+                *pairs.entry(pair).or_default() += shards;
+            }
+        }
+        pairs.retain(|pair, shards| pair.iter().all(|node| 3 * *shards >= 2 * self.held[node]));
+        largest_first(&pairs)
+    }
+}
+
+fn largest_first<T: Copy>(counts: &BTreeMap<T, u64>) -> Vec<T> {
+    let mut all = Vec::from_iter(counts.iter().filter(|(_, count)| **count > 0));
+    all.sort_by_key(|(_, count)| Reverse(**count));
+    all.into_iter().map(|(&item, _)| item).collect()
 }
 
 #[derive(Debug, Default)]
@@ -40,6 +68,7 @@ pub(super) struct Teams {
     of: HashMap<NodeId, usize>,
     /// The teams whose members can all take a shard now, lightest first.
     takers: BTreeSet<(u64, usize)>,
+    lightest_loners: Vec<NodeId>,
 }
 
 impl Teams {
@@ -48,18 +77,42 @@ impl Teams {
         if fleet.open_stores() < LEAST_STORES {
             return teams;
         }
-        let mut sets = Vec::from_iter(census.0.into_iter().filter(|(_, shards)| *shards > 0));
-        sets.sort_by_key(|&(_, shards)| Reverse(shards));
         // A team outlasts a member's restart, until the repairs have taken that member's shards.
-        for (set, _) in sets {
-            if set.iter().all(|&node| teams.is_loner(node) && !fleet.is_leaving(node)) {
+        for set in largest_first(&census.sets) {
+            // A repair may put one shard on three loners by chance.
+            let is_free = |&node: &NodeId| teams.is_loner(node) && !fleet.is_leaving(node);
+            let is_no_chance = census.sets[&set] > 1 || set.iter().any(|&node| fleet.is_short(node));
+            if is_no_chance && set.iter().all(is_free) {
                 teams.add_if_spread(fleet, &set);
             }
         }
-        let mut free: Vec<VecDeque<_>> =
-            fleet.open_by_zone().map(|zone| zone.filter(|&node| teams.is_loner(node)).collect()).collect();
-        while teams.add_if_spread(fleet, &draft(fleet, &mut free)) {}
+        let survivors = census.survivors(|node| teams.is_loner(node) && fleet.is_open(node));
+        teams.complete(fleet, &survivors);
+        teams.form_of_the_rest(fleet, &BTreeSet::from_iter(survivors.concat()));
+        let mut loners = Vec::from_iter(fleet.open_by_zone().flatten().filter(|&node| teams.is_loner(node)));
+        loners.sort_by_key(|&node| fleet.burden(Scale::Copies, node));
+        teams.lightest_loners = loners.into_iter().take(LONERS_SERVED).collect();
         teams
+    }
+
+    fn complete(&mut self, fleet: &Fleet, survivors: &[[NodeId; 2]]) {
+        let is_fit = |&node: &NodeId| self.is_loner(node) && fleet.is_short(node);
+        let mut short = Vec::from_iter(fleet.open_by_zone().flatten().filter(is_fit));
+        for &[a, b] in survivors {
+            if self.is_loner(a)
+                && self.is_loner(b)
+                && let Some(at) =
+                    short.iter().position(|&c| self.is_loner(c) && self.add_if_spread(fleet, &[a, b, c]))
+            {
+                short.swap_remove(at);
+            }
+        }
+    }
+
+    fn form_of_the_rest(&mut self, fleet: &Fleet, survivors: &BTreeSet<NodeId>) {
+        let is_free = |node: &NodeId| self.is_loner(*node) && !survivors.contains(node);
+        let mut free = Vec::from_iter(fleet.open_by_zone().map(|zone| zone.filter(is_free).collect()));
+        while self.add_if_spread(fleet, &draft(fleet, &mut free)) {}
     }
 
     fn add_if_spread(&mut self, fleet: &Fleet, members: &[NodeId]) -> bool {
@@ -72,7 +125,11 @@ impl Teams {
         true
     }
 
-    pub fn is_loner(&self, node: NodeId) -> bool {
+    pub fn lightest_loners(&self) -> &[NodeId] {
+        &self.lightest_loners
+    }
+
+    fn is_loner(&self, node: NodeId) -> bool {
         !self.of.contains_key(&node)
     }
 

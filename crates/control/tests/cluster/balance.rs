@@ -40,7 +40,9 @@ fn a_cluster_that_grows_store_by_store_comes_to_rest_in_even_teams() {
             let (least, most) = copies(&cluster);
             assert!(most <= 2 * least, "{least} to {most} copies on {stores} stores in {zones} zones");
         }
-        assert_eq!(peers(&cluster), 2.0, "in {zones} zones");
+        // With two zones, the last three stores may all be in one, and stay loners.
+        let most_peers = if zones == 2 { 6.0 } else { 2.0 };
+        assert!(peers(&cluster) <= most_peers, "{} peers in {zones} zones", peers(&cluster));
     }
 }
 
@@ -55,10 +57,25 @@ fn a_lost_member_is_repaired_onto_many_stores_and_its_team_forms_again_with_the_
     let holders = BTreeSet::from_iter(held.iter().flat_map(|shard| &cluster.groups[shard].route.replicas));
     assert!(holders.len() >= 2 + held.len() / 2, "{} stores hold {} shards", holders.len(), held.len());
 
+    let added = cluster.copies_added;
     cluster.start(&store(30));
     cluster.settle();
+    assert!(cluster.copies_added - added <= held.len() as u64 + 3, "{}", cluster.copies_added - added);
     assert_whole(&mut cluster);
     assert_eq!(peers(&cluster), 2.0);
+}
+
+#[test]
+fn losses_in_several_teams_copy_little_more_than_was_lost() {
+    let mut cluster = grown_to(47);
+    let (added, mut lost) = (cluster.copies_added, 0);
+    for dead in [10, 20, 30, 40].map(|number| store(number).id()) {
+        lost += cluster.groups.values().filter(|group| group.route.replicas.contains(&dead)).count() as u64;
+        cluster.kill(dead);
+        cluster.settle();
+    }
+    assert_whole(&mut cluster);
+    assert!(cluster.copies_added - added <= lost * 3 / 2, "{} for {lost}", cluster.copies_added - added);
 }
 
 #[test]
