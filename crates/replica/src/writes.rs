@@ -150,3 +150,21 @@ fn row_write(Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
         None => EngineWrite::Delete { table, key },
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_flush_that_costs_nothing_is_taken_early_but_not_too_often() {
+        let config = Config::new(NodeId(1), 1, 1);
+        let is_due = |unflushed_bytes, flush_is_free| {
+            EngineQueue { unflushed_bytes, flush_is_free, ..EngineQueue::default() }.is_flush_due(&config, 0)
+        };
+        let bytes = config.flush_bytes;
+        assert!(is_due(bytes, false) && !is_due(bytes - 1, false));
+        assert!(is_due(bytes / 2, true) && !is_due(bytes / 2 - 1, true));
+    }
+}

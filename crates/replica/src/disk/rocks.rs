@@ -375,6 +375,37 @@ mod tests {
     }
 
     #[test]
+    fn a_probe_finds_just_the_stored_keys_however_far_apart_it_asks() {
+        let dir = tempfile::tempdir().unwrap();
+        let (rocks, table) = (open(dir.path()), Table::Queues);
+        let keys: Vec<_> = (0..3_000u32).map(u32::to_be_bytes).collect();
+        rocks
+            .write(keys.iter().step_by(2).map(|key| EngineWrite::Put { table, key, value: b"row" }))
+            .unwrap();
+        rocks.write(keys.iter().step_by(6).map(|key| EngineWrite::Delete { table, key })).unwrap();
+        for stride in [1, 7, 3 * STEPS_BEFORE_A_SEEK + 1, 9 * STEPS_BEFORE_A_SEEK + 1] {
+            let mut is_stored = rocks.probe(table);
+            for (at, key) in keys.iter().enumerate().step_by(stride) {
+                assert_eq!(is_stored(key), at % 2 == 0 && at % 6 != 0, "key {at}, {stride} apart");
+            }
+        }
+    }
+
+    #[test]
+    fn large_files_crowd_the_first_level_sooner() {
+        let dir = tempfile::tempdir().unwrap();
+        let rocks = open(dir.path());
+        rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        let row = EngineWrite::Put { table: Table::Data, key: b"key", value: &[7; 100_000] };
+        // The first goes to the last level.
+        (0..=tuning::CROWDED_FIRST_LEVEL_FILES / 2).for_each(|_| rocks.write([row].into_iter()).unwrap());
+        assert_eq!(rocks.file_bytes.load(Relaxed) / 100_000, 1);
+        assert!(!rocks.check_crowding());
+        rocks.file_bytes.store(2 * tuning::USUAL_FILE_BYTES, Relaxed);
+        assert!(rocks.check_crowding());
+    }
+
+    #[test]
     fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
         let dir = tempfile::tempdir().unwrap();
         let rocks = open(dir.path());
