@@ -3,6 +3,9 @@
 //! A snapshot costs its receiver's thread as much as the same bytes in commits, and that thread has just
 //! inherited a dead store's work. So copies that no quorum counts on get what the thread can spare. The least pace
 //! is a fixed share of the greatest, so a repair ends in bounded time under any load.
+//!
+//! The group's log is kept for the copy meanwhile, up to a limit. As that nears, the copy stops sparing its thread,
+//! and only if that does not help are the group's writers slowed.
 
 use tidewell_model::Millis;
 
@@ -11,23 +14,33 @@ use crate::Config;
 /// The pace falls evenly between these thousandths of the thread's time.
 const AT_LEISURE: u64 = 300;
 const UNDER_STRAIN: u64 = 600;
+/// Shares of the log that may be kept.
+pub(crate) const HURRY_AT_PERCENT: u64 = 50;
+pub(crate) const BRAKE_AT_PERCENT: u64 = 66;
 
 #[derive(Default)]
 pub(crate) struct Pace {
     pub busy_permille: u16,
     budget_bytes: i64,
+    hurries_for: Millis,
 }
 
 impl Pace {
     pub fn tick(&mut self, config: &Config, elapsed: Millis) {
         let (least, most) = (config.snapshot_bytes_per_s as u64 / 4, config.snapshot_bytes_per_s as u64 * 2);
-        let slack = UNDER_STRAIN - u64::from(self.busy_permille).clamp(AT_LEISURE, UNDER_STRAIN);
+        self.hurries_for = self.hurries_for.saturating_sub(elapsed);
+        let busy = if self.hurries_for > 0 { 0 } else { self.busy_permille };
+        let slack = UNDER_STRAIN - u64::from(busy).clamp(AT_LEISURE, UNDER_STRAIN);
         let bytes_per_s = least + (most - least) * slack / (UNDER_STRAIN - AT_LEISURE);
         let earned_in = |span: Millis| (bytes_per_s * span / 1000) as i64;
         // A longer rest would look like a stall.
         let budget = self.budget_bytes.max(-earned_in(config.election_ms));
         self.budget_bytes =
             (budget + earned_in(elapsed)).min(earned_in(elapsed).max(config.chunk_bytes as i64));
+    }
+
+    pub fn hurry(&mut self, config: &Config) {
+        self.hurries_for = config.stall_ms();
     }
 
     pub fn has_room(&self) -> bool {

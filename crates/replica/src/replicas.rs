@@ -103,7 +103,7 @@ impl<E: Engine, T> Replicas<E, T> {
         match (self.groups.get_mut(&id), message) {
             (Some(group), Message::Chunk(chunk)) => group.on_chunk(context, *chunk, is_taken),
             (Some(group), Message::Pull(pull)) => {
-                group.on_copying(context);
+                group.on_copying(context, from, 0);
                 self.sources.on_pull(from, id, pull, context.now);
             }
             (Some(group), message) => group.receive(context, from, message),

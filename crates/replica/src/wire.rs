@@ -39,6 +39,8 @@ pub(crate) enum Message {
     },
     /// The sender is pulling a snapshot from another copy, and will then fetch entries from this one.
     KeepLog,
+    /// The sender will not be able to keep its log for a copy that goes on at this pace.
+    Hurry,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

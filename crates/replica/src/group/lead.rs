@@ -11,7 +11,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
 use crate::holds::Holds;
 use crate::layout::{Layout, MAX_MEMBERS, raft_id};
-use crate::pace::Brake;
+use crate::pace::{BRAKE_AT_PERCENT, Brake};
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
@@ -296,7 +296,7 @@ impl<T> Group<T> {
                 follower.kept_up_at = context.now;
             }
         }
-        leadership.brake.is_on = self.is_short_of_log
+        leadership.brake.is_on = self.log_needed_percent >= BRAKE_AT_PERCENT
             && leadership.brake.is_copy_asking(&context.config, context.now)
             && leadership.followers.iter().any(|follower| !follower.keeps_up);
         self.steer(context);

@@ -67,8 +67,10 @@ pub(crate) struct Group<T> {
     applied_bytes: u64,
     /// Another copy is catching up from this one until then.
     log_needed_until: Millis,
-    /// Half of the log that may be kept for that copy is in use.
-    is_short_of_log: bool,
+    /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
+    log_needed_after: u64,
+    /// How much it needs, in percent of the log that may be kept for it.
+    log_needed_percent: u64,
     held_at_last_flush: u64,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
@@ -152,7 +154,8 @@ impl<T> Group<T> {
             Message::Fetch { nonce, after } => self.on_fetch(context, from, nonce, after),
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
-            Message::KeepLog => self.on_copying(context),
+            Message::KeepLog => self.on_copying(context, from, 0),
+            Message::Hurry => context.pace.hurry(&context.config),
             Message::Pull(_) | Message::Chunk(_) => {}
         }
     }

@@ -11,6 +11,7 @@ use super::Group;
 use crate::context::Context;
 use crate::group_log::{GroupLog, LogState};
 use crate::layout::{Position, encode_stored, node_id};
+use crate::pace::HURRY_AT_PERCENT;
 use crate::wire::{Message, RaftMessage};
 use crate::{Entry, LogWrite, raft_codec};
 
@@ -166,15 +167,21 @@ impl<T> Group<T> {
             base = base.max(oldest.applied);
             self.checkpoints.pop_front();
         }
-        let kept = self.checkpoints.front().map_or(0, |oldest| self.applied_bytes - oldest.applied_bytes);
-        self.is_short_of_log =
-            2 * self.checkpoints.len() > most_kept && bytes_kept.is_some_and(|most| 2 * kept > most);
+        self.log_needed_percent = bytes_kept.map_or(0, |most| self.percent_needed(most));
         if base > self.log().base() {
             mark!("the log is cut");
             self.raft.mut_store().cut(base);
             context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
             self.touch_log(context);
         }
+    }
+
+    /// The log is cut only once it exceeds both limits.
+    fn percent_needed(&self, bytes_kept: u64) -> u64 {
+        let mut needed = self.checkpoints.iter().filter(|it| it.applied.index > self.log_needed_after);
+        let by_flushes = 100 * needed.clone().count() / FLUSHES_KEPT_FOR_TRANSFER;
+        let bytes = needed.next().map_or(0, |oldest| self.applied_bytes - oldest.applied_bytes);
+        (100 * bytes / bytes_kept.max(1)).min(by_flushes as u64)
     }
 
     /// Whether the slowest follower has advanced since the last flush, but needs more than is kept for mere lag.
@@ -190,8 +197,13 @@ impl<T> Group<T> {
     }
 
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
-    pub fn on_copying(&mut self, context: &Context<T>) {
+    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64) {
         self.keep_log(context);
+        self.log_needed_after = needs_after;
+        if self.log_needed_percent >= HURRY_AT_PERCENT {
+            mark!("a copy is told to hurry");
+            self.send(context, copy, Message::Hurry);
+        }
         self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, context.now));
     }
 

@@ -54,7 +54,7 @@ impl<T> Group<T> {
     }
 
     pub(super) fn on_fetch(&mut self, context: &mut Context<T>, from: NodeId, nonce: u64, after: u64) {
-        self.on_copying(context);
+        self.on_copying(context, from, after);
         let (log, commit) = (self.log(), self.raft.raft_log.committed);
         let reply = log.position(after).and_then(|prev| {
             let entries = log.entries(after + 1, log.last().index + 1, context.config.chunk_bytes)?;

@@ -60,6 +60,22 @@ fn a_new_copy_is_close_behind_its_leader_before_it_takes_appends() {
     cluster.check();
 }
 
+#[test]
+fn a_copy_that_spares_its_thread_hurries_before_any_writer_is_slowed() {
+    let mut cluster = Cluster::new(1, 4, 1, |config| {
+        tiny(config);
+        (config.snapshot_bytes_per_s, config.flush_bytes) = (16_000, 100);
+    });
+    fill(&mut cluster);
+    add_fourth_copy(&mut cluster, 1_000);
+    let leader = cluster.leader(1).unwrap();
+    cluster.await_that("the copy", |cluster| {
+        assert!(cluster.begin(leader, 0, true), "a writer was held back");
+        cluster.role(3, 1) == Some(Role::Follower)
+    });
+    cluster.check();
+}
+
 /// Its log would be cut during every snapshot, until the load fell.
 #[test]
 fn writers_are_slowed_for_a_copy_that_could_never_catch_up_and_only_while_it_asks() {

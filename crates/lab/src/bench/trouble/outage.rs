@@ -113,7 +113,7 @@ fn commits_again(passages: &[Passage], fault: Instant) -> Option<f64> {
     witnesses.collect::<Option<Vec<_>>>()?.into_iter().max().map(|time| time.as_secs_f64())
 }
 
-/// The p99 in ms of the events due before the fault, and in each second from it on. `None` is a refusal.
+/// The p99 in ms of the events answered before the fault, and of those due in each second from it on. `None` is a refusal.
 struct Tail {
     before: Option<f64>,
     seconds: Vec<Option<f64>>,
@@ -125,6 +125,8 @@ impl Tail {
         for passage in passages {
             let latency =
                 match passage.due.checked_duration_since(fault).map(|since| since.as_secs() as usize) {
+                    // Its wait is the fault's doing, and would raise the limit.
+                    None if passage.wait.is_some_and(|wait| passage.due + wait > fault) => continue,
                     None => &mut before,
                     Some(second) => {
                         seconds.resize_with(seconds.len().max(second + 1), Latency::default);
