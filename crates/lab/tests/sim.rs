@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewell_lab::sim::{Batch, Passed, Summary, run_seed};
+use tidewell_lab::sim::{Batch, Passed, Summary, run_seed, run_strained_seed};
 
 #[global_allocator]
 static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
@@ -12,6 +12,7 @@ const ONCE_FAILED: &[u64] = &[
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
     1_077_427, 1_089_938, 204_834,
 ];
+const ONCE_FAILED_STRAINED: &[u64] = &[22, 30, 31, 54, 69, 74, 79, 82, 113];
 
 fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {
     let threads = std::thread::available_parallelism().unwrap().min(4.try_into().unwrap());
@@ -30,6 +31,11 @@ fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
 #[test]
 fn the_seeds_that_once_failed_pass() {
     run_all(ONCE_FAILED.iter().copied(), run_seed);
+}
+
+#[test]
+fn the_strained_seeds_that_once_kept_a_slow_client_out_pass() {
+    run_all(ONCE_FAILED_STRAINED.iter().copied(), run_strained_seed);
 }
 
 #[test]
