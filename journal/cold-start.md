@@ -104,7 +104,7 @@ pause, would be next. The burst's thread is flat: by estimate a third guest, a f
 ## A first event's documents
 
 A first event paid one round trip to open its space, and another for its first document. The opening now also asks for *likely reads*: the store looks up what the
-derived values of the first pending event's program last read, four documents and 64 KiB at most. They have no cell for a change to reach, so they count only if the space is still at their snapshot's seq.
+derived values of the first pending event's program last read, four documents and 64 KiB at most. Changes from before the opening never reach the cache, so they count only if the space is still at their snapshot's seq.
 
 Every second opening went without them, in one run of `tidewell` at 60 events a second on the busy machine. Medians from the grant's arrival to the first wave, in ms:
 

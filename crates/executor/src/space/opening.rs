@@ -105,7 +105,7 @@ impl Space {
         self.finish_opening(cx);
     }
 
-    /// They had no cells for changes to reach, so they are good only at their own snapshot's seq.
+    /// Changes from before a space opened never reach its cache, so these are good only at their own seq.
     pub(super) fn take_likely_reads(&mut self, docs: Vec<(DocId, Option<Versioned>)>, seq: Seq) {
         for (id, found) in docs.into_iter().filter(|_| seq == self.seq) {
             mark!("a document comes with its space's opening");

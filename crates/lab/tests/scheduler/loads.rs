@@ -196,11 +196,16 @@ fn a_document_that_changes_while_its_space_opens_is_not_taken_from_the_opening()
     world.evict();
     world.settle();
     world.filter = Box::new(|message| {
-        Some(if matches!(message, Message::Reply { result: Ok(Response::Loaded(_)), .. }) { 200 } else { 0 })
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            let changes = reply.loaded.iter_mut().filter(|loaded| matches!(loaded, Loaded::Changes(_)));
+            changes.for_each(|loaded| *loaded = Loaded::Unavailable);
+        }
+        Some(0)
     });
     world.post("p", Vec::new());
     world.run_for(50);
     world.put("count", 5);
+    world.filter = Box::new(|_| Some(0));
     assert_eq!(world.run("p", vec![get("count")]), 5);
     world.finish();
 }
