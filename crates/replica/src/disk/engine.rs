@@ -12,7 +12,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
 use super::buffer::BatchNumber;
-use super::layers::{DiskSnapshot, Layers, SharedBuffer};
+use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
 use super::rocks::Rocks;
 use super::spares::Spares;
 use super::tuning::Budget;
@@ -29,7 +29,9 @@ const FILL_WITHOUT_RESTS: f64 = 0.75;
 const FILL_FOR_FLUSH: f64 = 0.96;
 
 pub struct DiskEngine {
-    layers: Arc<Layers>,
+    top: Arc<Layer>,
+    /// Those of all layers, newest first, and at least one.
+    buffers: Vec<Arc<SharedBuffer>>,
     spares: Spares,
     last_batch: BatchNumber,
     write_back: Worker<Job>,
@@ -52,7 +54,8 @@ impl DiskEngine {
         let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
         Ok(DiskEngine {
-            layers: Arc::new(Layers { buffers, base: Arc::new(rocks.snapshot()) }),
+            top: Layer::new(buffers[0].clone(), Below::Rocks(Arc::new(rocks.snapshot()))),
+            buffers,
             spares,
             last_batch: 0,
             write_back,
@@ -69,23 +72,24 @@ impl DiskEngine {
     }
 
     fn start_buffer(&mut self) {
-        self.write_back.give(Job::Write(self.layers.buffers[0].clone()));
-        let (empty, rest) = self.spares.take(&self.layers.buffers);
+        self.write_back.give(Job::Write(self.buffers[0].clone()));
+        let (empty, rest) = self.spares.take(&self.buffers);
         self.write_back.give(Job::Drop(Box::new(rest)));
-        Arc::make_mut(&mut self.layers).buffers.insert(0, Arc::new(SharedBuffer::new(empty)));
+        self.buffers.insert(0, Arc::new(SharedBuffer::new(empty)));
+        self.top = Layer::new(self.buffers[0].clone(), Below::Layer(self.top.clone()));
     }
 
     /// Of the newest buffer.
     fn fill(&self) -> f64 {
-        let newest = self.layers.buffers[0].read();
+        let newest = self.buffers[0].read();
         newest.bytes() as f64 / newest.capacity() as f64
     }
 
     /// Whether no buffer is free, and less room is left than in a small one of which this share is used.
     fn is_into_last_buffer(&self, share: f64) -> bool {
-        let buffers = self.layers.buffers.len() - self.written.len();
+        let buffers = self.buffers.len() - self.written.len();
         let lacks_room = || {
-            let newest = self.layers.buffers[0].read();
+            let newest = self.buffers[0].read();
             newest.bytes() + ((1.0 - share) * self.spares.small_bytes() as f64) as usize > newest.capacity()
         };
         buffers > Budget::BUFFERS || (buffers == Budget::BUFFERS && lacks_room())
@@ -93,7 +97,7 @@ impl DiskEngine {
 
     /// A buffer should be in RocksDB before the next is full.
     fn pace_write_back(&self) {
-        let has_backlog = self.layers.buffers.len() >= Budget::BUFFERS;
+        let has_backlog = self.buffers.len() >= Budget::BUFFERS;
         self.rocks.write_back.set(if has_backlog { 1.0 } else { self.fill() / FILL_WITHOUT_RESTS });
     }
 
@@ -102,10 +106,9 @@ impl DiskEngine {
         while self.failure.is_none() && (self.is_into_last_buffer(1.0) || !self.written.is_empty()) {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok(base) => {
-                    let layers = Arc::make_mut(&mut self.layers);
-                    let oldest = layers.buffers.pop().expect("a written buffer is among the layers");
-                    self.spares.keep(oldest, &layers.buffers);
-                    layers.base = Arc::new(base);
+                    let oldest = self.buffers.pop().expect("a written buffer is among the layers");
+                    self.top.keep_buffers(self.buffers.len(), base);
+                    self.spares.keep(oldest, &self.buffers);
                 }
                 Err(failure) => self.failure = Some(failure),
             }
@@ -116,11 +119,11 @@ impl DiskEngine {
 
 impl View for DiskEngine {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.layers.as_of(self.last_batch).get(table, key)
+        self.top.as_of(self.last_batch).get(table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
-        self.layers.as_of(self.last_batch).scan(scan, visit)
+        self.top.as_of(self.last_batch).scan(scan, visit)
     }
 }
 
@@ -128,7 +131,7 @@ impl Engine for DiskEngine {
     type Snapshot = DiskSnapshot;
 
     fn snapshot(&self) -> DiskSnapshot {
-        DiskSnapshot { layers: self.layers.clone(), batch: self.last_batch }
+        DiskSnapshot { top: self.top.clone(), batch: self.last_batch }
     }
 
     fn write(&mut self, batch: &[EngineWrite<'_>]) -> Result<(), WriteError> {
@@ -137,7 +140,7 @@ impl Engine for DiskEngine {
             self.start_buffer();
         }
         self.last_batch += 1;
-        self.layers.buffers[0].write().write(batch, self.last_batch);
+        self.buffers[0].write().write(batch, self.last_batch);
         self.pace_write_back();
         Ok(())
     }
@@ -147,7 +150,7 @@ impl Engine for DiskEngine {
     }
 
     fn is_ready_for_flush(&self) -> bool {
-        self.layers.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
+        self.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
     }
 
     fn is_full(&self) -> bool {
@@ -155,12 +158,12 @@ impl Engine for DiskEngine {
     }
 
     fn has_room_to_flush(&self) -> bool {
-        self.layers.buffers.len() - self.written.len() < Budget::BUFFERS
+        self.buffers.len() - self.written.len() < Budget::BUFFERS
     }
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         let mut records = BTreeMap::from_iter(self.rocks.records()?);
-        for buffer in self.layers.buffers.iter().rev() {
+        for buffer in self.buffers.iter().rev() {
             records.extend(buffer.read().records.clone());
         }
         Ok(records.into_iter().collect())
@@ -168,5 +171,34 @@ impl Engine for DiskEngine {
 
     fn size(&self, range: HashRange) -> u64 {
         self.rocks.size(range)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn put(engine: &mut DiskEngine, key: &[u8], value: &[u8]) {
+        engine.write(&[EngineWrite::Put { table: Table::Data, key, value }]).unwrap();
+    }
+
+    #[test]
+    fn a_snapshot_lets_go_of_an_older_buffer_that_rocksdb_has_taken_and_still_sees_its_rows() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let engine = &mut DiskEngine::open(&folder, true, 64 << 20).unwrap();
+        let (done, flushed) = std::sync::mpsc::channel();
+        put(engine, b"key", b"then");
+        let older = Arc::downgrade(&engine.buffers[0]);
+        engine.flush(move |result| done.send(result).unwrap());
+        let snapshot = engine.snapshot();
+        flushed.recv().unwrap().unwrap();
+        put(engine, b"key", b"now");
+        assert_eq!(older.strong_count(), 1, "it is only a spare");
+
+        engine.flush(drop);
+        put(engine, b"key", b"later");
+        assert_eq!(older.strong_count(), 0, "its memory has been used again");
+        assert_eq!(snapshot.get(Table::Data, b"key"), Ok(Some("then".into())));
     }
 }

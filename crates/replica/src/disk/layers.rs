@@ -19,57 +19,86 @@ type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 pub type SharedBuffer = RwLock<Buffer>;
 
-#[derive(Clone)]
-pub struct Layers {
-    /// Newest first, and at least one.
-    pub buffers: Vec<Arc<SharedBuffer>>,
-    /// All that was written before the oldest buffer.
-    pub base: Arc<RocksSnapshot>,
+/// A buffer, on top of all that was written before it.
+pub struct Layer {
+    buffer: Arc<SharedBuffer>,
+    /// Its form changes when RocksDB takes the buffer below, but never its rows.
+    below: RwLock<Below>,
 }
 
-impl Layers {
+#[derive(Clone)]
+pub enum Below {
+    Layer(Arc<Layer>),
+    Rocks(Arc<RocksSnapshot>),
+}
+
+impl Layer {
+    pub fn new(buffer: Arc<SharedBuffer>, below: Below) -> Arc<Layer> {
+        Arc::new(Layer { buffer, below: RwLock::new(below) })
+    }
+
     pub fn as_of(&self, batch: BatchNumber) -> Stack<'_> {
-        Stack { buffers: &self.buffers, base: &self.base, as_of: batch }
+        Stack { top: self, as_of: batch }
+    }
+
+    /// Puts `base` in the place of all but this many buffers, for snapshots too.
+    pub fn keep_buffers(&self, count: usize, base: RocksSnapshot) {
+        match self.below() {
+            Below::Layer(next) if count > 1 => next.keep_buffers(count - 1, base),
+            _ => *self.below.write() = Below::Rocks(Arc::new(base)),
+        }
+    }
+
+    fn below(&self) -> Below {
+        self.below.read().clone()
     }
 }
 
-/// Keeps the buffers of its time in memory for as long as it lives.
+/// Keeps the newest buffer of its time in memory for as long as it lives.
 pub struct DiskSnapshot {
-    pub(super) layers: Arc<Layers>,
+    pub(super) top: Arc<Layer>,
     /// The last that it sees.
     pub(super) batch: BatchNumber,
 }
 
 impl View for DiskSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.layers.as_of(self.batch).get(table, key)
+        self.top.as_of(self.batch).get(table, key)
     }
 
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
-        self.layers.as_of(self.batch).scan(scan, visit)
+        self.top.as_of(self.batch).scan(scan, visit)
     }
 }
 
 #[derive(Clone, Copy)]
 pub struct Stack<'a> {
-    buffers: &'a [Arc<SharedBuffer>],
-    base: &'a RocksSnapshot,
+    top: &'a Layer,
     as_of: BatchNumber,
+}
+
+impl Stack<'_> {
+    fn read_below<T>(self, read: impl FnOnce(&dyn View) -> T) -> T {
+        match self.top.below() {
+            Below::Layer(next) => read(&next.as_of(self.as_of)),
+            Below::Rocks(base) => read(&*base),
+        }
+    }
 }
 
 impl View for Stack<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let buffered = self.buffers.iter().find_map(|buffer| buffer.read().get(table, key, self.as_of));
-        buffered.map_or_else(|| self.base.get(table, key), Ok)
+        let buffered = self.top.buffer.read().get(table, key, self.as_of);
+        buffered.map_or_else(|| self.read_below(|below| below.get(table, key)), Ok)
     }
 
     /// Merges the top buffer's rows into a scan of all that lies under it.
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
-        let Some((top, buffers)) = self.buffers.split_first() else { return self.base.scan(scan, visit) };
+        let top = &self.top.buffer;
         let cleared: Vec<_> = top.read().cleared(scan.table, self.as_of).cloned().collect();
         let mut newer = BufferRows::new(top, scan, self.as_of).peekable();
         let mut wants_more = true;
-        Stack { buffers, ..*self }.scan(scan, &mut |key, value| {
+        let mut merge = |key: &[u8], value: &[u8]| {
             let mut hidden = cleared.iter().any(|range| range.contains(key));
             let is_due = |(next, _): &Row| if scan.reverse { &next[..] >= key } else { &next[..] <= key };
             while wants_more && let Some((next, value)) = newer.next_if(is_due) {
@@ -78,7 +107,8 @@ impl View for Stack<'_> {
             }
             wants_more = wants_more && (hidden || visit(key, value));
             wants_more
-        })?;
+        };
+        self.read_below(|below| below.scan(scan, &mut merge))?;
         if wants_more {
             newer.all(|(key, value)| value.is_none_or(|value| visit(&key, &value)));
         }
