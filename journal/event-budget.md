@@ -132,6 +132,8 @@ Reasoned about, and not built:
 - **Keys and outcomes in files of their own.** They are a tenth of the bytes in a new file and under a third of its rows;
   rewritten documents are three fifths of the bytes. It needs a new stored format, and two files added as one.
 
+[Write-back and compaction](write-back.md) goes on from here, with larger files and a cause of the bad seconds.
+
 ## The handlers' share
 
 Under `tidewell` a client event is 2.6 runs, derived values included, and handler threads took 145 µs for it at 15,000 a second.
