@@ -39,7 +39,7 @@ const OWN_PER_FREE: f32 = 16.0;
 const GENERATION: Millis = 1_000;
 /// Spaces are counted in this many shares.
 const SHARES: usize = 4096;
-const REST_AFTER_REFUSALS: Duration = Duration::from_millis(1);
+const REST_AFTER_REFUSALS: Duration = Duration::from_millis(4);
 
 thread_local!(static HAS_REFUSED: Cell<bool> = const { Cell::new(false) });
 
