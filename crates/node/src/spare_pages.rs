@@ -8,7 +8,6 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
-use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 const HUGE_PAGE: usize = 2 << 20;
@@ -67,6 +66,5 @@ fn process_cpu_time() -> Duration {
 }
 
 fn resident_bytes() -> Option<usize> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * page_size())
+    memory_stats::memory_stats().map(|usage| usage.physical_mem)
 }

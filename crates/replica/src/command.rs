@@ -147,7 +147,7 @@ impl Territory {
         Self::of_shard(range)
     }
 
-    pub fn of_shard(range: HashRange) -> Self {
+    fn of_shard(range: HashRange) -> Self {
         let end = range.last.checked_add(1).map(u64::to_be_bytes);
         Self { tables: &Table::OF_SHARDS, start: Some(range.first.to_be_bytes()), end }
     }

@@ -251,7 +251,7 @@ impl LocalCluster {
     }
 
     /// Fails if a node has ended without being killed.
-    pub fn check_running(&self) -> Result<()> {
+    fn check_running(&self) -> Result<()> {
         match self.nodes.iter().find(|node| node.pid.is_some() && !self.is_running(&node.name)) {
             Some(node) => bail!("{} ended by itself:\n{}", node.name, tail(&self.log_path(&node.name))),
             None => Ok(()),
