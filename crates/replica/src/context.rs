@@ -43,8 +43,8 @@ pub(crate) struct Context<T> {
     pub engine: EngineQueue,
     /// As [`crate::Engine::is_full`] last said.
     pub engine_is_full: bool,
-    /// The last tick at which it was not.
-    pub engine_had_room_at: Millis,
+    /// When that last changed.
+    pub engine_changed_at: Millis,
     pub pace: Pace,
     pub events: Vec<Event<T>>,
     /// The groups with work for the next flush.
@@ -68,7 +68,7 @@ impl<T> Context<T> {
             log: LogQueue::default(),
             engine: EngineQueue::default(),
             engine_is_full: false,
-            engine_had_room_at: CLOCK_START,
+            engine_changed_at: 0,
             pace: Pace::default(),
             events: Vec::new(),
             dirty: Vec::new(),
@@ -86,11 +86,13 @@ impl<T> Context<T> {
     }
 
     pub fn is_reluctant(&self) -> bool {
-        self.draining || self.now < self.slow_until || self.engine_is_full
+        // In a bulk load the engines are full in turn, and must not pass the leaderships around.
+        let was_full = self.engine_is_full || self.now < self.engine_changed_at + self.config.stall_ms();
+        self.draining || self.now < self.slow_until || was_full
     }
 
     pub fn is_engine_stuck(&self) -> bool {
-        self.now > self.engine_had_room_at + 2 * self.config.election_ms
+        self.engine_is_full && self.now > self.engine_changed_at + self.config.stall_ms()
     }
 
     pub fn rumour(&self, group: ShardId) -> Rumour {

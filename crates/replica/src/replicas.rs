@@ -143,11 +143,9 @@ impl<E: Engine, T> Replicas<E, T> {
     fn watch_engine(&mut self) {
         let context = &mut self.context;
         let was_full = std::mem::replace(&mut context.engine_is_full, self.engine.is_full());
-        if context.engine_is_full {
-            return mark!("the engine is full");
-        }
-        context.engine_had_room_at = context.now;
-        if was_full {
+        if was_full != context.engine_is_full {
+            mark!("the engine becomes full, or has room again");
+            context.engine_changed_at = context.now;
             self.groups.values_mut().for_each(|group| group.mark_dirty(context));
         }
     }

@@ -162,9 +162,7 @@ impl<T> Group<T> {
 
     pub fn tick(&mut self, context: &mut Context<T>, is_beat: bool) {
         match self.quiet_until {
-            Some(until)
-                if context.now < until && !(self.leadership.is_some() && context.is_engine_stuck()) =>
-            {
+            Some(until) if context.now < until && !(self.leadership.is_some() && context.engine_is_full) => {
                 return;
             }
             _ => self.wake(context),

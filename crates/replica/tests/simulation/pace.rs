@@ -64,15 +64,17 @@ fn a_new_copy_is_close_behind_its_leader_before_it_takes_appends() {
 fn a_copy_that_spares_its_thread_hurries_before_any_writer_is_slowed() {
     let mut cluster = Cluster::new(1, 4, 1, |config| {
         tiny(config);
-        (config.snapshot_bytes_per_s, config.flush_bytes) = (16_000, 100);
+        (config.snapshot_bytes_per_s, config.flush_bytes) = (6_000, 100);
     });
     fill(&mut cluster);
     add_fourth_copy(&mut cluster, 1_000);
     let leader = cluster.leader(1).unwrap();
-    cluster.await_that("the copy", |cluster| {
+    let has_caught_up = (0..30_000).any(|_| {
+        cluster.step();
         assert!(cluster.begin(leader, 0, true), "a writer was held back");
         cluster.role(3, 1) == Some(Role::Follower)
     });
+    assert!(has_caught_up);
     cluster.check();
 }
 
@@ -130,10 +132,23 @@ fn followers_whose_engines_are_full_apply_nothing_and_keep_their_leader() {
 }
 
 #[test]
+fn engines_that_are_full_in_turn_do_not_pass_the_leadership_around() {
+    let mut cluster = Cluster::new(1, 3, 1, tiny);
+    let route = cluster.core(0).route(1);
+    for second in 0..30 {
+        cluster.nodes[0].disk.engine.clog(second % 10 < 7);
+        (1..3).for_each(|node| cluster.nodes[node].disk.engine.clog(second % 3 == node));
+        cluster.offer_write(0);
+        cluster.run(1_000);
+    }
+    assert_eq!(cluster.core(0).route(1), route);
+}
+
+#[test]
 fn a_leader_whose_engine_stays_full_hands_over() {
     let mut cluster = Cluster::new(1, 3, 1, tiny);
     cluster.nodes[0].disk.engine.clog(true);
-    for _ in 0..250 {
+    for _ in 0..520 {
         cluster.step();
         cluster.offer_write(0);
     }
