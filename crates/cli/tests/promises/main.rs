@@ -5,6 +5,7 @@ mod disks;
 mod handover;
 mod ledger;
 mod loads;
+mod restarts;
 mod under_load;
 mod watches;
 
