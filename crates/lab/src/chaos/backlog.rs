@@ -7,9 +7,11 @@
 //! - Some space is still working off a backlog so large that it needs this long at [`FLOOR_RATE`].
 //! - No other space has an event that has been waiting.
 //!
-//! So whatever outlasts the two minutes and passes has had no stall, and no work slower than that rate.
+//! So whatever outlasts the two minutes and passes has had no stall, and no work slower than that rate. It is still
+//! more than a fixed deadline allows, so [`Clients::needed_more_time`] tells of it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Error, Result, bail, ensure};
@@ -18,7 +20,7 @@ use serde::Deserialize;
 use tidewell_model::Text;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{PATIENCE, POLL, until};
+use super::{Clients, PATIENCE, POLL, until};
 use crate::client::{Client, Limits, Method, Request};
 
 /// How often the spaces are looked at.
@@ -29,6 +31,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(10);
 /// Events and effects of a backlog a second. Each leads to about two runs.
 const FLOOR_RATE: u32 = 4;
+const LONGEST: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadline {
@@ -39,7 +42,7 @@ pub enum Deadline {
 
 /// Waits for a condition that depends on the work in these spaces.
 pub async fn until_worked_off(
-    client: &Client,
+    clients: &Clients,
     spaces: &[Text],
     deadline: Deadline,
     what: &str,
@@ -53,12 +56,13 @@ pub async fn until_worked_off(
         while !holds().await? {
             sleep(POLL).await;
         }
+        clients.overtime.fetch_or(began.elapsed() > PATIENCE, Ordering::Relaxed);
         Ok(())
     };
     tokio::select! {
         biased;
         outcome = wait => outcome,
-        reason = run_out_of_time(client, spaces) => bail!("waited {:?} for {what}, and {reason}", began.elapsed()),
+        reason = run_out_of_time(&clients.client, spaces) => bail!("waited {:?} for {what}, and {reason}", began.elapsed()),
     }
 }
 
@@ -141,6 +145,7 @@ impl Account {
         if now < PATIENCE {
             return Ok(());
         }
+        ensure!(now < LONGEST, "no backlog gets more time");
         let (excused, others): (Vec<_>, Vec<_>) = self.0.values().partition(|space| space.is_excused(now));
         let backlogs = Vec::from_iter(self.0.values().map(|space| space.largest_backlog));
         ensure!(!excused.is_empty(), "backlogs of {backlogs:?} need no more time");
@@ -215,6 +220,7 @@ mod tests {
         assert_eq!(given_up_at(|second| vec![space("slow", second, 2_000, second)]), 500);
         assert_eq!(given_up_at(|second| vec![space("small", second, 480, second)]), 120);
         assert_eq!(given_up_at(|second| vec![space("growing", second, 10 * second, second)]), 268);
+        assert_eq!(given_up_at(|second| vec![space("huge", second, 20_000, second)]), 900);
     }
 
     #[test]

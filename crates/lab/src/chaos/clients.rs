@@ -1,6 +1,6 @@
 //! Requests to the cluster, each recorded with its answer.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -39,11 +39,20 @@ pub struct Clients {
     pub outside: Option<Text>,
     last_tag: AtomicU32,
     answers: AtomicU64,
+    pub(super) overtime: AtomicBool,
 }
 
 impl Clients {
     pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder, outside: Option<Text>) -> Self {
-        Self { client, recorder, spaces, outside, last_tag: 0.into(), answers: 0.into() }
+        Self {
+            client,
+            recorder,
+            spaces,
+            outside,
+            last_tag: 0.into(),
+            answers: 0.into(),
+            overtime: false.into(),
+        }
     }
 
     pub fn new_tag(&self) -> Tag {
@@ -53,6 +62,11 @@ impl Clients {
     /// How many requests have had a final answer.
     pub fn answers(&self) -> u64 {
         self.answers.load(Ordering::Relaxed)
+    }
+
+    /// Whether a wait has passed only because a backlog put its deadline off.
+    pub fn needed_more_time(&self) -> bool {
+        self.overtime.load(Ordering::Relaxed)
     }
 
     async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {

@@ -68,10 +68,9 @@ async fn is_drained(clients: &Clients) -> Result<bool> {
 }
 
 async fn drain(clients: &Clients, deadline: Deadline) -> Result<()> {
-    let drained =
-        until_worked_off(&clients.client, &clients.spaces, deadline, "the spaces to drain", async || {
-            is_drained(clients).await
-        });
+    let drained = until_worked_off(clients, &clients.spaces, deadline, "the spaces to drain", async || {
+        is_drained(clients).await
+    });
     let Err(error) = drained.await else {
         return Ok(());
     };

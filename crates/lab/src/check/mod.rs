@@ -40,8 +40,9 @@ pub fn check(history: &[Record]) -> Verdict {
     let mut verdict = Verdict::default();
     let index = Index::new(history);
     for record in history {
-        if let Entry::Surprise { code, .. } = &record.entry
-            && !index.fault_explains(code, &record.space, record.sent, record.answered)
+        if let Entry::Surprise { request, code, .. } = &record.entry
+            && (code == history::SPACE_FULL && only_reads(request)
+                || !index.fault_explains(code, &record.space, record.sent, record.answered))
         {
             verdict.flag(Violation::UnexpectedAnswer, &record.space, format_args!("{record:?}"));
         }
@@ -60,4 +61,9 @@ pub fn check(history: &[Record]) -> Verdict {
     effects::check(&index, &output.sent, &failures, &mut verdict);
     requests::check(history, &index, &output.made, &mut verdict);
     verdict
+}
+
+/// A full space must still answer these.
+fn only_reads(request: &str) -> bool {
+    request.starts_with("GET ") || request.starts_with("watch ") || request.ends_with("/read")
 }

@@ -401,6 +401,12 @@ fn a_space_may_be_full_only_under_a_limit_and_what_it_refuses_must_not_happen() 
     };
     let without_limit = broken(|story| story.remove("limit"));
     assert_eq!(without_limit, [Violation::NeedlessFailure, Violation::UnexpectedAnswer]);
+    for request in ["GET /v1/spaces/one/docs?prefix=a", "POST /v1/spaces/one/read", "watch a"] {
+        let mut story = story.clone();
+        let refusal = Entry::Surprise { request: request.into(), code: SPACE_FULL.into(), answer: "".into() };
+        story.set("mismatch", refusal);
+        assert_eq!(story.violations(), [Violation::UnexpectedAnswer]);
+    }
     assert_eq!(broken(|story| story.remove("failed trigger")), [Violation::PhantomRun]);
     assert_eq!(broken(|story| story.set("refused", Entry::Refused(1))), [Violation::RefusalIgnored]);
     assert_eq!(broken(|story| story.set("refused", Entry::Refused(20))), [Violation::RefusalIgnored]);

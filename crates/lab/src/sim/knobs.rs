@@ -13,6 +13,8 @@ use crate::chaos::Deadline;
 const BUSY_SPACE_RATE: usize = 20;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
+const TINY_WAVE: usize = 4 * KIB;
+const TINY_CACHE: usize = 16 * KIB;
 
 #[derive(Clone, Debug)]
 pub struct Knobs {
@@ -82,10 +84,10 @@ impl Knobs {
             quiet_after: one_of(rng, [2_000, 30_000]),
             demote_after: one_of(rng, [2_000, 8_000]),
             shard_cache_bytes: one_of(rng, [KIB, 64 * MIB]),
-            wave_bytes: one_of(rng, [4 * KIB, 32 * MIB, 32 * MIB]),
+            wave_bytes: one_of(rng, [TINY_WAVE, 32 * MIB, 32 * MIB]),
             stints_loads: rng.random_ratio(1, 3),
             lanes: one_of(rng, [1, 2]),
-            executor_memory: one_of(rng, [16 * KIB, 256 * KIB, 256 * MIB]),
+            executor_memory: one_of(rng, [TINY_CACHE, 256 * KIB, 256 * MIB]),
             loads_in_flight: one_of(rng, [4, 32, 4_096]),
             derived_bytes: one_of(rng, [200, 4 * MIB, 4 * MIB]),
             idle_after: one_of(rng, [20, 500, 30_000]),
@@ -114,8 +116,8 @@ impl Knobs {
             max_link_delay: 40,
             max_sync_delay: 100,
             max_read_delay: 100,
-            wave_bytes: 4 * KIB,
-            executor_memory: 16 * KIB,
+            wave_bytes: TINY_WAVE,
+            executor_memory: TINY_CACHE,
             ..drawn
         }
     }
@@ -147,10 +149,12 @@ impl Knobs {
         }
     }
 
-    /// Only a space that gets many requests can fall minutes behind. Half of the spaces are awake at a time.
+    /// Only a space that gets many requests, and that tiny waves or a tiny cache hold back, may fall minutes behind.
+    /// Half of the spaces are awake at a time.
     pub fn deadline(&self) -> Deadline {
         let is_busy = self.rate as usize >= BUSY_SPACE_RATE * self.spaces.div_ceil(2);
-        if is_busy { Deadline::Extensible } else { Deadline::Fixed }
+        let is_held_back = self.wave_bytes == TINY_WAVE || self.executor_memory == TINY_CACHE;
+        if is_busy && is_held_back { Deadline::Extensible } else { Deadline::Fixed }
     }
 
     pub fn has(&self, fault: Kind) -> bool {

@@ -1,6 +1,6 @@
 //! What many seeds did together. Summaries from several machines add up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
@@ -17,6 +17,8 @@ const FAILURE_CHARS: usize = 8_000;
 pub struct Summary {
     pub passed: u64,
     pub failed: BTreeMap<u64, String>,
+    /// Those that passed only because a backlog got more than two minutes.
+    pub needed_more_time: BTreeSet<u64>,
     pub simulated_ms: Millis,
     /// How many faults of each kind were done, and how many of each thing checked.
     pub counts: BTreeMap<String, u64>,
@@ -31,7 +33,8 @@ impl Summary {
 
     pub(super) fn add(&mut self, seed: u64, outcome: Result<Passed>) {
         match outcome {
-            Ok(Passed { simulated, counts, marks, .. }) => {
+            Ok(Passed { simulated, counts, marks, needed_more_time, .. }) => {
+                self.needed_more_time.extend(needed_more_time.then_some(seed));
                 let marks = marks.iter().map(|mark| (mark.to_string(), 1)).collect();
                 self.merge(Self { passed: 1, simulated_ms: simulated, counts, marks, ..Self::default() });
             }
@@ -44,6 +47,7 @@ impl Summary {
     pub(super) fn merge(&mut self, other: Self) {
         self.passed += other.passed;
         self.failed.extend(other.failed);
+        self.needed_more_time.extend(other.needed_more_time);
         self.simulated_ms += other.simulated_ms;
         for (sums, parts) in [(&mut self.counts, other.counts), (&mut self.marks, other.marks)] {
             parts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
@@ -65,6 +69,9 @@ impl fmt::Display for Summary {
             self.marks.len()
         )?;
         self.unreached().try_for_each(|mark| writeln!(f, "   unreached {mark}"))?;
+        if !self.needed_more_time.is_empty() {
+            writeln!(f, "a backlog needed more than two minutes in seeds {:?}", self.needed_more_time)?;
+        }
         for (seed, error) in self.failed.iter().take(FAILURES_SHOWN) {
             writeln!(f, "seed {seed} FAILED: {error}")?;
         }

@@ -43,12 +43,20 @@ pub struct Passed {
     /// How many faults of each kind were done, and how many of each thing checked.
     pub counts: BTreeMap<String, u64>,
     pub marks: BTreeSet<&'static Mark>,
+    /// It would have failed under a fixed deadline of two minutes.
+    pub needed_more_time: bool,
 }
 
 impl Passed {
     pub(super) fn of(world: &World, counts: BTreeMap<String, u64>) -> Self {
         let (simulated, network) = (world.elapsed(), world.network());
-        Self { simulated, fingerprint: network.fingerprint, counts, marks: network.marks.clone() }
+        Self {
+            simulated,
+            fingerprint: network.fingerprint,
+            counts,
+            marks: network.marks.clone(),
+            needed_more_time: false,
+        }
     }
 }
 
@@ -114,7 +122,8 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
     let trial = Trial::start_with_outside(client, load, Recorder::in_memory(), Some(OUTSIDE.into())).await?;
     world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
-    injector.clients = Some(trial.clients.clone());
+    let clients = trial.clients.clone();
+    injector.clients = Some(clients.clone());
     injector.play(world.knobs.length).await?;
     if world.knobs.has(Kind::ClockJump) {
         injector.outrun_wrong_clocks();
@@ -130,5 +139,5 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     injector.demand_expiry().await?;
     let mut counts = injector.done;
     counts.extend(checked.into_iter().map(|(what, count)| (what.to_owned(), count)));
-    Ok(Passed::of(&world, counts))
+    Ok(Passed { needed_more_time: clients.needed_more_time(), ..Passed::of(&world, counts) })
 }

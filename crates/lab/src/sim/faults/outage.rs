@@ -88,7 +88,7 @@ async fn handle_an_event(clients: &Clients, space: &Text, deadline: Deadline) ->
         ensure!(is_accepted || began.elapsed() < PATIENCE, "waited {PATIENCE:?} for a post to be accepted");
         Ok(answer.is_some_and(|accepted| accepted.outcome != Outcome::Pending))
     };
-    until_worked_off(&clients.client, slice::from_ref(space), deadline, "an event to be handled", handled)
+    until_worked_off(clients, slice::from_ref(space), deadline, "an event to be handled", handled)
         .await
         .with_context(|| format!("in {space}"))
 }
