@@ -89,7 +89,7 @@ impl Chaos {
         let cluster = &mut self.cluster;
         let count = cluster.nodes.len();
         let (node, other) = (cluster.rng.random_range(0..count), cluster.rng.random_range(0..count));
-        match cluster.rng.random_range(0..100) {
+        match cluster.rng.random_range(0..105) {
             0..3 => cluster.crash(node),
             3..7 => cluster.restart(node),
             7..8 => (0..count).for_each(|node| cluster.restart(node)),
@@ -102,11 +102,6 @@ impl Chaos {
             44..46 => {
                 cluster.nodes[node].max_disk_delay_ms = *[0, 200, 1_500].choose(&mut cluster.rng).unwrap()
             }
-            76..79 => cluster.nodes[node].disk.engine.clog(cluster.rng.random()),
-            79..81 => cluster.nodes[node]
-                .core
-                .iter_mut()
-                .for_each(|core| core.set_busy(cluster.rng.random_range(0..=1_000))),
             46..50 => self.load = *[0.0, 0.02, 0.3, 0.6].choose(&mut cluster.rng).unwrap(),
             50..57 => self.backups[node].push(cluster.nodes[node].disk.duplicate()),
             57..70 => self.harm_disk(node),
@@ -115,6 +110,11 @@ impl Chaos {
                 cluster.report(node);
                 cluster.fetch_map(other);
             }
+            100..103 => cluster.nodes[node].disk.engine.clog(cluster.rng.random()),
+            103..105 => cluster.nodes[node]
+                .core
+                .iter_mut()
+                .for_each(|core| core.set_busy(cluster.rng.random_range(0..=1_000))),
             _ => self.reshape(node),
         }
     }

@@ -28,7 +28,7 @@ fn storms_lose_nothing_and_heal() {
             .with_ansi(false)
             .init();
     }
-    let range = std::env::var("SEEDS").unwrap_or("0..400".into());
+    let range = std::env::var("SEEDS").unwrap_or("0..420".into());
     let (start, end) = range.split_once("..").expect("SEEDS=start..end");
     let seeds = parking_lot::Mutex::new(start.parse().unwrap()..end.parse().unwrap());
     let (failed, released) = (parking_lot::Mutex::new(Vec::new()), AtomicU64::new(0));
