@@ -91,7 +91,7 @@ All at 20,000 a second. The pauses are on three stores and two executors. Every 
 | Pause | The same, from 100 ms behind | 38–82 ms | 2.9 s | 10 s | 5.3 s | 1,237 |
 | Machine | A turn for every wave | 65–133 ms | 1.9 s | never | 3.1 s | 35,084 |
 
-**The longest wait of 3 s in a pause was never met.** In the last three runs the cluster was at or past its capacity before
+**The longest wait of 3 s in a pause was never met in these runs.** In the last three runs the cluster was at or past its capacity before
 the fault, with compaction on two or three cores most of the time; the fourth and sixth were already refusing. We did not find out whether
 the host or another change caused that. So the turn for every wave is shown only by counts: withdrawn runs peaked at 4,000 and
 5,000 a second.
@@ -99,6 +99,116 @@ the host or another change caused that. So the turn for every wave is shown only
 Two things remain. Compaction took three to four cores in most recoveries, and the slow seconds after the backlog had
 drained were those. And a dead store's leaderships go to whoever campaigns first: one survivor's thread then ran at 80 to 90%,
 and no leadership moved to another until the copies had been repaired, 36 s later.
+
+## The slow seconds after a death
+
+Commits resumed within a second or two, but single seconds of 230 to 630 ms recurred for half a minute. The suspects were the repair, the
+catching up, moves of leaders, uneven leaderships and cold caches. We kept every event's space, due time and wait, and laid
+them beside each thread's CPU time and the nodes' logs. Four stores and three executors on 12 cores took 15,000 a second. The machine
+was busy with other work, so its times are two or three times an idle one's.
+
+| Seconds after the death | p50, ms | p99, ms | Spaces in the slowest 1% | Store threads, % of a core |
+|---|---|---|---|---|
+| −15 to −2 | 30–93 | 103–387 | 1–32 | 42–66 |
+| 3 to 11 | 30–54 | 85–138 | 12–46 | 58–72 |
+| 12 to 29, the repair | 87–237 | 320–1,232 | 1–16 | 57–92 |
+
+Cold caches were over in 2 s, and the one move of a leader came within the first. Both guesses were wrong. There were two causes.
+
+### The busiest space multiplied every delay
+
+The slowest 1% were often all in **one space**. It gets a tenth of all events, so the cluster's p99 is about its p90. It also gets 150 direct
+writes a second, so most of its waves lost. It then asked for a [turn](hot-document.md) and sent the wave again: three round trips
+for one commit, and more of them the slower each was.
+
+Now a wave can ask for the next one's turn. The store commits it, lets the waiting writes through, and holds the next ones, in one step.
+A busy space does that for 2 s after each second loss. In the scheduler's tests, in simulated time:
+
+| | Before | After |
+|---|---|---|
+| 1,000 events and 140 direct writes a second: p50 and p99 | 38, 85 ms | 25, 48 ms |
+| Waves refused, of those sent | 151 of 403 | 1 of 468 |
+| A backlog of 12,000: runs, and drained in | 15,373; 2.45 s | 12,042; 1.86 s |
+
+A first version asked only if the wave had two runs or more. One small wave then went without, and 44 were still refused. It now goes by the last few waves.
+On the cluster, withdrawn runs fell from 540–1,900 a second to about 50, and the p99 before the fault from 103–387 to 56–112 ms.
+The price is that such a space's direct writes wait for up to one wave. Reasoned about and not built: the store taking a turn after
+every refusal, which would hold writers for a long run's first loss.
+
+### The repair ran on the store's thread, as fast as it could
+
+With that mended, the repair still took single seconds from about 60 ms to 276. The source scanned its rows on the thread that orders
+all commits, and the receiver took them at once, just when both had inherited a third more leaderships. After the snapshot, the
+leader's appends brought all that had been written meanwhile, 8 MiB at a time.
+
+| Option | |
+|---|---|
+| Read chunks on a thread of their own | **Built.** It also drops the old buffers that the snapshot has held. |
+| The receiver asks for the next chunk by its thread's slack, between 16 and 128 MiB/s | **Built.** Only for copies that no quorum counts on. |
+| A learner fetches the log until it is close behind, and only what it gains counts against the pace | **Built.** If a stretch does not shrink by a quarter, appends take over. |
+| Pace the leader's appends instead | Not built. A small window also limits a distant follower that keeps up. |
+| Put the snapshot into RocksDB as a file | Not built. It would spare the receiver's thread, but every new file spans all keys, so it would still be compacted from the first level. |
+| Wait longer before repairing | Not built. It would only move the slow seconds out of the benchmark's sight. |
+
+The three were measured only together.
+
+### On an idle machine
+
+32 AMD EPYC vCPUs, `scripts/measure machine no-fault pause`, a twentieth of the documents. **Each line is one run.** Old is `a2e18a2` and new
+is `1622882`, which also has a faster state engine and other changes. Times without a unit are in ms.
+
+| Fault, rate, cores | Version | Commits again | p99 before | Normal in | Worst second after 10 s | Seconds over 50 ms, of those | Three copies |
+|---|---|---|---|---|---|---|---|
+| Machine, 15,000, 12 | Old | 1.11 s | 51 | 44 s | 548 | 31 of 35 | 42 s |
+| Machine, 15,000, 12 | New | 0.59 s | 92 | 1 s | 149 | 7 of 65 | 68 s |
+| None, 15,000, 12 | New | | 52 | 0 s | 34 | 0 of 35 | |
+| Machine, 25,000, 24 | New | 0.87 s | refusals | never | refusals | 33 of 55 | over 65 s |
+
+- **The new run meets the rule only by its own slow start.** Normal is twice the p99 before, here 184 ms. Against the control's 105 ms, one
+  second would have failed, and against 50 ms, seven. The control had seven such seconds too, but in its first 20. We did not trace the 149 ms.
+  The column counts seconds by when events were answered.
+- The p99 before included events that the fault caught in flight. The benchmark now leaves them out, which can only lower the limit.
+- **The price is 26 s more on two copies**: 56 s of copying against 30. Under a lasting peak, large shards take up to four times as long as the senders could manage.
+- **At 25,000 the target is missed.** That cluster had already stalled for 6 s before the fault, with waits of 2.8 s and refusals, and stalled again from 39 s after
+  it. Between 4 and 25 s after the death, no second was over 42 ms. We did not find the cause of the first stall; all stores shared one disk. A traced run on the busy
+  machine showed a limit that more cores do not lift: the three survivors' store threads stood at 70 to 99%, so at this rate four stores have none to spare. A further suspect
+  was the brake below, which at that time could be set off by the copy's own slow pace.
+
+Six stores and four executors on 26 cores were tried once at 25,000, on the busy machine and with a fiftieth of the documents. Nothing was refused, the longest wait was 0.92 s, and
+there were three copies after 44 s. But the p99 was 142 ms before the fault and 584 in the worst second of the repair, so that run missed too. An idle machine was not tried.
+
+| Pause, rate, cores | Longest wait |
+|---|---|
+| Old, 15,000, 12 | 2.50 s |
+| New, 15,000, 12 | 2.46, 2.39, 2.45 s |
+| New, 25,000, 24 | 3.07 s |
+
+A fifth of the posts go to the paused node's own HTTP port, so no design brings the longest wait below 2 s. That is probably why old and new are alike
+here: the rest would be that node working off its clients, which we did not trace. We guessed at an overflowing queue of connections, whose
+retries come at whole seconds, but the queue is longer than the generator's pool.
+
+The changes to the pause show where the surviving executor is saturated. On the busy machine at 15,000 a second, four spaces waited up to 5.6 s, while no half second's median was over 1.4.
+Spaces that were behind had equal turns, and each time that one woke from a load it queued behind a thousand newcomers. Longer turns for longer backlogs gave 2.96 s, at 12,000 a
+second, but the busiest spaces still stood until their leases went back. Now a space keeps its rank when it wakes, and longer backlogs come round more often. That last step was
+run only on the idle machine. Serving the oldest event first was not built: a space that feeds itself would always be the oldest.
+
+## A shard that outruns its copy
+
+The leader keeps its log for a new copy, but only so much. A shard that wrote more during the snapshot got its copy only when its load fell. Now the
+copy is told to hurry at half of that limit. At two thirds, the leader takes half a byte of new work for each byte that the copy asks for, until
+that keeps up or stops asking. The first version had no hurrying, and counted entries that the copy already had. Both are shown only in the simulator.
+
+## Elections during a bulk load
+
+A follower whose engine had no buffer left waited in `write`, on the thread that also answers heartbeats. Its own leaders had stopped taking work long before, but other
+nodes' had not. Now such a follower stops applying and goes on answering. It holds up to 8 MiB of entries for each group and then takes no more, so
+the group slows down only when its quorum does. A leader whose engine stays full for 4.5 s hands over, to a follower whose own has had room for as long. Having leaders slow down for any follower that is behind was not
+built, since one slow disk would then set the pace of its shards.
+
+A first version handed over after 1.8 s, to any follower with room, and a simulated test of engines that are full in turn caught it doing so on a stale word.
+
+**The cause is read from the code, and the cure is shown only in the simulator.** Loads of a twenty-fifth of the size, on two cores and with `--memory 256MiB`, did not bring
+the elections about. The old version and the new both took 32 s, and both moved a few leaderships in good order. Slow syncs of the log remain a suspect.
 
 ## More work when behind
 

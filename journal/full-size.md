@@ -91,3 +91,5 @@ The engine used to wait at 24 files in the first level. Two buffers later the st
 included, for as long as a merge of 3 GB takes. Now a store's leaders stop taking new work at 30 files, and the engine
 waits only at 48. Entries from other stores' leaders still arrive, so a store whose disk or background threads are much
 slower than its peers' can still be stopped, and then loses its leaderships.
+
+Such a store [now stops applying](failover.md#elections-during-a-bulk-load), and goes on answering.

@@ -56,3 +56,5 @@ conflict goes on; without it, a space would leave turns and come back in every o
 | After, three runs | 0.53–0.69 | 0.49–0.66 | 0.22–0.26 |
 
 The rest is probably lost between turns: a space without a backlog lets direct writes go first, and runs again.
+
+A space that goes on losing now [asks for each turn with the wave before it](failover.md#the-busiest-space-multiplied-every-delay).
