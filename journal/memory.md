@@ -2,7 +2,7 @@
 
 In the [full-size run](full-size.md) executors reached 2.0 GB with `--memory` 1 GiB, and [under overload](failover.md#memory) all nodes
 still grew after their caches were full. There were two causes. **Executors kept room that they did not count, which is fixed.
-In stores, glibc keeps what RocksDB has freed, which is not.** No leak was found.
+In stores, glibc kept what RocksDB had freed, which is fixed too.** No leak was found. Stores still [rise in steps under faults](#under-faults).
 
 ## Method
 
@@ -69,13 +69,45 @@ seldom shrinks. So a store tends to the sum of its threads' peaks. One run tried
 
 | Resident outside mimalloc's huge pages, at | 120 s | 210 s | 330 s | Price |
 |---|---|---|---|---|
-| **Unchanged** | 445 | 496 | 540 | |
+| Unchanged | 445 | 496 | 540 | |
 | `malloc_trim` every 10 s | 408 | 418 | 417 | Up to 63 ms for a call, which locks one arena after another. |
 | One arena | 405 | 414 | 421 | The store's thread may wait for a lock that compaction holds at a low priority. Not measured. |
-| mimalloc for RocksDB too | | | | Not built. It has no such lock, and is the one to try first. |
+| jemalloc for the whole process | | | | Not built. It would also have replaced the allocator that all else was tuned with. |
 
-Both remedies work, and either could lengthen the slowest commits, which a full machine could not show. So neither is on. In theory each of a store's
-readers could come to keep a whole cache. The most seen was 95 beside a cache of 48, and 148 beside one of 384, which was still rising.
+Both remedies work, and either could lengthen the slowest commits, which a full machine could not show. The most that glibc
+kept was 95 beside a cache of 48, and 148 beside one of 384, which was still rising.
+
+**mimalloc now replaces `malloc` and `new` too**, which needs no lock and no timer. That happens when the binary is linked, so it should not matter how RocksDB
+was compiled; we ran it only with a library that had been built beforehand. Its effect on speed was not measured. These are anonymous resident sizes, so without the binary:
+
+| 1 GiB, `--doc-scale 0.2 --rate 12000`, at | 127 s | 227 s | 328 s | 448 s | 548 s | 688 s |
+|---|---|---|---|---|---|---|
+| The three stores | 903, 913, 939 | 1,031, 1,022, 1,066 | 986, 1,030, 1,078 | 1,024, 1,061, 1,137 | 986, 1,060, 1,149 | 1,033, 1,067, 1,148 |
+| The larger executor | 383 | 580 | 644 | 759 | 761 | 763 |
+
+| 128 MiB, `--doc-scale 0.02 --rate 16000`, at | 60 s | 120 s | 180 s | 240 s | 301 s | 381 s |
+|---|---|---|---|---|---|---|
+| The largest store | 322 | 343 | 372 | 376 | 374 | 374 |
+| The larger executor | 212 | 240 | 244 | 245 | 245 | 257 |
+
+The first run's refusals were not counted. The second was meant to last 13 minutes, but its generator gave up after six, as in the run before it, on a machine with a load average
+of up to 100. It had been out of connections for about two minutes, which is how long it repeats a request. We did not see its error. In the earlier run, whose
+generator then repeated the refused requests for another six minutes, the stores stayed between 377 and 409.
+
+We had also suspected RocksDB's indexes and filters, but they are charged to its block cache already.
+
+## Under faults
+
+`chaos --memory 64MiB`, with only the faults that restart no node. These are the highest peaks of any store in each sixth of a run:
+
+| Beside the recorded clients | Minutes | Allocator | Peaks |
+|---|---|---|---|
+| Nothing | 42 | mimalloc alone | 218, 247, 251, 261, 270, 267 |
+| 500 events a second and 600 watchers | 42 | With glibc, [at an earlier commit](checker.md#the-hour-again) | 517, 512, 519, 516, 532, 582 |
+| The same | 21 | mimalloc alone | 332, 343, 398, 444, 453, 500 |
+
+**In the last row two of three stores had not levelled off.** The largest rose by about 50 between two samples twice, and stayed there, with minutes of little change between.
+We take that for the peaks of single faults, during which queues and connections fill, and whose pages are not given back. It was not traced.
 
 ## Not explained
 
