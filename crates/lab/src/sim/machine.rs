@@ -40,6 +40,8 @@ pub struct Conditions {
     /// Added to all of the disk's work.
     pub disk_delay: Millis,
     pub log_is_full: bool,
+    /// The engine has used up its memory, since the disk does not keep up.
+    pub engine_is_clogged: bool,
     /// The limit on a space's size that the process gets when it starts.
     pub space_bytes: Option<u64>,
 }

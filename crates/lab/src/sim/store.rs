@@ -227,6 +227,7 @@ impl Duty for SimStore {
     fn work(&mut self) -> Result<Millis, WriteError> {
         let now = self.port.world.elapsed();
         self.host.set_time(self.port.now());
+        self.disk.engine.clog(self.port.conditions().engine_is_clogged);
         while let Some(first) = self.under_way.first_entry().filter(|first| first.key().0 <= now) {
             let work = first.remove();
             self.finish(work)?;

@@ -14,6 +14,7 @@ use crate::sim::store::Disk;
 impl Injector {
     pub(super) fn slow_disk(&mut self, store: usize) {
         self.machines[store].conditions().disk_delay = self.span().min(2_000);
+        self.machines[store].conditions().engine_is_clogged = self.rng.random();
         self.cure_later(Cure::SpeedUpDisk(store));
     }
 

@@ -58,7 +58,10 @@ impl Injector {
                 }
             }
             Cure::SetClock(node) => self.machines[node].conditions().clock_error_ms = 0,
-            Cure::SpeedUpDisk(node) => self.machines[node].conditions().disk_delay = 0,
+            Cure::SpeedUpDisk(node) => {
+                self.machines[node].conditions().disk_delay = 0;
+                self.machines[node].conditions().engine_is_clogged = false;
+            }
             Cure::FreeDisk(node) => {
                 self.machines[node].conditions().log_is_full = false;
                 self.machines[node].conditions().disk_delay = 0;
