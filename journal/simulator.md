@@ -207,10 +207,14 @@ an overloaded space could keep a slow client out for minutes.
 | Two minutes plus the backlog's time at a floor rate (*reasoned*) | A small backlog could then crawl for a little over two minutes, which the first rule refused. |
 | **The larger of the two for each space, and only if no line has stood still for 10 s** | Chosen. |
 
-**Why it is as strict.** Until two minutes it is the first rule. A wait that passes later has had no program and no outbox stand
+**It is as strict for stalls, and not for slow work.** Until two minutes it is the first rule. A wait that passes later has had no program and no outbox stand
 still for 10 s, and each space that took longer has worked off its own backlog at 4 a second or more. So all that it lets through beyond the
 first rule is steady work on more than 480 items. Pauses of under 10 s within such work pass, as they always did in a shorter drain.
 The floor is about the slowest rate seen, 10 runs a second, divided by the two runs to which an event leads.
+
+A review found that this floor was granted to 44% of the seeds, also to those with full-size waves and caches, which have no such excuse,
+and that the limit of 15 minutes had been lost. Only busy seeds with 4 KiB waves or a 16 KiB cache now get it, the limit is back, and the
+summary names each seed that needed more than two minutes. The stalls below were planted before that narrowing.
 
 Stalls of 130 s were planted at the start of a drain of two strained spaces, with and without a backlog of about 3,980 events in the
 first, and all three rules watched each run. Seeds 1 and 3 gave these verdicts. Seed 2 refused most of the backlog, and the rules agreed in it.
@@ -229,7 +233,7 @@ An outbox first counted as moving when its length fell. That took two growing ou
 queue's view now says how far each has been delivered. The planted outbox and the plain backlog were repeated with that, in seed 1.
 
 **The probe is the first one again**: it tries every node, and must be accepted within two minutes whatever the backlog. Only its wait
-behind accepted events falls under the rule. Before admission was made fair, 9 of 120 strained seeds failed it. Afterwards, none of 58 did.
+behind accepted events falls under the rule. Before admission was made fair, 9 of 120 strained seeds failed it. Afterwards none did, of 153 over three builds.
 
 ## Secrets, full spaces and cycles
 
@@ -238,9 +242,13 @@ behind accepted events falls under the rule. Before admission was made fair, 9 o
 | A secret that clients replace and the server echoes, and an audit of every message for it | **A leak**, in 12 of the first 40 seeds. An answer was redacted with the secrets as stored when it arrived, so one that had been replaced meanwhile reached the program. The attempt now keeps its own: `a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_answer`. A server that repeats the secret of an earlier attempt still shows it. |
 | Stores that restart with a small limit on a space's size | Nothing in the system. A retried trigger loses its place, so the checker matches those out of order. |
 | Two derived values that form a cycle while two cells are present | Nothing. |
+| Spells in which every repeatable call comes again later, and an engine that is full while its disk is slow | Nothing. |
 
 Filling a space with ballast under a fixed limit was reasoned about and not built: receipts are never deleted, so the limit would have to be
 megabytes, and every snapshot would carry them.
+
+The last 600 seeds before these were put to a long run reached 105 of 108 marks. Two of the others were reached by no run since the additions: a
+follower that has less than it acknowledged, and a snapshot that waits for a split.
 
 ## Speed again
 
