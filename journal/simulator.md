@@ -262,3 +262,13 @@ follower that has less than it acknowledged, and a snapshot that waits for a spl
 We guessed that setting up, compiling and checking would be worth saving. Programs are compiled once in a process, the checker is 0.8% of the profile, and
 setting up does not show in it. The largest part that is not production code is the engine in memory, about a tenth, mostly in copying nodes for snapshots.
 Versioned rows in a plain map were reasoned about and not built.
+
+## A damaged row that is found during an outage
+
+Seed 10,004,224 fails at `dcb30f3`, with no wrong answer seen. Rows of one store had been made unreadable, and nobody had read them yet when
+the disk of their shard's leader stuck for good. A read then found them, and 80 ms later that leader, which did not yet know of its disk, demoted the
+damaged copy. That left two voters, one of them stuck, and the shard had no leader for the rest of the outage. Meanwhile calls passed
+between two of its stores about 5,000 times a second.
+
+Two of the three copies were out, so no promise covers this, but the outage's probe demands an answer all the same. It is open: either a
+copy whose log is sound should keep its vote until another has taken its place, or an outage should begin with no unread damage. Neither was built.
