@@ -71,6 +71,46 @@ run on 1,000: the simulator then needs 35 GB, and took 17 minutes for 40 simulat
 A move must narrow a gap by half its own weight beyond breaking even, so the reverse move never qualifies at
 the same loads. One end must also be 15% off the mean. These margins were reasoned, not tuned.
 
+## Teams
+
+Ties between takers were first broken at random, so that repairs would have many sources. A store then had a dozen
+peers, and on one-core machines an idle cluster sent 400 to 670 packets a second from each.
+
+| Option | |
+|---|---|
+| Three neighbours on a ring of stores | Not built. With zones, a store can fall into so many triples that no balance exists, and a ring ordered by rank shifts everywhere when one store joins. |
+| Teams stored in the map | Not built. A controller would have to keep them in step with repairs. |
+| Teams read off the placement in each round | Chosen. The member sets with the most shards win, and every move into a team strengthens it. |
+
+When new teams may form took three tries, judged in the planner's model by random histories of growth and loss.
+
+| A team forms | Result |
+|---|---|
+| Of any three stores without one | Good teams. But on 100 real machines, some 15 shards went on moving for 15 s after one machine's copies were restored. |
+| Only with a store that is short of copies | Few needless moves. But single copies filled the new store before its team had a shard, and a store had up to 12 peers. |
+| Of any three, except the two survivors of a loss, which wait for a new store | Chosen. 48 histories with one to four zones all came to rest, with 2 to 6.6 peers for each store. |
+
+The price is that a lost store's shards have two sources, and that its leaderships fall to those two. Repairs of large
+shards were not timed with teams.
+
+## Strain
+
+Requests say nothing of what they cost, and processors differed twofold. Each node now reports the share of time that its
+machine's cores are busy, plus the share in which a thread waits for one. Dividing that by a store's weight would give its
+strength, but on one host all stores report the same, so any imbalance would justify itself. That was reasoned, not built.
+Instead a store that is far above the mean gets a growing handicap.
+
+- In the model, the machine that took a leadership became the most strained, and passed it on for ever. Strain that
+  extra leaderships explain no longer counts.
+- With a handicap that rose at once, 110 real machines changed leaders six times a second under steady load, because other
+  spaces become popular each minute. After a wait of 20 s it was once a second.
+- Loads of 50 to 600 requests a second moved shards for the same reason. All loads below 300 now weigh alike.
+- A controller's store always seemed to lead the most on its machine, so it drew the handicap, and could shed nothing
+  but copies. Only shards count now.
+
+When all machines are saturated they all report nearly the most, and the weakest is not relieved. A measure of queues,
+such as a shard's pending events, might tell it apart.
+
 ## What went wrong
 
 - A plan was dropped as soon as one of its members began to drain, while its copies were still being sent. The

@@ -26,6 +26,10 @@ peer. `TCP_USER_TIMEOUT` is Linux's alone, and sees nothing behind a proxy or fr
 is counted in ticks, not read from a clock, so a node that was paused does not blame its peers. Connecting
 starts afresh every two seconds, which keeps SYNs about a second apart.
 
+At first a reply had to be answered too. Most connections of a large cluster carry one call at a time, so each cost an
+empty frame and its ACK. An answer is now marked as one, and needs none. On 100 machines, an executor's writes to
+other machines' stores fell from 22 to 13 a second at the same load.
+
 **Evict handshakes, do not refuse them.** With a plain cap, an outsider who holds 256 sockets locks every
 member out. At the cap, the address with the most pending handshakes loses its oldest.
 
