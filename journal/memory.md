@@ -107,7 +107,10 @@ We had also suspected RocksDB's indexes and filters, but they are charged to its
 | The same | 21 | mimalloc alone | 332, 343, 398, 444, 453, 500 |
 
 **In the last row two of three stores had not levelled off.** The largest rose by about 50 between two samples twice, and stayed there, with minutes of little change between.
-We take that for the peaks of single faults, during which queues and connections fill, and whose pages are not given back. It was not traced.
+We take that for the peaks of single faults, during which queues and connections fill, and whose pages are not given back.
+The first 8.5 minutes of that seed, run again with `MIMALLOC_ALLOW_THP=0`, support this. The first step came at the same sample, from 213 to 287, and five samples
+later the store was back at 224. With huge pages it had gone from 330 to 380 and stayed. So huge pages seem to keep each peak, and cost about 115 MiB before it too.
+That run was too short to show a level, and ended on its peak. Huge pages [stay on](cold-start.md) for speed.
 
 ## Not explained
 
