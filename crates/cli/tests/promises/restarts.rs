@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use crate::with_cluster;
 
 const SPACE: &str = "near";
+const RELAYS: [(&str, &str); 2] = [(SPACE, "main"), ("far", "main")];
 const HOUR_MS: u64 = 3_600_000;
 const SOURCE: &str = r#"import { program } from "tidewell";
 export default program({ on: {
@@ -45,18 +46,38 @@ fn crash(cluster: &mut LocalCluster) -> Result<()> {
     cluster.restart_killed()
 }
 
+fn kill_executors(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.names(Role::Executor).iter().try_for_each(|executor| cluster.kill(executor))
+}
+
 /// Asking for a space's status grants it a lease, so after the crash nothing asks for anything.
+async fn relay_with_no_client(cluster: &mut LocalCluster, client: Client) -> Result<()> {
+    let server = TcpListener::bind("127.0.0.1:0").await?;
+    client.post(&event("main", "relay", format!("http://{}/done", server.local_addr()?).into())).await?;
+    crash(cluster)?;
+    let (request, _) = timeout(PATIENCE, server.accept()).await??;
+    assert_eq!(BufReader::new(request).lines().next_line().await?.unwrap(), "GET /done HTTP/1.1");
+    Ok(())
+}
+
 #[test]
-fn an_event_its_delayed_effect_and_their_request_go_on_with_no_client() {
+fn work_goes_on_with_no_client_in_a_space_whose_holder_has_died() {
     with_cluster(async |cluster| {
-        let client = install(cluster, &[(SPACE, "main"), ("far", "main")]).await?;
-        let server = TcpListener::bind("127.0.0.1:0").await?;
-        cluster.names(Role::Executor).iter().try_for_each(|executor| cluster.kill(executor))?;
-        client.post(&event("main", "relay", format!("http://{}/done", server.local_addr()?).into())).await?;
-        crash(cluster)?;
-        let (request, _) = timeout(PATIENCE, server.accept()).await??;
-        assert_eq!(BufReader::new(request).lines().next_line().await?.unwrap(), "GET /done HTTP/1.1");
-        Ok(())
+        let client = install(cluster, &RELAYS).await?;
+        kill_executors(cluster)?;
+        relay_with_no_client(cluster, client).await
+    });
+}
+
+#[test]
+fn work_goes_on_with_no_client_in_a_space_that_found_no_executor() {
+    with_cluster(async |cluster| {
+        let client = install(cluster, &[]).await?;
+        kill_executors(cluster)?;
+        let are_gone = async || Ok(client.cluster().await?.running(Role::Executor).next().is_none());
+        until("the executors to count as down", are_gone).await?;
+        let client = install(cluster, &RELAYS).await?;
+        relay_with_no_client(cluster, client).await
     });
 }
 
