@@ -85,3 +85,19 @@ fn news_of_an_election_redirects_what_waits_for_the_old_leader_unless_it_has_no_
         assert_eq!(sent(&mut caller).iter().map(|(to, _)| *to).collect::<Vec<_>>(), expected);
     }
 }
+
+#[test]
+fn copies_that_disagree_on_a_former_leader_do_not_hurry_the_retries() {
+    let mut caller = posting(Some("k"), FOREVER);
+    let mut attempts = 0;
+    for now in 0..2_000 {
+        caller.learn(&Route { leader: None, ..route(1, 1) });
+        caller.learn(&route(1, 1));
+        caller.tick(now);
+        for (_, id) in sent(&mut caller) {
+            attempts += 1;
+            caller.on_reply(now, id, Err(Refusal::Elsewhere(None)));
+        }
+    }
+    assert!((10..40).contains(&attempts), "{attempts}");
+}

@@ -25,6 +25,8 @@ struct Known {
     route: Route,
     /// Where requests go: the leader, or the next copy to ask for it.
     target: NodeId,
+    /// The last term whose leader was heard of. Copies may disagree for long on whether it still leads.
+    led_in: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -46,20 +48,20 @@ impl Router {
     /// Takes in a route, unless a newer one is known. True if it tells of a newly elected leader.
     pub fn learn(&mut self, route: &Route) -> bool {
         let Some(&first_copy) = route.replicas.first() else { return false };
-        let mut is_news = false;
+        let (mut is_news, mut led_in) = (false, route.leader.map(|_| route.term));
         let mut target = route.leader.unwrap_or(first_copy);
         // A shard keeps its first hash for life: a split gives away the upper part.
         if let Some(known) = self.by_first_hash.get(&route.range.first) {
             if (route.generation, route.term) < (known.route.generation, known.route.term) {
                 return false;
             }
-            is_news =
-                route.leader.is_some() && (route.term > known.route.term || known.route.leader.is_none());
+            is_news = led_in > known.led_in;
+            led_in = led_in.max(known.led_in);
             if route.leader.is_none() && route.replicas.contains(&known.target) {
                 target = known.target;
             }
         }
-        self.by_first_hash.insert(route.range.first, Known { route: route.clone(), target });
+        self.by_first_hash.insert(route.range.first, Known { route: route.clone(), target, led_in });
         is_news
     }
 
