@@ -265,10 +265,22 @@ Versioned rows in a plain map were reasoned about and not built.
 
 ## A damaged row that is found during an outage
 
-Seed 10,004,224 fails at `dcb30f3`, with no wrong answer seen. Rows of one store had been made unreadable, and nobody had read them yet when
+Seed 10,004,224 failed at `dcb30f3`, with no wrong answer seen. Rows of one store had been made unreadable, and nobody had read them yet when
 the disk of their shard's leader stuck for good. A read then found them, and 80 ms later that leader, which did not yet know of its disk, demoted the
 damaged copy. That left two voters, one of them stuck, and the shard had no leader for the rest of the outage. Meanwhile calls passed
 between two of its stores about 5,000 times a second.
 
-Two of the three copies were out, so no promise covers this, but the outage's probe demands an answer all the same. It is open: either a
-copy whose log is sound should keep its vote until another has taken its place, or an outage should begin with no unread damage. Neither was built.
+Two of the three copies were faulty, but the shard could have gone on, since the damaged one's log was sound. The same would follow if the
+other follower had just died. There were two ways out:
+
+| Option | |
+|---|---|
+| Begin an outage with no unread damage | It makes the test weaker, and leaves the stall. Not built. |
+| **A roll call before the demotion** | The leader proposes an empty entry when it hears of damage, and demotes only once a quorum of the other voters has synced it. A repair starts one beat later. |
+
+A voter that fails during the repair itself still stops the shard until it returns. The test is
+`a_damaged_copy_keeps_its_vote_when_another_voter_has_just_failed`.
+
+The storm of calls was a second bug. One copy named the former leader and the other named none, in the same term, and each change from none to
+some counted as an election, which sends all waiting calls at once. Now a term's leader is news only once
+(`copies_that_disagree_on_a_former_leader_do_not_hurry_the_retries`).

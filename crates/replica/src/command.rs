@@ -41,7 +41,7 @@ impl Reshape {
     }
 }
 
-/// A new leader's first entry is empty.
+/// A new leader's first entry is empty, and so is a roll call.
 pub(crate) fn is_valid(entry: &[u8]) -> bool {
     entry.is_empty()
         || Rows::of(entry).is_some_and(|rows| rows.is_valid())

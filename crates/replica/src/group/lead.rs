@@ -29,6 +29,8 @@ pub(super) struct Follower {
     /// The last round that it answered.
     pub round: u64,
     pub damaged: bool,
+    /// An entry that was proposed after its damage became known.
+    pub roll_call: Option<u64>,
     pub reluctant: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
@@ -80,6 +82,7 @@ impl<T> Leadership<T> {
                     heard: context.now,
                     round: 0,
                     damaged: false,
+                    roll_call: None,
                     reluctant: false,
                     keeps_up: false,
                     kept_up_at: 0,

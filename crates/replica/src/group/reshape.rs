@@ -3,6 +3,7 @@
 //! One change is in flight at a time, and each adds or takes away at most one voter, so the quorums of
 //! neighbouring layouts overlap. A layout takes effect when it is applied.
 
+use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
@@ -146,15 +147,18 @@ impl<T> Group<T> {
         if context.draining || is_damaged || is_slow || context.is_engine_stuck() {
             self.hand_over(context);
         }
-        let Some(leadership) = self.leadership.as_ref().filter(|_| self.check_ready().is_ok()) else {
+        if self.check_ready().is_err() {
             return;
-        };
+        }
+        self.call_roll(context);
+        let Some(leadership) = &self.leadership else { return };
         // A damaged leader cannot repair others, so it treats them as sound.
         let needs_repair = |follower: &Follower| follower.damaged && !is_damaged;
         let change = leadership.followers.iter().find_map(|follower| {
             let standing = if self.record.layout.is_voter(follower.node) {
                 let is_silent = context.now - follower.heard >= context.config.demote_ms;
-                let must_go = (is_silent || needs_repair(follower)) && self.can_spare(context, follower.node);
+                let is_due = is_silent || (needs_repair(follower) && self.is_roll_answered(follower));
+                let must_go = is_due && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
                 let is_fit = follower.keeps_up && !needs_repair(follower);
@@ -165,6 +169,27 @@ impl<T> Group<T> {
         if let Some((node, standing)) = change {
             self.set_standing(context, node, Some(standing));
         }
+    }
+
+    /// A damaged copy's vote still counts, and another voter may have just failed unnoticed, the leader's own
+    /// disk included. So the others first have to sync an entry that is newer than the news of the damage.
+    fn call_roll(&mut self, context: &mut Context<T>) {
+        let is_news = |follower: &Follower| follower.damaged && follower.roll_call.is_none();
+        if self.leadership.iter().flat_map(|leadership| &leadership.followers).any(is_news) {
+            self.propose_writes(context, true);
+            self.propose(context, Bytes::new());
+        }
+        let last = self.log().last().index;
+        for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
+            follower.roll_call = follower.damaged.then_some(follower.roll_call.unwrap_or(last));
+        }
+    }
+
+    fn is_roll_answered(&self, damaged: &Follower) -> bool {
+        let rest = self.record.layout.with(damaged.node, None);
+        let has_synced =
+            |&voter: &NodeId| damaged.roll_call.is_some_and(|index| self.matched(voter) >= index);
+        rest.voters().filter(has_synced).count() >= rest.quorum()
     }
 
     /// Whether enough voters keep up for the group to do without `voter`.

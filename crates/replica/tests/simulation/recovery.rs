@@ -237,6 +237,29 @@ fn a_damaged_leader_hands_over_and_is_replaced() {
 }
 
 #[test]
+fn a_damaged_copy_keeps_its_vote_when_another_voter_has_just_failed() {
+    let failures: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.nodes[0].disk_is_stuck = true,
+        |cluster| cluster.nodes[2].disk_is_stuck = true,
+        |cluster| cluster.isolate(2),
+    ];
+    for fail in failures {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        (0..3).for_each(|_| cluster.write_everywhere());
+        cluster.nodes[1].disk.engine.fail_reads(Table::History, key(9, 1));
+        fail(&mut cluster);
+        assert!(cluster.scrub(1));
+        cluster.run(3_000);
+        cluster.write(0);
+
+        cluster.cuts.clear();
+        cluster.nodes.iter_mut().for_each(|node| node.disk_is_stuck = false);
+        cluster.await_that("the repair", |cluster| !cluster.scrub(1));
+        cluster.check();
+    }
+}
+
+#[test]
 fn a_damaged_copy_is_kept_while_no_other_is_readable() {
     let mut cluster = Cluster::new(1, 3, 1, tiny);
     (0..3).for_each(|_| cluster.write_everywhere());
