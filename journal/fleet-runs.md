@@ -66,9 +66,8 @@ final tables.
 
 ![Throughput and p99 against the number of machines](fleet-scaling.svg)
 
-Each dot is a run, and the line joins the means. The median hardly moves with size: 10 to 12 ms at 25 events a second.
-The tail does, presumably because a larger fleet has a slower worst machine. The run on 1,000 was not made: the
-rows for 100 did not hold, and even 100 machines could be had only in several tries.
+Grey dots are runs before shards were placed in teams, and blue ones after. The 30 machines were offered no more than 200. The median hardly moves with size: 10 to 12 ms
+at 25 events a second. The tail does, presumably because a larger fleet has a slower worst machine.
 
 ### Packets and syncs, not handlers
 
@@ -125,10 +124,10 @@ Unlike the fixed gap, it was not in step across machines, which may be the diffe
 |---|---|---|
 | The measurement | Timing five effects a second meant, by estimate, as many reads as a machine had events. | One a second. |
 | A follower one beat behind counted as a missing copy | Up to 15 of 48 shards at 200/s, with no fault. | It must now lag for 0.9 s. |
-| A new leader has not yet heard its followers | Each change of leader shows as a missing copy for up to a second. Light shards need no rest, so 192 of them saw such a blip every few seconds under steady load. The report then joins separate faults into one incident. | Not solved. Fault times are read from `--timeline`. |
-| One saturated machine | Its spaces' waits grew to over a minute while the median stayed under 200 ms. Placement counts requests and takes all stores to be equally strong, so nothing relieves a slow machine. | Not solved. |
+| A new leader has not yet heard its followers | Each change of leader shows as a missing copy for up to a second. Light shards need no rest, so 192 of them saw such a blip every few seconds under steady load. The report then joins separate faults into one incident. | The last leader's word counts for a second. Light shards rest too. |
+| One saturated machine | Its spaces' waits grew to over a minute while the median stayed under 200 ms. Placement counts requests and takes all stores to be equally strong, so nothing relieves a slow machine. | [Placement by strain](placement.md#strain), unless all are saturated. |
 | Late generators | A generator waits for one rate's last answers, and so begins the next late. In one run 81 of 97 were, and that rate showed 45 a second. | Such rates are marked. |
-| A destroyed machine among the clients' fixed nodes | A repeated request waits 30 s for it, and the recorded clients go to it in turn. Their final reading was still going after three minutes, and ended within a minute once a route made that address fail at once. | Not solved in the clients. |
+| A destroyed machine among the clients' fixed nodes | A repeated request waits 30 s for it, and the recorded clients go to it in turn. Their final reading was still going after three minutes, and ended within a minute once a route made that address fail at once. | They give up on a machine that acknowledges nothing for 2 s, and pass it over. |
 
 ### Wrong guesses
 
@@ -140,10 +139,37 @@ Unlike the fixed gap, it was not in step across machines, which may be the diffe
 - That fewer packets would free as much CPU. With a third to a half fewer from the stores, the machines were as busy
   at 150/s: a saturated machine makes smaller batches until its time is used up, and only latency shows the gain.
 
+## The second series
+
+We counted packets by socket, and CPU time by thread, on every machine. A packet or a sync costs these machines about
+0.3 ms, counting both ends. A third of the packets were bare ACKs.
+
+| Step | Machines | Result |
+|---|---|---|
+| [Teams](placement.md#teams), no probes of distant executors, leases that follow their leader | 10 beside 10 | At 50/s, busy 0.56 → 0.54 and p99 53 → 47 ms; at 75/s, p50 27 → 17 ms. The two groups' processors may differ by as much. |
+| The same | 100 | 990 packets a second from a machine at 40/s, and 2,600 from the controller's. Each answer to a report waited for its own round of heartbeats in the control group. No rate was within the limits. |
+| The controller's answers gather; executors report half as often; a reply needs no sign of life; low loads move nothing | 100 | 830 packets, and 1,540 from the controller's machine. Within the limits at 30/s. The same CPU for an event as on ten machines. |
+| Strain must last 20 s; ACKs wait for a message; other gains of the same days | 100 | The busiest machine at 30/s: 1.76 → 1.40 to 1.45 times the mean. Most completed: 157 → 168. |
+
+**Teams gained less than we expected.** They removed heartbeats. But at 50 events a second a store makes some 80 entries a second,
+which seldom meet, so each still took 3.5 packets and three syncs.
+
+**The ratio of 91% that we first computed was wrong.** It set the most that 100 machines completed against a rate at which ten were not yet at
+their most. Ten go on to 279, by making larger batches. At 150/s, a machine among 100 had 280 client connections in use against 88,
+and 173 from its executors to stores against 16, so less of its traffic can share a packet. Beyond its limit, clients give up after 2 s,
+connect again and repeat, and throughput falls.
+
+**On five machines, longer rounds did not help.** A store there made 1,000 syncs and 5,000 packets a second at 4,000 events a second, so
+we tried ten times the gap between rounds, on a second set of machines. The median rose from 35 to 43 ms and p99 from 74 to 94.
+The latency is that of five round trips of 2 to 3 ms, two syncs, and the wait for the space's previous wave.
+
+A few events in 100,000 miss in a steady cluster and succeed when repeated. We did not find out why.
+
 ### What would close the gap
 
 None of this was built.
 
 - One entry for an event in place of two, by running the handler while its acceptance is still being replicated.
-- Shards of one store that share their followers, so that they share packets and syncs. Repair would be less parallel.
-- Placement by measured CPU, and a rest for light shards once the cluster has stopped growing.
+- Holding the spare follower's appends until the next heartbeat, unless the other is late. By arithmetic it saves 8% at 40/s.
+- Clients that keep one connection to a store for many requests. HTTP made a third of the packets at 150/s.
+- A measure of strain that still tells machines apart when all are saturated.
