@@ -66,7 +66,8 @@ final tables.
 
 ![Throughput and p99 against the number of machines](fleet-scaling.svg)
 
-Grey dots are runs before shards were placed in teams, and blue ones after. The 30 machines were offered no more than 200. The median hardly moves with size: 10 to 12 ms
+Grey dots are runs before shards were placed in teams, and blue ones after. The 30 machines were offered no more than 200, and the
+dashed line is 80% of the mean of the blue dots at ten. The median hardly moves with size: 10 to 12 ms
 at 25 events a second. The tail does, presumably because a larger fleet has a slower worst machine.
 
 ### Packets and syncs, not handlers
@@ -155,7 +156,7 @@ We counted packets by socket, and CPU time by thread, on every machine. A packet
 which seldom meet, so each still took 3.5 packets and three syncs.
 
 **The ratio of 91% that we first computed was wrong.** It set the most that 100 machines completed against a rate at which ten were not yet at
-their most. Ten go on to 279, by making larger batches. At 150/s, a machine among 100 had 280 client connections in use against 88,
+their most. One cluster of ten went on to 279, by making larger batches. At 150/s, a machine among 100 had 280 client connections in use against 88,
 and 173 from its executors to stores against 16, so less of its traffic can share a packet. Beyond its limit, clients give up after 2 s,
 connect again and repeat, and throughput falls.
 
@@ -164,6 +165,36 @@ we tried ten times the gap between rounds, on a second set of machines. The medi
 The latency is that of five round trips of 2 to 3 ms, two syncs, and the wait for the space's previous wave.
 
 A few events in 100,000 miss in a steady cluster and succeed when repeated. We did not find out why.
+
+### The same machines as ten clusters and as one
+
+Single clusters of ten held 30 to 50 events a second within the limits, so no one of them could be the measure of 100. Two sets of
+100 machines therefore ran both ways, and then again with one suspect removed. Each cell is a single run: ten clusters merged, then one of 100.
+
+| Load | Set | p99 at 30/s, ms | p99 at 50/s | Busiest over mean at 30/s | Most completed |
+|---|---|---|---|---|---|
+| As usual | First | 49, 56 | 92, 188 | 1.46, 1.60 | 186, 151 (81%) |
+| As usual | Second | 68, 94 | 121, 193 | 1.46, 1.63 | 195, 144 (74%) |
+| All spaces equally popular | First | 48, 65 | 135, 176 | 1.35, 1.49 | 188, 165 (88%) |
+| Clients that wait 30 s and not 2 | Second | 50, 68 | 143, 197 | 1.43, 1.50 | 226, 175 (77%) |
+
+In the first two rows, a profiler ran on every machine for 8 s at 40/s and at one high rate.
+
+| Suspect | Verdict |
+|---|---|
+| The luck of the draw | Much of the gap. Twenty clusters of ten completed 166 to 261 at their best, and only eight held 30/s. The one that held 50/s was a good one, and so was the one that completed 279. |
+| Work that grows with the fleet | Not at low rates. At 40/s a machine sent 790 packets a second in a cluster of 100, and 786 in one of ten. |
+| Hot spaces | A part. Without them, 100 machines completed 9% more and ten no more, and the busiest machine was just within 1.5. The tail stayed. |
+| Impatient clients | They cost both sizes about a sixth of their most, and leave the ratio. |
+| The slowest processor | Not shown. A short loop took 0.55 s on most machines and up to 1.8 s, but the cluster with the slowest did not have the longest tail. |
+| The size of teams | Not varied. |
+
+What remains is a p99 that is 1.15 to 2 times as long at the same CPU. Our guess, which no run tested, is first use: the warm-up rate's p99 was 2 to 6 s on
+100 machines and 0.2 s on ten. A machine among 100 keeps opening connections to stores that it seldom calls, and meets ten times as many sources. Runs of a few minutes
+may not outlast that. At saturation, one machine that falls behind holds up effects and generators everywhere, and not in a tenth of the fleet.
+
+The run on 1,000 machines was not made, since 100 do not meet the goal. So the controller has met 4,000 nodes only in the simulator, and before teams.
+In the planner's model, an earlier form of teams settled 2,000 stores with 2.03 peers each, in rounds of up to 45 ms.
 
 ### What would close the gap
 
