@@ -186,7 +186,7 @@ The guest was a fifth of the profile. One instruction was 8%: mimalloc reading t
 | The epoch's ticker stays awake while runs keep starting, so that no runner has to wake it | Kept. Not measured alone. |
 
 No function is now above 5% of the thread, and small ones that touch no cold data are slow too. We take that for misses on code and on page tables,
-which prefetching data cannot reach; this machine has no counters to confirm it. Profile-guided builds would be the next thing to try. Fetching the cells and programs of a whole
+which prefetching data cannot reach; this machine has no counters to confirm it. [Profile-guided builds](build-flags.md) gained little. Fetching the cells and programs of a whole
 round together was reasoned about and not built: a round holds two or three events.
 
 ## Wrong guesses
@@ -197,13 +197,14 @@ round together was reasoned about and not built: a round holds two or three even
 
 ## What would close the gap
 
-None of this was built.
+[At full size](full-size.md#the-second-run) an event costs 428 µs, of the 480 that twelve cores have, and queues stay short up to about
+four fifths of them. So 25,000 a second within the limits needs a tenth to a quarter less, and less in bursts. [Compiler options](build-flags.md) do not
+give it. None of the following is built, and the savings are estimates.
 
-- **Find the tail** ([since done](tail-latency.md)). Even at 20,000 a second on the shared machine, seconds with a p99 of 35 ms alternate with
-  seconds of over 100. Suspects, untested: the log's syncs behind the engine's files on the one disk that
-  all three stores share, and first touches of memory, which are slow in these VMs. Clearing new pages for
-  compaction's output was 9% of one `tidewell` profile.
-- **Fewer rows.** A key, an outcome, a mark and an outbox counter are each compacted several times. Keeping
-  keys and outcomes in files by age, dropped whole, would spare most of that, and the sweep.
-- **Fewer messages** ([since looked into](per-message-costs.md)). A wave's reply repeats its feed, and trims could ride on waves: about a sixth of them.
-- Fat link-time optimisation and profile-guided builds were not tried.
+| Change | Acts on | Price |
+|---|---|---|
+| Feed an event before its acceptance commits, and commit both in one entry where they meet | One of two commits on each event's path: latency most of all, on [slow networks](fleet-runs.md) too | An executor must discard what a deposed leader showed it, and let nothing that rests on it out. |
+| Keys and outcomes in files by age, dropped whole | Up to a third of the rows that compaction merges, about 20 µs | A new stored format. |
+| A wave's reply that does not repeat its feed | A sixth of the messages, perhaps 15 µs | |
+| Two `store` threads on a node | The first thread to fill, which turns each burst into a queue | Smaller batches. |
+| Pacing the deletion of compacted files | [The remaining bad seconds](write-back.md), on disks that discard | RocksDB can, but its Rust binding does not offer it. |

@@ -1,9 +1,9 @@
 # `tidewell` at full size
 
 Forty million documents on three copies had never been run. **They load, and every answer was right, but 25,000 events
-a second is not reached:** the cluster completed 23,992 and refused 4%. Of the rates tried, only 10,000 was within the limits.
+a second is not reached within the limits.** The first run held 10,000, and [the second](#the-second-run) 20,000.
 
-## The run
+## The first run
 
 Commit `8148d15`, once, with default settings, on a virtual machine that ran nothing else: 32 AMD EPYC vCPUs, 125 GiB and
 85 GB of free disk. The five nodes shared 12 cores and one disk. All files fitted in the page cache.
@@ -42,9 +42,39 @@ That is no less than [a twentieth of the documents](event-budget.md) had cost be
 Write-back cost twice what it had in small runs. The cause was not found; the suspects are its pacing, its reading back
 of each new file, and its search of more files for needless tombstones. The nodes wrote 1.2 GB a second, or 50 KB an event.
 
+## The second run
+
+Commit `02b292e`, on a machine of the same kind, after the work on [write-back](write-back.md), [messages](per-message-costs.md)
+and [busy spaces](failover.md). It ran in turn with `a2e18a2`, whose code is close to the first run's, on one data folder. Each line is a
+restart, with 10 s of warm-up before each stage.
+
+| Code | Offered | Seconds | Completed | p50 | p99 | Effect p99 | Cores used |
+|---|---|---|---|---|---|---|---|
+| Old, just after loading | 20,000 | 12 | 18,147 | 55 | miss | miss | 9.4 |
+| New | 20,000, twice | 20 | 19,985, 20,001 | 14.7, 15.9 | 28, 30 | 53, 62 | 8.8, 9.1 |
+| Old | 20,000 | 12 | 20,008 | 21 | 64 | 108 | 9.9 |
+| New | 20,000 | 12 | 20,003 | 17.8 | 37 | 75 | 9.4 |
+| Old | 20,000 | 12 | 20,164 | 31 | 210 | 336 | 10.4 |
+| New | 20,000 | 12 | 19,972 | 18.1 | 38 | 75 | 9.5 |
+| New | 25,000 | 600 | 24,933 | 36 | 425 | 716 | 10.7 |
+
+The short stages flatter: just after a restart there is less to compact. In the long one, compaction took 0.75 of a core in the
+second and third minutes and 1.9 at the end, and was still rising. A minute's median second had a p99 of 65 to 185 ms, and the worst second 4.3 s.
+39,921 events missed, or 0.27%. All nodes together went from 5.3 to 5.9 GB resident, and the largest peaked at 1,274 MiB.
+
+| µs an event at 25,000 | Handlers | Sockets | Store | Compaction | Write-back | Readers | Log | All |
+|---|---|---|---|---|---|---|---|---|
+| Minutes 4 to 11 | 111 | 95 | 95 | 69 | 29 | 16 | 11 | 428 |
+
+The nodes wrote 27 KB an event, against 50. The three threads that events pass through cost what they did before, so most of the gain
+is in the tail. Each `store` thread is busy for about four fifths of the time.
+
+Loading took 782 s, and shards changed leader about 400 times. Presumably stores whose engines were full in turn passed their leaderships around,
+which `edacf71` has since stopped in the simulator. That was not tried at this size.
+
 ## Loading
 
-It took 779 s, which is 45 MB of JSON a second, against 70 for a twentieth of the data. The nodes wrote about 770 GB,
+In the first run it took 779 s, which is 45 MB of JSON a second, against 70 for a twentieth of the data. The nodes wrote about 770 GB,
 or 7 bytes for each byte of JSON on each copy, at a steady 0.8 to 1.15 GB a second and on under six cores. So the disk
 was probably the limit. None of the options below made that much smaller without another cost.
 
