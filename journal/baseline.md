@@ -8,8 +8,8 @@ At it, all tests and the examples pass. Clippy has two complaints in `crates/nod
 
 ## Commands
 
-The machine, the method and its limits are those of [the current figures](../docs/performance.md#how-they-were-taken),
-with which these runs alternated. The baseline has no `scripts/measure`, so a later checkout lends it:
+The kind of machine and the method are those of [the current figures](../docs/performance.md#how-they-were-taken),
+and these runs alternated with `8235909`. The baseline has no `scripts/measure`, so a later checkout lends it:
 
 ```sh
 git worktree add ../baseline baseline
@@ -49,6 +49,25 @@ Lists give each run; times are in ms, from post to commit. Every answer was righ
 |---|---|---|---|---|---|---|---|---|
 | 10,000 | 9,942 | 10.1, 9.9, 9.3 | 361, 61, 66 | 564, 100, 164 | 846, 132, 233 | 644, 113, 121 | 9.1 | 0 of 3 |
 | 15,000 | 14,905 | 34, 52, 47 | 331, 554, 488 | 626, 1474, 951 | 815, 1821, 1276 | 478, 1329, 747 | 10.0 | 0 of 3 |
+
+## On a quieter machine
+
+These alternated with `72532b2`, whose `tidewell-lab` drove both. The ladders were chosen from the runs above, and proved too low: the
+baseline held their top rates. So the machine matters about as much as a step of 5,000, and only runs in turn can be compared.
+
+### `counter`, uniform, 9 cores
+
+| Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 | 9,981 | 6.3, 6.8, 6.3 | 21, 28, 16.4 | 53, 39, 22 | 79, 55, 32 | 46, 55, 33 | 7.1 | 3 of 3 |
+| 15,000 | 14,923 | 10.1, 9.3, 9.4 | 46, 36, 31 | 69, 47, 42 | 103, 64, 57 | 87, 68, 61 | 7.3 | 3 of 3 |
+
+### `tidewell --doc-scale 0.05`, 12 cores
+
+| Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| 5,000 | 4,990 | 4.3, 4.3, 3.8 | 9.3, 10.4, 9 | 11.6, 18.5, 17.1 | 16.2, 35, 31 | 17.4, 21, 18.4 | 8.0 | 3 of 3 |
+| 10,000 | 9,952 | 7.2, 6.3, 8.8 | 24, 18.2, 39 | 38, 31, 73 | 68, 66, 119 | 55, 35, 74 | 9.2 | 3 of 3 |
 
 ## The first comparison
 

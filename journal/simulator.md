@@ -113,7 +113,7 @@ each would simulate less.
 ## The first 22,500 seeds of the long run
 
 Seeds 100,000 to 104,999 ran at commit 2630744, and 105,000 to 122,499 at 1e3b61f. Eight failed, none with a
-wrong answer or lost data. A seed replays only at its own commit. The run of 100,000 has yet to be made.
+wrong answer or lost data. A seed replays only at its own commit.
 
 | Seeds | What happened | State |
 |---|---|---|
