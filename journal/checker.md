@@ -239,3 +239,60 @@ The hour's restarts would hide a leak, which is why one run had none. These are 
 
 Executors are level. So is the log: in the hour its peaks came and went, and each was cut again. The state grows because receipts, keys and
 outcomes are all kept. **The stores' memory was not shown to level off**: it was highest in the last sixth of both runs, and the cause was not traced here.
+
+## A third review
+
+The promises in the README and the manual were listed anew and held against the checker, and each change to a fault test
+since a2e18a2 against what it replaced.
+
+| Change | Verdict |
+|---|---|
+| A drain is judged line by line, with a floor of 4 items a second | As strict as two minutes for stalls, but **weaker for slow work**, and it had lost the cap of 15 minutes. The cap is back, the floor applies to 24% of the seeds instead of 44%, and the summary names each seed that needed it. For those it is still looser than two minutes. |
+| The probe of an outage tries every node again | As strict as the first. With seniority switched off, 1 of 30 strained seeds failed for a post that was never accepted; with it, none. |
+| A full space excuses a 413 | **Too wide**: it also excused a refused read or watch. Fixed. |
+| The read-out retries a full space's failures at node after node | As strict. What stays failed still fails the run. |
+| Retried triggers may lose their place | As strict. Only a size limit explains their failure, and every retry must now have been listed. |
+| The replica's storm draws full engines and busy threads | **It reshaped a fifth less**, since they took 5 of those 24 draws. They now come on top, in 420 storms. |
+| When p99 is normal after a fault | Stricter. The limit has the same formula but leaves out waits that the fault caused, the p99 before must be within 50 ms, and a long run has its fault earlier. |
+| `cold`'s burst has its own threads and connections | As strict: the same posts, timed from when they were due, and the same check. Its figures no longer include the generator's delay, so they do not compare with earlier ones. |
+| An outbox after a takeover must have 5 rows, not a span of 5 numbers | As strict. The count and order of arrivals are checked as before. |
+| A leader with a full engine has about twice as long to hand over; teams in two zones may have 6 peers, not 2 | Both are looser, in tests that are newer than a2e18a2. The first follows a deliberate change. Neither guards a promise. |
+| The fuzzer no longer demands that a message is no longer when encoded again | Looser, and not a fault test. It now reaches messages' bodies. |
+
+Waves held to 1 KiB, and to 64 bytes, were planted to find a seed that the wide rule passes and the narrow one fails. No wait
+reached two minutes in 200 and 100 seeds, so that difference was reasoned and not seen.
+
+Four promises had no test through a crash of real processes, and now have `promises/restarts.rs`: work with no client's help, later
+changes to delayed sends, the life of keys and dismissals, and a retry's random numbers. The first form of the first test still passed with
+the grant of missing leases switched off, because its space had kept a dead executor's lease. The second form fails then.
+
+### The runs
+
+Release builds without LTO, on 16 cores of a busy machine. Each run was made once. None that is listed broke a promise, and
+every answer of each benchmark was right.
+
+| Commit | Seed | Minutes | Stores, `--memory`, requests/s | Beside it | Faults | Runs | Effects | Clients' reads | Watchers' updates |
+|---|---|---|---|---|---|---|---|---|---|
+| 089441a | 2869509600 | **60** | 3, 256 MiB, 200 | `tidewell`, 500/s | All: 511 rounds, 61 damaged disks | 814,633 | 293,604 | 365,975 | 396,458 |
+| dcb30f3 | 1055922669 | 6 | 5, 32 MiB, 1,000 | | All: 54 rounds, 2 damaged disks | 316,280 | 115,282 | 145,139 | 85,407 |
+| dcb30f3 | 1660733640 | 5 | 3, 16 MiB, 600 | `tidewell`, 3,000/s | All: 32 rounds, 7 damaged disks | 196,760 | 71,980 | 90,694 | 32,505 |
+| dcb30f3 | 182152330 | 4 | 3, 256 MiB, 500 | `hot`, 800/s | All: 33 rounds, 6 damaged disks | 141,989 | 51,151 | 63,872 | 64,963 |
+| 089441a | 1445595024 | 6 | 4, 16 MiB, 800 | | Kills, disks and failed loads: 47 rounds, 10 damaged disks | 319,861 | 115,204 | 145,390 | 126,180 |
+| 089441a | 77002 | 4 | 3 and up, 128 MiB, 500 | 12 watchers over server-sent events | 34 restarts by SIGTERM, 12 joins, 11 retirements | 138,099 | 52,357 | 66,294 | 86,696 |
+
+The last was a throw-away script around `chaos --url`. In 46,454 updates, none of its own watchers went backwards, also from node to node, and all
+ended on the last value.
+
+Two more runs at dcb30f3 were stopped before their read-out, and so were not judged: a first hour after 13 minutes, when a fix landed, and a
+run without restarts after 28, to free its cores. The second had 64 MiB for each node, pauses, partitions and evictions, and the hour's load. These
+are the highest peaks of any node in each sixth, in MiB:
+
+| | The hour | 28 minutes without restarts |
+|---|---|---|
+| An executor's memory | 291, 265, 256, 245, 279, 296 | 240, 244, 241, 241, 251, 245 |
+| A store's memory | 462, 464, 454, 465, 475, 499 | 413, 412, 401, 450, 440, 438 |
+| A store's log | 849, 643, 1,171, 924, 1,364, 1,008 | 432, 551, 578, 615, 615, 616 |
+
+Without restarts the executors and the log were level, and the stores after one step. In the hour the executors were level, but **`chaos` judged
+the memory of two stores and the logs of two as still growing**. The memory was 7 to 8% above its earlier peak. The logs' peaks came and went, below the
+bound for a member that lags, and the highest was cut again to about 400 MiB. So the hour does not show that the stores' memory levels off.
