@@ -284,3 +284,12 @@ A voter that fails during the repair itself still stops the shard until it retur
 The storm of calls was a second bug. One copy named the former leader and the other named none, in the same term, and each change from none to
 some counted as an election, which sends all waiting calls at once. Now a term's leader is news only once
 (`copies_that_disagree_on_a_former_leader_do_not_hurry_the_retries`).
+
+## The second hundred thousand
+
+Seeds 10,000,000 to 10,099,999 ran at `089441a` in 59 minutes, on 28 threads of a shared machine: 897 simulated hours, with no wrong answer. One failed.
+Two others, 10,052,776 and 10,092,444, needed the longer time for a backlog, so the rest met the plain two minutes. One mark was never reached: a follower that has less than it acknowledged.
+
+In seed 10,086,810 a leader had proposed a copy's demotion, which took 1.2 s to commit. Its status meanwhile showed three sound voters, so an outage began, just as only
+two were left. An operator who waits for that status would be misled in the same way. A copy now counts as unsound from the proposal on
+(`a_copy_whose_demotion_is_under_way_is_not_reported_as_sound`). The hundred thousand have not run again since.

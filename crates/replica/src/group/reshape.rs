@@ -227,11 +227,15 @@ impl<T> Group<T> {
     }
 
     pub fn copies(&self, context: &Context<T>) -> Vec<CopyStatus> {
+        // Whoever sees three sound copies may take a node down, so a demotion counts from its proposal.
+        let is_losing_vote = |node| {
+            self.record.layout.is_voter(node) && self.proposed_layouts().any(|layout| !layout.is_voter(node))
+        };
         let status = |node| CopyStatus {
             node,
             voter: self.record.layout.is_voter(node),
             // Under load, some copy of a large cluster is always a beat behind.
-            caught_up: self.is_sound(context, node, context.config.election_ms),
+            caught_up: self.is_sound(context, node, context.config.election_ms) && !is_losing_vote(node),
             silent_ms: if context.peers.is_silent(node) {
                 context.now - context.peers.last_heard(node)
             } else {

@@ -127,3 +127,18 @@ fn disks_that_are_all_slow_do_not_pass_the_leadership_around() {
         }
     }
 }
+
+#[test]
+fn a_copy_whose_demotion_is_under_way_is_not_reported_as_sound() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.write(0);
+    cluster.isolate(2);
+    cluster.run(7_500);
+    (1..3).for_each(|node| cluster.nodes[node].disk_is_stuck = true);
+    cluster.run(1_000);
+    cluster.cuts.clear();
+    cluster.run(500);
+    let copies = cluster.core(0).copies(1);
+    let sound: Vec<_> = copies.iter().map(|copy| (copy.voter, copy.caught_up)).collect();
+    assert_eq!(sound, [(true, true), (true, true), (true, false)]);
+}
