@@ -132,6 +132,7 @@ fn disks_that_are_all_slow_do_not_pass_the_leadership_around() {
 fn a_copy_whose_demotion_is_under_way_is_not_reported_as_sound() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.write(0);
+    cluster.run(50);
     cluster.isolate(2);
     cluster.run(7_500);
     (1..3).for_each(|node| cluster.nodes[node].disk_is_stuck = true);
