@@ -5,36 +5,15 @@
 //! derived value and every unfinished run that read the old value. So a run that finishes has read
 //! nothing but the present view, and the order of finishing is a serial order.
 //!
-//! In the order in which an event meets them:
-//! - `opening` and `feed` keep the cache at one seq, and bring events in;
-//! - `schedule` picks the next step; `job`, `run` and `wait` take a run through its pauses;
-//! - `view` answers its reads, `loads` fetches what is missing, and `neighbours` what may be next;
-//! - `unreadable` reports what no copy can give;
-//! - `graph` and `deploy` keep derived values; `journal` holds finished runs until they commit;
-//! - `wave` and `ledger` commit them; `turn` keeps conflicts from starving anyone;
-//! - `drain` delivers effects, `growth` slows those that multiply, and `query` answers clients' reads of derived values.
+//! An event meets the folders in this order: `feeding`, `running` (with `loading` on a miss), `deriving`,
+//! `committing` and `delivering`.
 
-mod deploy;
-mod drain;
-mod feed;
-mod footprint;
-mod graph;
-mod growth;
-mod inspect;
-mod job;
-mod journal;
-mod ledger;
-mod loads;
-mod neighbours;
-mod opening;
-mod query;
-mod run;
-mod schedule;
-mod turn;
-mod unreadable;
-mod view;
-mod wait;
-mod wave;
+mod committing;
+mod delivering;
+mod deriving;
+mod feeding;
+mod loading;
+mod running;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -51,8 +30,13 @@ use crate::engine::RunKey;
 use crate::loader::Loader;
 use crate::outbox::Outbox;
 use crate::queue::{Arrival, Queue};
-use job::Job;
-pub use query::Query;
+use committing::{journal, turn, wave};
+use delivering::{drain, growth};
+pub use deriving::query::Query;
+use deriving::{graph, query};
+use feeding::{feed, opening};
+use running::job::Job;
+use running::schedule;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
 const IDLE_UNDER_PRESSURE: Millis = 1_000;

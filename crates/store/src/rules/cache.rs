@@ -7,9 +7,9 @@ use std::sync::Arc;
 use tidewell_model::event::Event;
 use tidewell_model::{HashMap, Name, Seq};
 
-use super::changes::Changes;
-use super::queue::event_weight;
-use super::triggers::Triggers;
+use super::direct::changes::Changes;
+use super::direct::triggers::Triggers;
+use super::events::queue::event_weight;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
 /// A space may exchange effects with thousands of others, most of them rarely.

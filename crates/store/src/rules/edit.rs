@@ -16,7 +16,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
 
 use super::Cache;
-use super::outbox::Outgoing;
+use super::effects::outbox::Outgoing;
 use super::writes::Writes;
 use crate::format::{Family, Header, KeyPart, Reader};
 use crate::problem::{Problem, Result};

@@ -1,0 +1,252 @@
+//! Keeps work that loses again and again from starving.
+//!
+//! A job that has lost a few times gets a shield: a handler whose writes would spoil it is put off until
+//! it has finished. If it lost to clients, the space also takes its turn, during which the store holds
+//! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
+//! while its job runs, but only so long while it waits, and twice as long after each further loss. So a
+//! slow load holds others up for a bounded time, and the job still gets through in the end.
+//!
+//! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
+//! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
+//! that wave, so while it is in flight only one more run is risked, to see whether they still conflict.
+//!
+//! A busy space that goes on losing would pay three round trips for most commits: a lost wave, a turn, and the
+//! wave again. So each of its waves asks for the next one's turn, which costs none, until the losses stop.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{Millis, Seq, mark};
+
+use crate::backoff::backoff;
+use crate::cache::JobId;
+use crate::context::{Context, Purpose};
+use crate::space::Space;
+use crate::space::deriving::graph::{Cause, downstream};
+use crate::space::running::job::{Task, Wait};
+
+const LOSSES_ALLOWED: u32 = 3;
+const CONTENDED_FOR: Millis = 100;
+/// Less than the wait at which an overloaded space is held, or it would stay overloaded by its losses.
+const FAR_BEHIND: Millis = 100;
+/// A second loss within this time has waves take turns, for as long again.
+const WARY_FOR: Millis = 2_000;
+/// A space with fewer runs in its last few waves may have none for the next, which would go only to end the turn.
+const BUSY_RUNS: usize = 3;
+const FIRST_SHIELD: Millis = 50;
+const MAX_SHIELD: Millis = 10_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Turn {
+    #[default]
+    Unwanted,
+    Wanted,
+    Asked,
+    /// No direct write comes after this seq.
+    Held(Seq),
+}
+
+#[derive(Default)]
+pub struct Contention {
+    turn: Turn,
+    last_wave_had_turn: bool,
+    refusals: u32,
+    contended_until: Millis,
+    wary_until: Millis,
+    takes_turns_until: Millis,
+    /// Halved with each wave.
+    recent_runs: usize,
+    asked_at: Millis,
+    /// How long the last turn took to get.
+    pub round_trip: Millis,
+    shields: BTreeSet<(Millis, JobId)>,
+}
+
+impl Contention {
+    pub fn holds_turn(&self) -> bool {
+        matches!(self.turn, Turn::Held(_))
+    }
+
+    pub fn wants_or_holds_turn(&self) -> bool {
+        self.turn != Turn::Unwanted
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.shields.first().map(|(at, _)| *at)
+    }
+
+    pub fn on_committed(&mut self) {
+        self.refusals = 0;
+    }
+
+    pub fn on_refused(&mut self) {
+        self.refusals += 1;
+        if self.refusals >= LOSSES_ALLOWED {
+            self.want_turn();
+        }
+    }
+
+    pub fn on_withdrawal(&mut self, now: Millis, has_backlog: bool, arrears: Millis) {
+        if has_backlog && (now < self.contended_until || arrears >= FAR_BEHIND) {
+            self.want_turn();
+        }
+        if now < self.wary_until || arrears >= FAR_BEHIND {
+            self.takes_turns_until = now + WARY_FOR;
+        }
+        (self.contended_until, self.wary_until) = (now + CONTENDED_FOR, now + WARY_FOR);
+    }
+
+    fn note_asked(&mut self, cx: &mut Context) {
+        (self.turn, self.asked_at) = (Turn::Asked, cx.now);
+        cx.stats.turns_taken += 1;
+    }
+
+    fn want_turn(&mut self) {
+        if self.turn == Turn::Unwanted {
+            self.turn = Turn::Wanted;
+        }
+    }
+}
+
+impl Space {
+    /// Something that a job read has changed.
+    pub(in crate::space) fn lose(&mut self, id: JobId, cause: Cause) {
+        let job = self.job(id);
+        if job.spoiled {
+            return;
+        }
+        // A query that only waits for a wave is evaluated again before each, whatever handlers do.
+        if cause == Cause::Client || job.wait != Wait::Wave {
+            job.losses.count += 1;
+            job.losses.to_clients |= cause == Cause::Client;
+        }
+        self.withdrawn_runs += 1;
+        self.spoil(id);
+    }
+
+    pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
+        let losses = self.job(id).losses;
+        let Some(beyond) = losses.count.checked_sub(LOSSES_ALLOWED) else { return };
+        mark!("a job that keeps losing is shielded");
+        self.shield(id, now + backoff(FIRST_SHIELD, MAX_SHIELD, beyond));
+        if losses.to_clients {
+            self.contention.want_turn();
+        }
+    }
+
+    fn shield(&mut self, id: JobId, until: Millis) {
+        self.unshield(id);
+        self.job(id).shield = Some(until);
+        self.contention.shields.insert((until, id));
+    }
+
+    pub(in crate::space) fn unshield(&mut self, id: JobId) {
+        if let Some(until) = self.job(id).shield.take() {
+            self.contention.shields.remove(&(until, id));
+        }
+    }
+
+    pub(in crate::space) fn lift_shields(&mut self, now: Millis) {
+        while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
+            if self.job(id).wait == Wait::Nothing || !self.ready_readers.is_empty() {
+                self.shield(id, now + FIRST_SHIELD);
+            } else {
+                self.lift_shield(id);
+            }
+        }
+    }
+
+    /// Also lets the handlers go on that were put off for the job.
+    pub(in crate::space) fn lift_shield(&mut self, id: JobId) {
+        self.unshield(id);
+        let waiters = self.job(id).waiters.clone();
+        let was_put_off = |job: JobId| self.jobs.get(&job).is_some_and(|job| job.spoiled && job.is_writer());
+        let put_off = waiters.into_iter().filter(|waiter| was_put_off(waiter.job)).collect();
+        self.wake_all(put_off);
+    }
+
+    /// Puts a finished handler off if its writes would spoil a shielded job. Of two shielded handlers,
+    /// the earlier event wins. A job that is put off has read nothing, so none can wait for it in turn.
+    pub(super) fn yields_to_starved(&mut self, id: JobId) -> bool {
+        if self.contention.shields.is_empty() {
+            return false;
+        }
+        let rank = |id: JobId| {
+            let job = &self.jobs[&id];
+            let seq = if let Task::Handle(event) = &job.task { event.seq } else { 0 };
+            (job.shield.is_none(), seq, id)
+        };
+        let mut first = id;
+        downstream(&self.cache, self.jobs[&id].attempt.writes.keys(), |reader| {
+            if self.jobs[&reader].shield.is_some() && rank(reader) < rank(first) {
+                first = reader;
+            }
+        });
+        if first != id {
+            self.spoil(id);
+            mark!("a handler is put off for a starved job");
+            self.wait_for_job(id, first);
+        }
+        first != id
+    }
+
+    /// Not while a wave is in flight, which might end the turn as it begins.
+    pub(in crate::space) fn ask_for_turn_if_wanted(&mut self, cx: &mut Context) {
+        if self.contention.turn == Turn::Wanted && !self.waves.in_flight() {
+            mark!("a turn is asked for");
+            self.contention.note_asked(cx);
+            self.call(cx, Request::TakeTurn { epoch: self.epoch }, Purpose::Turn);
+        }
+    }
+
+    /// Whether the wave that is being cut asks for the next one's turn.
+    pub(super) fn wave_takes_turn(&mut self, cx: &mut Context) -> bool {
+        self.contention.recent_runs = self.contention.recent_runs / 2 + self.journal.sent.len();
+        let is_busy = self.contention.recent_runs >= BUSY_RUNS || self.arrears() >= FAR_BEHIND;
+        let takes_turn = is_busy && cx.now < self.contention.takes_turns_until;
+        if takes_turn {
+            mark!("a wave asks for the next one's turn");
+            self.contention.note_asked(cx);
+        }
+        takes_turn
+    }
+
+    pub(in crate::space) fn on_turn(&mut self, cx: &mut Context, answer: Option<Response>) {
+        self.contention.turn = Turn::Unwanted;
+        if let Some(Response::Turn(seq)) = answer {
+            self.contention.turn = Turn::Held(seq);
+            self.contention.round_trip = cx.now - self.contention.asked_at;
+            self.expect(seq, cx.now);
+        }
+    }
+
+    /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.
+    pub(in crate::space) fn notice_lapsed_turn(&mut self, change: Seq) {
+        if matches!(self.contention.turn, Turn::Held(seq) if seq < change) {
+            mark!("a change comes during a turn");
+            self.contention.turn = Turn::Unwanted;
+        }
+    }
+
+    pub(in crate::space) fn turn_allows_wave(&self) -> bool {
+        match self.contention.turn {
+            Turn::Unwanted => true,
+            Turn::Wanted | Turn::Asked => false,
+            Turn::Held(seq) => {
+                let all_in = self.ready_writers.is_empty() && self.contention.shields.is_empty();
+                seq <= self.seq && (all_in || self.journal.is_full())
+            }
+        }
+    }
+
+    /// True if there was one.
+    pub(super) fn end_turn(&mut self) -> bool {
+        self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
+        self.contention.last_wave_had_turn
+    }
+
+    /// Whether more runs would most likely lose to the writes that the last turn held back.
+    pub(in crate::space) fn expects_held_writes(&self) -> bool {
+        self.contention.last_wave_had_turn && self.waves.in_flight() && !self.journal.open.is_empty()
+    }
+}

@@ -1,0 +1,212 @@
+//! Cutting a wave, and acting on its fate.
+//!
+//! One wave is in flight at a time, and holds the whole view as it was at the cut. Only the feed, or a
+//! repair in its place, tells its fate, so it takes effect in order with the changes around it. Until
+//! then it is sent again as it is. If the lease ends first, the space just forgets it: the next holder
+//! finds its events either handled or pending.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewell_model::feed::Change;
+use tidewell_model::request::Request;
+use tidewell_model::wave::{Verdict, Wave, WaveFate, Write};
+use tidewell_model::{Millis, mark};
+
+use super::footprint::Footprint;
+use crate::cache::{CellIx, Ledger};
+use crate::context::{Context, Purpose};
+use crate::size::{KIB, Size};
+use crate::space::{Ending, Space, Start};
+
+/// Change rows that dirtied nothing wait this long, or until there are this many bytes of them, for a
+/// wave that has another reason to go.
+const CHANGES_LINGER: Millis = 1_000;
+const CHANGES_BYTES: usize = 256 * KIB;
+/// Stale marks alone wait this long for the loads that would make them needless.
+const MARKS_LINGER: Millis = 20;
+const RESEND_AFTER_ERROR: Millis = 100;
+
+struct Flight {
+    wave: Arc<Wave>,
+    undo: Vec<(CellIx, Ledger)>,
+    /// Some of its runs have been withdrawn, and the others are back in the open wave.
+    doomed: bool,
+    /// The store has said that it has a fate.
+    decided: bool,
+    resend_at: Option<Millis>,
+}
+
+#[derive(Default)]
+pub struct Waves {
+    last_number: u64,
+    flight: Option<Flight>,
+    /// When a wave must go, even with nothing in it.
+    send_by: Option<Millis>,
+    change_bytes: usize,
+}
+
+impl Waves {
+    pub fn in_flight(&self) -> bool {
+        self.flight.is_some()
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.flight.is_none() && self.send_by.is_none()
+    }
+
+    pub fn fate_is_overdue(&self) -> bool {
+        self.flight.as_ref().is_some_and(|flight| flight.decided)
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.flight.as_ref().map_or(self.send_by, |flight| flight.resend_at)
+    }
+
+    pub fn continue_after(&mut self, last: Option<WaveFate>) {
+        self.last_number = last.map_or(0, |fate| fate.number);
+    }
+
+    pub fn note_change(&mut self, change: &Change, now: Millis) {
+        self.change_bytes += change.size();
+        self.send_no_later_than(if self.change_bytes < CHANGES_BYTES { now + CHANGES_LINGER } else { now });
+    }
+
+    pub fn doom(&mut self) {
+        self.flight.iter_mut().for_each(|flight| flight.doomed = true);
+    }
+
+    /// Whether no wave can commit after a snapshot in which `last` was the last.
+    pub fn ended_with(&self, last: Option<WaveFate>) -> bool {
+        self.flight.is_none() || last.is_some_and(|fate| fate.number == self.last_number)
+    }
+
+    pub fn send_no_later_than(&mut self, at: Millis) {
+        self.send_by = Some(self.send_by.map_or(at, |set| set.min(at)));
+    }
+}
+
+impl Space {
+    /// Whether there is something that should not wait for a later wave.
+    pub(in crate::space) fn must_send_wave(&self, now: Millis) -> bool {
+        let graph = &self.graph;
+        !self.journal.open.is_empty()
+            || !self.queries.parked.is_empty()
+            || self.contention.holds_turn()
+            || (!graph.unsent.is_empty() && (graph.unsent_bytes > 0 || graph.dirty_count == 0))
+            || self.waves.send_by.is_some_and(|at| at <= now)
+    }
+
+    pub(in crate::space) fn cut_wave(&mut self, cx: &mut Context) {
+        if !self.must_send_wave(cx.now) {
+            if !self.graph.unsent.is_empty() {
+                self.waves.send_no_later_than(cx.now + MARKS_LINGER);
+            }
+            return;
+        }
+        let derived = self.cut_derived(cx.config.derived_bytes);
+        self.board_queries(cx);
+        let awaited = self.waves.send_by.take().is_some() | self.end_turn() | !self.queries.riding.is_empty();
+        if !awaited && self.journal.open.is_empty() && derived.updates.is_empty() && derived.logs.is_empty() {
+            return;
+        }
+        self.journal.send();
+        self.waves.change_bytes = 0;
+        self.waves.last_number += 1;
+        let takes_turn = self.wave_takes_turn(cx);
+        let runs = &self.journal.sent;
+        let wave = Wave {
+            epoch: self.epoch,
+            number: self.waves.last_number,
+            seen: self.seq,
+            reads: Footprint::read_set(runs.iter().map(|run| &run.footprint), &self.cache),
+            writes: self.last_writes(),
+            derived: derived.updates,
+            stale_count: derived.stale_count,
+            handled: runs.iter().map(|run| run.handled.clone()).collect(),
+            derived_logs: derived.logs,
+            takes_turn,
+        };
+        let wave = Arc::new(wave);
+        self.send_wave(cx, wave.clone());
+        self.waves.flight =
+            Some(Flight { wave, undo: derived.undo, doomed: false, decided: false, resend_at: None });
+    }
+
+    /// In the order in which the documents were first written, which the triggers that they fire keep.
+    fn last_writes(&self) -> Vec<Write> {
+        let mut writes: Vec<Write> = Vec::new();
+        let mut places = BTreeMap::new();
+        for run in &self.journal.sent {
+            for (ix, value) in &run.writes {
+                let cell = &self.cache[*ix];
+                let at =
+                    if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
+                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.event.hops };
+                match writes.get_mut(at) {
+                    Some(earlier) => *earlier = Write { hops: write.hops.max(earlier.hops), ..write },
+                    None => writes.push(write),
+                }
+            }
+        }
+        writes
+    }
+
+    fn send_wave(&self, cx: &mut Context, wave: Arc<Wave>) {
+        let purpose = Purpose::Wave { number: wave.number, takes_turn: wave.takes_turn };
+        self.call(cx, Request::Wave(wave), purpose);
+    }
+
+    pub(in crate::space) fn on_wave_answer(&mut self, cx: &mut Context, number: u64, decided: bool) {
+        let Some(flight) = self.waves.flight.as_mut().filter(|flight| flight.wave.number == number) else {
+            return;
+        };
+        flight.decided = decided;
+        flight.resend_at = (!decided).then_some(cx.now + RESEND_AFTER_ERROR);
+        self.expect(self.seq, cx.now);
+    }
+
+    pub(in crate::space) fn resend_wave_if_due(&mut self, cx: &mut Context) {
+        if let Some(flight) = &mut self.waves.flight
+            && flight.resend_at.take_if(|at| *at <= cx.now).is_some()
+        {
+            let wave = flight.wave.clone();
+            self.send_wave(cx, wave);
+        }
+    }
+
+    pub(in crate::space) fn on_fate(&mut self, cx: &mut Context, fate: WaveFate) {
+        let Some(flight) = self.waves.flight.take_if(|flight| flight.wave.number == fate.number) else {
+            return;
+        };
+        match fate.verdict {
+            Verdict::Committed if !flight.doomed => {
+                cx.stats.waves_committed += 1;
+                self.commit_runs(cx, fate.seq);
+                self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
+                self.answer_riding_queries(cx, fate.seq);
+                self.contention.on_committed();
+            }
+            Verdict::Conflict | Verdict::TooLarge | Verdict::Full => {
+                mark!("a wave is refused");
+                cx.stats.conflicts += 1;
+                self.journal.unsend();
+                self.unsend_derived(flight.undo, &flight.wave.derived_logs);
+                self.withdraw_queries(None);
+                self.waves.send_no_later_than(cx.now + MARKS_LINGER);
+                self.contention.on_refused();
+                if fate.verdict == Verdict::TooLarge {
+                    mark!("a wave is too large");
+                    self.keep_first_runs(cx, (flight.wave.handled.len() / 2).max(1));
+                } else if fate.verdict == Verdict::Full {
+                    self.quota.full_at = fate.seq;
+                    self.keep_first_runs(cx, 0);
+                }
+            }
+            Verdict::Committed | Verdict::Invalid => {
+                tracing::error!(space = %self.name, ?fate, "the store and the executor disagree; reopening the space");
+                self.ending = Some(Ending::Reopen(Start { min_seq: fate.seq, changes_lost: false }));
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Slows down events that multiply.
+//!
+//! A client that posts too much is refused, but work that a space makes for itself has no such valve: it
+//! would take all that the stores can do. So a run far from any client is charged for each event that it
+//! causes beyond the one that it ends, if its space is already behind, and a thread's spaces share one
+//! allowance for those. A chain of any length pays nothing, nor does a wide scatter near its client, nor
+//! a space that keeps up.
+//!
+//! A long delay starts a new count of hops, so events that multiply through timers never seem far. Instead
+//! each timer that fires in a space lets the events that descend from timers set one for nothing. So periodic
+//! jobs pay nothing either, by however many steps they set themselves again, unless their number grows.
+
+use tidewell_model::event::{Event, Source};
+use tidewell_model::outbox::Effect;
+use tidewell_model::{Millis, hops};
+
+use crate::context::Context;
+use crate::space::Space;
+
+const FAR_HOPS: u8 = 4;
+/// The queued events of a space that is behind.
+const BEHIND: usize = 256;
+const SURPLUS_PER_MS: usize = 1;
+/// How much unused allowance is kept.
+const BURST: Millis = 1_000;
+/// A space pays in parts of this size, so that its waves are neither large nor many.
+const INSTALMENT: usize = 32;
+/// Timers that never set another must not pay for a runaway that comes hours later.
+const MAX_FREE_TIMERS: usize = 100_000;
+
+#[derive(Default)]
+pub struct Growth {
+    unpaid: usize,
+    /// Timers that have fired and that no other has replaced yet.
+    free_timers: usize,
+    /// It starts no handler before this.
+    pub rests_until: Option<Millis>,
+}
+
+impl Growth {
+    /// How many more events there may be after a run than before it.
+    fn surplus(&mut self, event: &Event, effects: &[Effect], writes: usize) -> usize {
+        let timers = effects.iter().filter(|effect| hops::start_anew(effect)).count();
+        let others = match event.source {
+            Source::User { .. } => return 0,
+            _ if hops::count(event.hops) < FAR_HOPS => 0,
+            Source::Change => effects.len() - timers + writes,
+            Source::Effect { .. } | Source::Reply => effects.len() - timers,
+        };
+        if !hops::follow_a_delay(event.hops) {
+            return (timers + others).saturating_sub(1);
+        }
+        let free = MAX_FREE_TIMERS.min(self.free_timers + usize::from(event.hops == hops::AFTER_A_DELAY));
+        self.free_timers = free.saturating_sub(timers);
+        timers.saturating_sub(free) + others.saturating_sub(1)
+    }
+}
+
+impl Space {
+    pub(in crate::space) fn charge_for_growth(
+        &mut self,
+        cx: &mut Context,
+        event: &Event,
+        effects: &[Effect],
+        writes: usize,
+    ) {
+        let surplus = self.growth.surplus(event, effects, writes);
+        if self.queue.len() < BEHIND {
+            return;
+        }
+        self.growth.unpaid += surplus;
+        if self.growth.unpaid >= INSTALMENT {
+            let cost = (std::mem::take(&mut self.growth.unpaid) / SURPLUS_PER_MS) as Millis;
+            cx.growth_paid_until = cx.growth_paid_until.max(cx.now.saturating_sub(BURST)) + cost;
+            self.growth.rests_until = Some(cx.growth_paid_until).filter(|until| *until > cx.now);
+            cx.stats.growth_rests += u64::from(self.growth.rests_until.is_some());
+        }
+    }
+}

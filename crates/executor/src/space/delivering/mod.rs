@@ -1,0 +1,4 @@
+//! Effects: `drain` delivers them, and `growth` slows those that multiply.
+
+pub mod drain;
+pub mod growth;

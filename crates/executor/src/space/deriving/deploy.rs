@@ -1,0 +1,75 @@
+//! Programs come, change and go, and their derived values follow.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::program::Program;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, Name};
+
+use super::graph::Cause;
+use crate::cache::span::Span;
+use crate::size::Size;
+use crate::space::Space;
+
+impl Space {
+    pub(in crate::space) fn deploy(&mut self, programs: Vec<(Name, Option<Program>)>) {
+        if programs.is_empty() {
+            return;
+        }
+        let names: BTreeSet<_> = programs.iter().map(|(name, _)| name).collect();
+        let affected =
+            self.jobs.iter().filter(|(_, job)| job.attempt.programs.iter().any(|p| names.contains(p)));
+        for job in affected.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.lose(job, Cause::Client);
+        }
+        for (name, new) in programs {
+            let old = self.install(name.clone(), new);
+            let stays = old.zip(self.programs.get(&name));
+            let stays = stays.is_some_and(|(old, new)| (old.code, &old.config) == (new.code, &new.config));
+            self.match_nodes_to(&name, !stays);
+        }
+    }
+
+    /// Takes the programs of a space that is opening, whose graph may predate them.
+    pub(in crate::space) fn restore_programs(&mut self, programs: impl Iterator<Item = (Name, Program)>) {
+        let (mut named, mut all_exist) = (0, true);
+        self.programs.reserve(programs.size_hint().1.unwrap_or(0));
+        for (name, program) in programs {
+            let exists = |derived| self.graph.members.contains_key(&DocId::derived(&name, derived));
+            all_exist &= program.manifest.derived.iter().all(exists);
+            named += program.manifest.derived.len();
+            self.install(name, Some(program));
+        }
+        if !all_exist || named != self.graph.members.len() {
+            let in_graph = self.graph.members.values().map(|ix| self.names_of(*ix).0);
+            let names: BTreeSet<_> = in_graph.chain(self.programs.keys().cloned()).collect();
+            names.iter().for_each(|name| self.match_nodes_to(name, false));
+        }
+    }
+
+    /// Gives a program the nodes that its manifest names, and no others.
+    pub(in crate::space) fn match_nodes_to(&mut self, program: &Name, recompute: bool) {
+        let names = self.programs.get(program).into_iter().flat_map(|program| &program.manifest.derived);
+        let mut missing: BTreeSet<_> = names.map(|name| DocId::derived(program, name)).collect();
+        let span = Span::of(&IdRange::under(format!("@{program}/")));
+        let members = self.graph.members.range::<str, _>(span.bounds());
+        for (id, ix) in members.map(|(id, ix)| (id.clone(), *ix)).collect::<Vec<_>>() {
+            if !missing.remove(&id) {
+                self.remove_node(&id);
+            } else if recompute {
+                self.make_dirty(ix);
+            }
+        }
+        missing.iter().for_each(|id| self.add_node(id));
+    }
+
+    fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
+        self.program_bytes += program.size();
+        let old = match program {
+            Some(program) => self.programs.insert(name, program),
+            None => self.programs.remove(&name),
+        };
+        self.program_bytes -= old.size();
+        old
+    }
+}

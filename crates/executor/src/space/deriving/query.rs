@@ -1,0 +1,254 @@
+//! Clients' reads that involve derived values.
+//!
+//! An answer is the state at one committed seq. If the view holds nothing uncommitted that matters, that
+//! is the space's own seq. Otherwise the answer is taken as a wave is cut and rides with it: it is the
+//! state at the wave's seq, unless the wave is refused or a change before it touches what was read.
+
+use tidewell_model::load::Versioned;
+use tidewell_model::message::CallId;
+use tidewell_model::request::{Docs, Refusal, Response, Selection};
+use tidewell_model::run::{Blocked, Host};
+use tidewell_model::watch::Target;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq, limits, mark};
+
+use crate::cache::{JobId, Value};
+use crate::context::Context;
+use crate::size::{MIB, Size};
+use crate::space::Space;
+use crate::space::committing::footprint::{Footprint, Touched};
+use crate::space::running::job::{Losses, Task, Wait};
+use crate::space::running::view::View;
+
+const QUERIES_AT_ONCE: usize = 4096;
+const PAGE_BYTES: usize = 4 * MIB;
+const ANSWER_BYTES: usize = 32 * MIB;
+/// Stands for the seq of the wave that a query rides with.
+const UNCOMMITTED: Seq = Seq::MAX;
+
+pub struct Query {
+    pub asker: NodeId,
+    pub call: CallId,
+    pub min_seq: Seq,
+    pub selection: Selection,
+}
+
+pub struct Riding {
+    query: Box<Query>,
+    docs: Docs,
+    footprint: Footprint,
+    losses: Losses,
+}
+
+#[derive(Default)]
+pub struct Queries {
+    count: usize,
+    /// Those for a seq that the feed has not reached.
+    early: Vec<Query>,
+    /// Jobs that wait for a wave to be cut.
+    pub parked: Vec<JobId>,
+    pub riding: Vec<Riding>,
+}
+
+impl Space {
+    pub fn on_query(&mut self, cx: &mut Context, query: Query) {
+        if self.queries.count >= QUERIES_AT_ONCE {
+            let error = ApiError::new(ErrorCode::Overloaded, "too many reads are waiting for derived values");
+            return cx.reply(query.asker, query.call, Err(error.into()));
+        }
+        self.last_active = cx.now;
+        self.queries.count += 1;
+        self.expect(query.min_seq, cx.now);
+        self.queries.early.push(query);
+        self.catch_up(cx);
+    }
+
+    pub(in crate::space) fn admit_queries(&mut self) {
+        let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
+        for query in due {
+            self.spawn(Task::Answer(Box::new(query)), Losses::default(), false);
+        }
+    }
+
+    pub(in crate::space) fn step_query(&mut self, cx: &mut Context, id: JobId) {
+        let Some(docs) = self.evaluate_query(cx, id) else { return };
+        if self.journal.is_empty() && !has_uncommitted(&docs) {
+            let (query, _) = self.take_query(id);
+            self.answer(cx, &query, Ok(Response::Docs(docs)));
+        } else {
+            self.park_query(id);
+        }
+    }
+
+    fn park_query(&mut self, id: JobId) {
+        self.job(id).wait = Wait::Wave;
+        self.queries.parked.push(id);
+        self.lift_shield(id);
+    }
+
+    /// `None` if the job must wait, or has failed.
+    fn evaluate_query(&mut self, cx: &mut Context, id: JobId) -> Option<Docs> {
+        let Task::Answer(query) = &self.jobs[&id].task else { unreachable!("the job is a query's") };
+        let selection = query.selection.clone();
+        let mut view = self.view(id);
+        let found = match selection {
+            Selection::Ids(ids) => {
+                view.get_many(&ids).map(|values| (ids.into_iter().zip(values).collect(), false))
+            }
+            Selection::List { range, limit } => {
+                view.list_range(range, limit as usize, false).map(|listing| {
+                    let (listed, mut bytes) = (listing.len(), 0);
+                    let page = listing.into_iter().take_while(|item| {
+                        bytes += item.size();
+                        bytes - item.size() < PAGE_BYTES
+                    });
+                    let page: Vec<_> = page.map(|(id, value)| (id, Some(value))).collect();
+                    let more = page.len() < listed || listed == limit as usize;
+                    (page, more)
+                })
+            }
+            Selection::Targets(targets) => gather(&mut view, &targets),
+        };
+        let lacks = view.lacks;
+        let Ok::<(Vec<(DocId, Value)>, bool), _>((values, more)) = found else {
+            self.on_blocked(cx, id, lacks);
+            return None;
+        };
+        if values.size() > ANSWER_BYTES {
+            let message = format!("the answer would be larger than the limit of {ANSWER_BYTES} bytes");
+            self.fail_query(cx, id, &EventError::new(EventErrorCode::LimitExceeded, message));
+            return None;
+        }
+        let docs = values.into_iter().map(|(id, value)| {
+            let version = self.version_of(&id);
+            (id, value.map(|value| Versioned { version, value }))
+        });
+        Some(Docs { seq: self.seq, docs: docs.collect(), more })
+    }
+
+    fn version_of(&self, id: &DocId) -> Seq {
+        let cell = self.cache.find(id).map(|ix| &self.cache[ix]);
+        cell.filter(|cell| cell.pending().is_none()).map_or(UNCOMMITTED, |cell| cell.version())
+    }
+
+    /// Has the parked queries look again: all, or those whose reads have changed. True if there were any.
+    pub(in crate::space) fn wake_parked_queries(&mut self, only_spoiled: bool) -> bool {
+        let due: Vec<_> =
+            self.queries.parked.extract_if(.., |id| !only_spoiled || self.jobs[id].spoiled).collect();
+        due.iter().for_each(|id| self.wake(*id, false));
+        !due.is_empty()
+    }
+
+    /// Takes the parked queries' answers from the view as the wave that is being cut will commit it.
+    pub(in crate::space) fn board_queries(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.queries.parked) {
+            if self.job(id).spoiled {
+                self.wake(id, false);
+                continue;
+            }
+            let Some(docs) = self.evaluate_query(cx, id) else { continue };
+            let is_postponed =
+                |id: &DocId| self.cache.find(id).is_some_and(|ix| self.cache[ix].ledger.value_changed);
+            if docs.docs.iter().any(|(id, _)| is_postponed(id)) {
+                mark!("a read waits for a value that did not fit in the wave");
+                self.park_query(id);
+                continue;
+            }
+            let job = self.jobs.get_mut(&id).expect("the job has not ended");
+            let footprint = Footprint::of(&mut job.attempt, &mut self.cache);
+            let (query, losses) = self.take_query(id);
+            mark!("a read rides with a wave");
+            self.queries.riding.push(Riding { query, docs, footprint, losses });
+        }
+    }
+
+    pub(in crate::space) fn answer_riding_queries(&mut self, cx: &mut Context, seq: Seq) {
+        for Riding { query, mut docs, footprint, .. } in std::mem::take(&mut self.queries.riding) {
+            footprint.release(&mut self.cache);
+            docs.seq = seq;
+            docs.docs
+                .iter_mut()
+                .flat_map(|(_, found)| found)
+                .for_each(|found| found.version = found.version.min(seq));
+            self.answer(cx, &query, Ok(Response::Docs(docs)));
+        }
+    }
+
+    /// Starts again the riding queries that a change has touched, or with `None` all of them.
+    pub(in crate::space) fn withdraw_queries(&mut self, touched: Option<&Touched>) {
+        let is_void =
+            |riding: &mut Riding| touched.is_none_or(|touched| riding.footprint.is_touched(touched));
+        for riding in self.queries.riding.extract_if(.., is_void).collect::<Vec<_>>() {
+            riding.footprint.release(&mut self.cache);
+            mark!("a riding read is withdrawn");
+            self.spawn(
+                Task::Answer(riding.query),
+                Losses { count: riding.losses.count + 1, to_clients: true },
+                false,
+            );
+        }
+    }
+
+    pub(in crate::space) fn fail_query(&mut self, cx: &mut Context, id: JobId, error: &EventError) {
+        let code = match error.code {
+            EventErrorCode::LoadFailed => ErrorCode::LoadFailed,
+            _ => ErrorCode::LimitExceeded,
+        };
+        let (query, _) = self.take_query(id);
+        self.answer(cx, &query, Err(ApiError::new(code, error.message.clone()).into()));
+    }
+
+    pub(in crate::space) fn fail_early_queries(&mut self, cx: &mut Context, error: &ApiError) {
+        for query in std::mem::take(&mut self.queries.early) {
+            self.answer(cx, &query, Err(error.clone().into()));
+        }
+    }
+
+    /// Sends the askers back to the store, which knows the next holder.
+    pub(in crate::space) fn refuse_queries(&self, cx: &mut Context) {
+        let started = self.jobs.values().filter_map(|job| match &job.task {
+            Task::Answer(query) => Some(&**query),
+            _ => None,
+        });
+        let riding = self.queries.riding.iter().map(|riding| &*riding.query);
+        for query in self.queries.early.iter().chain(started).chain(riding) {
+            mark!("a lease ends under a read");
+            cx.reply(query.asker, query.call, Err(Refusal::Elsewhere(None)));
+        }
+    }
+
+    fn take_query(&mut self, id: JobId) -> (Box<Query>, Losses) {
+        let job = self.remove_job(id);
+        let Task::Answer(query) = job.task else { unreachable!("the job is a query's") };
+        self.wake_all(job.waiters);
+        (query, job.losses)
+    }
+
+    fn answer(&mut self, cx: &mut Context, query: &Query, result: Result<Response, Refusal>) {
+        self.queries.count -= 1;
+        cx.reply(query.asker, query.call, result);
+    }
+}
+
+/// The state of a watch, and whether it has too many documents. All that it lacks is asked for at once.
+fn gather(view: &mut View<'_>, targets: &[Target]) -> Result<(Vec<(DocId, Value)>, bool), Blocked> {
+    let (mut found, mut is_whole) = (Vec::new(), true);
+    for target in targets {
+        let room = limits::WATCH_DOCS + limits::WATCH_TARGETS - found.len();
+        let part = match target {
+            Target::Id(id) => view.get(id).map(|value| found.push((id.clone(), value))),
+            Target::Prefix(prefix) => view
+                .list_range(IdRange::under(prefix.clone()), room + 1, false)
+                .map(|listing| found.extend(listing.into_iter().map(|(id, value)| (id, Some(value))))),
+        };
+        is_whole &= part.is_ok();
+        if view.lacks.exceeded.is_some() || found.len() > limits::WATCH_DOCS + limits::WATCH_TARGETS {
+            return if is_whole { Ok((found, true)) } else { Err(Blocked) };
+        }
+    }
+    if is_whole { Ok((found, false)) } else { Err(Blocked) }
+}
+
+fn has_uncommitted(docs: &Docs) -> bool {
+    docs.docs.iter().flat_map(|(_, found)| found).any(|found| found.version == UNCOMMITTED)
+}

@@ -1,0 +1,39 @@
+//! Records of the space's own that no copy can read.
+//!
+//! To go on without programs, edges or queued events would give wrong answers or drop accepted work, and
+//! a repaired disk may bring them back. So the space keeps trying, and after each try that fails it tells
+//! the store, which shows that to operators and to the clients that wait.
+
+use tidewell_model::request::{HeldUp, Request};
+use tidewell_model::{ApiError, ErrorCode, Millis};
+
+use crate::context::{Context, Purpose};
+use crate::loader::Want;
+use crate::space::Space;
+
+/// The next try brings the next report.
+const REPORT_PATIENCE: Millis = 500;
+/// Those who still wait are at the end of a line.
+const EVENTS_NAMED: usize = 4096;
+
+impl Space {
+    pub(super) fn report_unreadable(&mut self, cx: &mut Context, want: &Want) {
+        cx.stats.unreadable_loads += 1;
+        let records = self.describe_load(want);
+        if matches!(want, Want::Programs { .. } | Want::Graph { .. }) {
+            let error = ApiError::new(ErrorCode::LoadFailed, format!("no copy can read {records}"));
+            self.fail_early_queries(cx, &error);
+        }
+        if !std::mem::replace(&mut self.has_logged_unreadable, true) {
+            tracing::error!(space = %self.name, "no copy can read {records}; trying until one can");
+        }
+        let held_up = match want {
+            Want::Backlog { after } if self.opening.is_none() => HeldUp::After(*after),
+            Want::Events { program, .. } => HeldUp::These(self.queue.last_seqs(program, EVENTS_NAMED)),
+            Want::OutboxSpans { .. } | Want::OutboxRows { .. } => HeldUp::These(Vec::new()),
+            _ => HeldUp::After(0),
+        };
+        let request = Request::Unreadable { epoch: self.epoch, records: records.into(), held_up };
+        cx.call(self.name.clone(), request, cx.now + REPORT_PATIENCE, (self.id, Purpose::Report));
+    }
+}

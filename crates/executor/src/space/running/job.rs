@@ -1,0 +1,262 @@
+//! Jobs: the work that a space has begun and not finished.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidewell_model::event::Event;
+use tidewell_model::program::Code;
+use tidewell_model::wave::DerivedValue;
+use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
+
+use crate::cache::span::Span;
+use crate::cache::{CellIx, Edge, JobId, Reader};
+use crate::engine::RunKey;
+use crate::loader::{Priority, Waiter, Want};
+use crate::size::Size;
+use crate::space::{Query, Space};
+
+pub enum Task {
+    Handle(Arc<Event>),
+    /// Brings a derived value up to date for everyone.
+    Derive(CellIx),
+    /// Evaluates a derived value over a handler's own writes, which no one else may see yet.
+    /// What it reads counts as read by the handler.
+    Private {
+        owner: JobId,
+        cell: CellIx,
+    },
+    Answer(Box<Query>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// It is in a ready queue, or taking its step.
+    Nothing,
+    Loads {
+        wants: Vec<Want>,
+        left: usize,
+    },
+    Job(JobId),
+    /// A query that has seen something uncommitted.
+    Wave,
+}
+
+/// How often a job's work has been thrown away.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Losses {
+    pub count: u32,
+    pub to_clients: bool,
+}
+
+/// What a job has read and written since it last started from nothing. All of it is still true of the
+/// view, so a run that was dropped for lack of room does the same again, and the attempt goes on.
+#[derive(Default)]
+pub struct Attempt {
+    pub reads: Vec<Edge>,
+    pub programs: Vec<Name>,
+    pub value_bytes: usize,
+    pub id_bytes: usize,
+    pub writes: BTreeMap<DocId, Option<Json>>,
+    pub write_count: u32,
+    pub overlay: Option<Box<Overlay>>,
+}
+
+impl Attempt {
+    pub fn remember(&mut self, cell: CellIx, value: DerivedValue) {
+        self.value_bytes += value.size();
+        self.overlay.get_or_insert_default().values.insert((self.write_count, cell), value);
+    }
+}
+
+/// The derived values as a handler's own writes make them.
+#[derive(Default)]
+pub struct Overlay {
+    /// By the number of writes that they follow.
+    pub values: HashMap<(u32, CellIx), DerivedValue>,
+    pub jobs: BTreeMap<CellIx, JobId>,
+    /// The nodes downstream of the writes, and the write count and graph version that this is for.
+    pub affected: HashSet<CellIx>,
+    pub affected_at: Option<(u32, u64)>,
+}
+
+pub struct Job {
+    pub task: Task,
+    pub wait: Wait,
+    /// Rises with each wake-up, so that claims on an earlier one lapse.
+    pub ticket: u32,
+    pub waiters: Vec<Waiter>,
+    /// An event or a query depends on it.
+    pub demanded: bool,
+    pub attempt: Attempt,
+    /// The attempt has been thrown away. The job starts again when its wait ends, not before, so a
+    /// busy document costs a parked job one rerun for each load and not one for each write.
+    pub spoiled: bool,
+    pub losses: Losses,
+    pub shield: Option<Millis>,
+    pub paused: Option<RunKey>,
+    pub slices: u64,
+    /// What must be up to date, in this order, before the run goes on.
+    pub needs: VecDeque<Edge>,
+    /// `needs` is a suspect node's inputs, and it need not run if none has changed.
+    pub verifying: bool,
+    pub code: Option<Arc<Code>>,
+    /// What its attempts have loaded stays, so that each gets further than the last.
+    pub held_cells: BTreeSet<CellIx>,
+    pub held_spans: BTreeSet<Span>,
+    pub has_waited: bool,
+    /// How often it has waited for a single document, and for which last.
+    pub lone_misses: u32,
+    pub last_miss: Option<DocId>,
+    /// Loads that it makes at most once: its own stored value, and a fresh count of the outbox.
+    pub tried_old_value: bool,
+    pub counted_outbox: bool,
+}
+
+impl Job {
+    /// The job whose attempt holds its reads.
+    pub fn owner(&self, id: JobId) -> JobId {
+        if let Task::Private { owner, .. } = self.task { owner } else { id }
+    }
+
+    pub fn priority(&self, id: JobId) -> Priority {
+        if self.demanded { Priority::Blocking(self.owner(id)) } else { Priority::Background(id) }
+    }
+
+    pub fn is_writer(&self) -> bool {
+        matches!(self.task, Task::Handle(_) | Task::Private { .. })
+    }
+}
+
+impl Space {
+    pub(in crate::space) fn job(&mut self, id: JobId) -> &mut Job {
+        self.jobs.get_mut(&id).expect("the job has not ended")
+    }
+
+    /// Makes a job, last in its ready queue or, if another job waits for it, first.
+    pub(in crate::space) fn spawn(&mut self, task: Task, losses: Losses, first: bool) -> JobId {
+        self.last_job.0 += 1;
+        let id = self.last_job;
+        let job = Job {
+            demanded: !matches!(task, Task::Derive(_)),
+            task,
+            wait: Wait::Nothing,
+            ticket: 0,
+            waiters: Vec::new(),
+            attempt: Attempt::default(),
+            spoiled: true,
+            losses,
+            shield: None,
+            paused: None,
+            slices: 0,
+            needs: VecDeque::new(),
+            verifying: false,
+            code: None,
+            held_cells: BTreeSet::new(),
+            held_spans: BTreeSet::new(),
+            has_waited: false,
+            lone_misses: 0,
+            last_miss: None,
+            tried_old_value: false,
+            counted_outbox: false,
+        };
+        self.line_up(id, job.is_writer(), first);
+        self.jobs.insert(id, Box::new(job));
+        id
+    }
+
+    pub(super) fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
+        let ready = if is_writer { &mut self.ready_writers } else { &mut self.ready_readers };
+        if first { ready.push_front(id) } else { ready.push_back(id) }
+    }
+
+    /// Ends a job's wait, whatever it was for. Unless it is to be first, it goes before younger jobs, so
+    /// that in a burst a few finish while their documents are still in the processor's caches.
+    pub(in crate::space) fn wake(&mut self, id: JobId, first: bool) {
+        let job = self.job(id);
+        if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
+            job.ticket += 1;
+            let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+            ready.insert(if first { 0 } else { ready.partition_point(|other| *other < id) }, id);
+        }
+    }
+
+    /// The waiter's job, if it still waits for what it did.
+    pub(super) fn claim(&mut self, waiter: Waiter) -> Option<&mut Job> {
+        self.jobs.get_mut(&waiter.job).map(Box::as_mut).filter(|job| job.ticket == waiter.ticket)
+    }
+
+    pub(in crate::space) fn wake_all(&mut self, waiters: Vec<Waiter>) {
+        for waiter in waiters.into_iter().rev() {
+            if self.claim(waiter).is_some() {
+                self.wake(waiter.job, true);
+            }
+        }
+    }
+
+    /// Keeps a cell until the job ends.
+    pub(in crate::space) fn hold(&mut self, id: JobId, ix: CellIx) {
+        if self.job(id).held_cells.insert(ix) {
+            self.cache.pin(ix);
+        }
+    }
+
+    /// A cell with no node is kept by nothing else until the job gets to it.
+    pub(super) fn hold_needs(&mut self, id: JobId) {
+        let needs = self.jobs[&id].needs.iter();
+        let cells = needs.filter_map(|edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None });
+        cells.collect::<Vec<_>>().into_iter().for_each(|ix| self.hold(id, ix));
+    }
+
+    /// Throws a job's attempt away.
+    pub(in crate::space) fn spoil(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let attempt = std::mem::take(&mut job.attempt);
+        self.dropped_runs.extend(job.paused.take());
+        self.preempted.retain(|other| *other != id);
+        job.needs.clear();
+        (job.spoiled, job.slices) = (true, 0);
+        for edge in &attempt.reads {
+            self.cache.unlink(edge, Reader::Job(id));
+            if let Edge::Cell(ix) = edge
+                && !job.held_cells.insert(*ix)
+            {
+                self.cache.unpin(*ix);
+            }
+        }
+        if self.end_private_jobs(attempt.overlay) {
+            self.wake(id, false);
+        }
+    }
+
+    /// Takes a job out of the space. Its waiters are the caller's to deal with, and its cells may be
+    /// evicted from the next flush on.
+    pub(in crate::space) fn remove_job(&mut self, id: JobId) -> Box<Job> {
+        self.unshield(id);
+        let mut job = self.jobs.remove(&id).expect("a job ends once");
+        self.dropped_runs.extend(job.paused.take());
+        self.preempted.retain(|other| *other != id);
+        for edge in &job.attempt.reads {
+            self.cache.unlink(edge, Reader::Job(id));
+            if let Edge::Cell(ix) = edge {
+                self.cache.unpin(*ix);
+            }
+        }
+        job.held_cells.iter().for_each(|ix| self.cache.unpin(*ix));
+        self.end_private_jobs(job.attempt.overlay.take());
+        match job.task {
+            Task::Derive(ix) => self.cache.node(ix).into_iter().for_each(|node| node.job = None),
+            Task::Private { owner, cell } => {
+                let overlay = self.jobs.get_mut(&owner).and_then(|owner| owner.attempt.overlay.as_mut());
+                overlay.map(|overlay| overlay.jobs.remove(&cell));
+            }
+            Task::Handle(_) | Task::Answer(_) => {}
+        }
+        job
+    }
+
+    fn end_private_jobs(&mut self, overlay: Option<Box<Overlay>>) -> bool {
+        let jobs = overlay.map(|overlay| overlay.jobs).unwrap_or_default();
+        jobs.values().for_each(|&private| drop(self.remove_job(private)));
+        !jobs.is_empty()
+    }
+}

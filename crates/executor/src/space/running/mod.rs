@@ -1,0 +1,11 @@
+//! Runs handlers.
+//!
+//! `schedule` picks the next step. `job`, `run` and `wait` take a run through its pauses, `view` answers
+//! its reads, and `inspect` tells an operator what it waits for.
+
+mod inspect;
+pub mod job;
+pub mod run;
+pub mod schedule;
+pub mod view;
+mod wait;

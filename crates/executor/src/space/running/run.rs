@@ -1,0 +1,340 @@
+//! One step of a job: from its start or its last pause to its next pause or its end.
+
+use std::sync::Arc;
+
+use tidewell_model::event::{Event, Source};
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::program::{Code, Program};
+use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::{CodeHash, EventError, EventErrorCode, Name, mark};
+
+use super::job::Task;
+use super::schedule::Progress;
+use super::view::Lacks;
+use crate::cache::{CellIx, Edge, JobId, Status};
+use crate::context::Context;
+use crate::engine::Engine;
+use crate::loader::Want;
+use crate::space::Space;
+
+/// A time slice counts as this many reads when paused runs compete for room.
+const SLICE_WORTH: u64 = 100;
+
+enum Target {
+    Handler(Arc<Event>),
+    Derived(Name),
+}
+
+pub fn failed(error: EventError) -> RunOutput {
+    RunOutput { outcome: Err(Box::new(error)), effects: Vec::new(), logs: Vec::new() }
+}
+
+impl Space {
+    pub(super) fn step_job<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+    ) -> Progress {
+        let Some(job) = self.jobs.get_mut(&id) else { return Progress::Little };
+        self.preempted.retain(|other| *other != id);
+        if std::mem::take(&mut job.spoiled) {
+            self.begin_attempt(cx, id);
+        }
+        if self.ends_as_needless(id) || !self.meet_needs(cx, id) {
+            return Progress::Little;
+        }
+        let owner = self.jobs[&id].owner(id);
+        if let Some(error) = self.view(owner).exceeded() {
+            self.finish(cx, owner, failed(error));
+            return Progress::Little;
+        }
+        let (program, target) = match &self.jobs[&id].task {
+            Task::Handle(event) => (event.program.clone(), Target::Handler(event.clone())),
+            Task::Derive(cell) | Task::Private { cell, .. } => {
+                let (program, name) = self.names_of(*cell);
+                (program, Target::Derived(name))
+            }
+            Task::Answer(_) => {
+                self.step_query(cx, id);
+                return Progress::Ran;
+            }
+        };
+        match self.job(id).paused.take().and_then(|key| engine.take(key)) {
+            Some(paused) => {
+                let mut view = self.view(owner);
+                let step = engine.runner.resume(paused, &mut view);
+                let lacks = view.lacks;
+                self.after_run(cx, engine, id, step, lacks)
+            }
+            None => self.start_run(cx, engine, id, program, target),
+        }
+    }
+
+    fn begin_attempt(&mut self, cx: &mut Context, id: JobId) {
+        self.shield_if_starved(id, cx.now);
+        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let Task::Derive(cell) = job.task else { return };
+        let node = self.cache[cell].node.as_ref().expect("a node's job ends with it");
+        job.verifying = node.status == Status::Suspect;
+        if job.verifying {
+            job.needs = node.inputs.iter().cloned().collect();
+        }
+        let (program, _) = self.names_of(cell);
+        self.job(id).attempt.programs.push(program);
+    }
+
+    /// Ends a private evaluation whose value has since been found for everyone. To go on would be wrong
+    /// in a cycle, where it would read the other members' errors as if it were not one of them.
+    fn ends_as_needless(&mut self, id: JobId) -> bool {
+        let Task::Private { owner, cell } = self.jobs[&id].task else { return false };
+        let is_shared = self.view(owner).try_record(&Edge::Cell(cell));
+        if is_shared {
+            mark!("a private evaluation becomes needless");
+            let job = self.remove_job(id);
+            self.wake_all(job.waiters);
+        }
+        is_shared
+    }
+
+    /// Goes through what the job needs up to date. True if it is to run now.
+    fn meet_needs(&mut self, cx: &mut Context, id: JobId) -> bool {
+        let job = &self.jobs[&id];
+        let owner = job.owner(id);
+        let verified = if let Task::Derive(cell) = job.task { job.verifying.then_some(cell) } else { None };
+        if verified.is_some_and(|cell| self.status_of(cell) == Status::Dirty) {
+            self.spoil(id);
+            self.line_up(id, false, true);
+            return false;
+        }
+        if !job.needs.is_empty() {
+            let mut needs = std::mem::take(&mut self.job(id).needs);
+            let mut view = self.view(owner);
+            while needs.pop_front_if(|edge| view.try_record(edge)).is_some() {}
+            if !needs.is_empty() {
+                self.job(id).needs = needs;
+                self.wait_for_first_need(cx, id);
+                return false;
+            }
+        }
+        if let Some(cell) = verified {
+            let job = self.remove_job(id);
+            self.mark_clean(cell);
+            self.wake_all(job.waiters);
+        }
+        verified.is_none()
+    }
+
+    fn start_run<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        name: Name,
+        target: Target,
+    ) -> Progress {
+        let owner = self.jobs[&id].owner(id);
+        let attempt = &mut self.job(owner).attempt;
+        if attempt.programs.last() != Some(&name) {
+            attempt.programs.push(name.clone());
+        }
+        if owner == id {
+            (attempt.writes, attempt.write_count) = Default::default();
+        }
+        let (hash, config) = match self.program_for(&name, &target) {
+            Ok(program) => (program.code, program.config.clone()),
+            Err(error) => {
+                self.finish(cx, id, failed(error));
+                return Progress::Little;
+            }
+        };
+        let Some(code) = self.prepare(cx, &engine.runner, id, hash) else { return Progress::Little };
+        // Most runs end within one slice and need no room, so long ones must not keep them from trying.
+        let has_room = engine.make_room();
+        if !has_room && self.jobs[&id].slices > 0 {
+            mark!("there is no room to start a run");
+            let is_writer = self.job(id).is_writer();
+            self.line_up(id, is_writer, true);
+            // Only the end of a preempted run makes room now, and it may be one of this space's.
+            return self.resume_preempted(cx, engine);
+        }
+        let entry = match &target {
+            Target::Handler(event) => Entry::Handler(event),
+            Target::Derived(name) => Entry::Derived(name),
+        };
+        let space = self.name.clone();
+        let spec = RunSpec { space: &space, program: &name, config: &config, code: &code, entry };
+        let mut view = self.view(owner);
+        let step = engine.runner.start(spec, &mut view);
+        let lacks = view.lacks;
+        if has_room {
+            self.after_run(cx, engine, id, step, lacks)
+        } else {
+            self.after_trial(cx, engine, id, step, lacks)
+        }
+    }
+
+    /// For a run that was started without room. Unless it has ended, it is dropped and will start again.
+    fn after_trial<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        step: Step<R::Paused>,
+        lacks: Lacks,
+    ) -> Progress {
+        match step {
+            Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
+            Step::Blocked(_) => self.on_blocked(cx, id, lacks),
+            Step::Preempted(_) => {
+                let job = self.job(id);
+                job.slices += 1;
+                let is_writer = job.is_writer();
+                self.line_up(id, is_writer, true);
+            }
+        }
+        Progress::Preempted
+    }
+
+    fn program_for(&self, name: &Name, target: &Target) -> Result<&Program, EventError> {
+        let missing = |message| EventError::new(EventErrorCode::NoHandler, message);
+        let program =
+            self.programs.get(name).ok_or_else(|| missing(format!("there is no program {name:?}")))?;
+        prefetch(program);
+        prefetch(program.config.as_bytes());
+        let Target::Handler(event) = target else { return Ok(program) };
+        prefetch(event.payload.as_bytes());
+        let exists = match event.source {
+            Source::Change => program.manifest.triggers.contains(&event.stream),
+            _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
+        };
+        let no_stream = || missing(format!("the program {name:?} has no handler for {:?}", event.stream));
+        exists.then_some(program).ok_or_else(no_stream)
+    }
+
+    /// The job's code, unless it must first wait for that or for the value that it is to replace.
+    fn prepare(
+        &mut self,
+        cx: &mut Context,
+        runner: &impl Runner,
+        id: JobId,
+        hash: CodeHash,
+    ) -> Option<Arc<Code>> {
+        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        let mut loads = Vec::new();
+        job.code = job
+            .code
+            .take()
+            .filter(|code| code.hash == hash)
+            .or_else(|| runner.known_code(&hash))
+            .or_else(|| cx.codes.get(&hash));
+        if job.code.is_none() {
+            loads.push(Want::Code(hash));
+        }
+        // Only a known old value can show that its readers need not run.
+        if let Task::Derive(ix) = job.task
+            && self.cache[ix].visible().is_none()
+            && self.cache[ix].is_read_by_a_node()
+            && !std::mem::replace(&mut job.tried_old_value, true)
+        {
+            self.hold(id, ix);
+            loads.push(Want::Doc(ix));
+        }
+        if loads.is_empty() {
+            return self.job(id).code.clone();
+        }
+        self.wait_for_loads(id, loads);
+        None
+    }
+
+    /// Gives a slice to the preempted run that has waited longest, wherever it is in line.
+    pub(super) fn resume_preempted<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+    ) -> Progress {
+        let Some(&id) = self.preempted.front() else { return Progress::Preempted };
+        let ready =
+            if self.jobs[&id].is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
+        ready.remove(ready.iter().position(|job| *job == id).expect("a preempted job is ready"));
+        self.step_job(cx, engine, id)
+    }
+
+    fn after_run<R: Runner>(
+        &mut self,
+        cx: &mut Context,
+        engine: &mut Engine<R>,
+        id: JobId,
+        step: Step<R::Paused>,
+        lacks: Lacks,
+    ) -> Progress {
+        match step {
+            Step::Finished(output) => {
+                let is_handler = matches!(self.jobs[&id].task, Task::Handle(_));
+                *(if is_handler { &mut cx.stats.runs } else { &mut cx.stats.recomputes }) += 1;
+                self.finish(cx, id, output);
+            }
+            Step::Preempted(paused) => {
+                let job = self.job(id);
+                job.paused = Some(engine.keep_preempted(paused));
+                job.slices += 1;
+                let is_writer = job.is_writer();
+                self.line_up(id, is_writer, true);
+                self.preempted.push_back(id);
+                return Progress::Preempted;
+            }
+            Step::Blocked(paused) => {
+                let reads = self.jobs[&self.jobs[&id].owner(id)].attempt.reads.len() as u64;
+                let job = self.job(id);
+                let work_done = reads + job.slices * SLICE_WORTH;
+                job.paused = engine.keep_blocked(paused, work_done);
+                self.on_blocked(cx, id, lacks);
+            }
+        }
+        Progress::Ran
+    }
+
+    pub(in crate::space) fn on_blocked(&mut self, cx: &mut Context, id: JobId, lacks: Lacks) {
+        let job = self.job(id);
+        if let Some(error) = lacks.exceeded {
+            let owner = job.owner(id);
+            return self.finish(cx, owner, failed(error));
+        }
+        job.needs = lacks.needs.into();
+        self.hold_needs(id);
+        if lacks.loads.is_empty() {
+            self.wait_for_first_need(cx, id);
+        } else {
+            let lone = if let [Want::Doc(ix)] = lacks.loads[..] { Some(ix) } else { None };
+            self.wait_for_loads(id, lacks.loads);
+            lone.into_iter().for_each(|ix| self.load_neighbours(cx, id, ix));
+        }
+    }
+
+    pub(in crate::space) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
+        match self.jobs[&id].task {
+            Task::Handle(_) => self.finish_handler(cx, id, output),
+            Task::Derive(cell) => {
+                let mut job = self.remove_job(id);
+                self.set_derived(cell, output.outcome, std::mem::take(&mut job.attempt.reads), output.logs);
+                self.mark_clean(cell);
+                self.wake_all(job.waiters);
+            }
+            Task::Private { owner, cell } => {
+                let job = self.remove_job(id);
+                self.job(owner).attempt.remember(cell, output.outcome);
+                self.wake_all(job.waiters);
+            }
+            Task::Answer(_) => {
+                let error = output.outcome.expect_err("a query runs no program");
+                self.fail_query(cx, id, &error);
+            }
+        }
+    }
+
+    pub(in crate::space) fn names_of(&self, cell: CellIx) -> (Name, Name) {
+        let parts = self.cache[cell].id.derived_parts();
+        let names = parts.and_then(|(program, name)| Some((program.parse().ok()?, name.parse().ok()?)));
+        names.expect("a node's id is made of two names")
+    }
+}

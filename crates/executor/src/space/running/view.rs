@@ -1,0 +1,276 @@
+//! The load gate: what a run's reads return, and when they must block instead.
+//!
+//! A read returns a value only from the run's own writes, a known cell or a clean derived value. Any
+//! other blocks the run and notes what it lacks. There is nothing else to return, so no placeholder
+//! can reach a program, directly or through a derived value.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewell_model::prefetch::prefetch;
+use tidewell_model::run::{Blocked, Host, ListQuery};
+use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits};
+
+use super::job::{Attempt, Task};
+use crate::cache::span::{Span, a_little_below, just_above, just_below};
+use crate::cache::{Cache, CellIx, Edge, JobId, Reader, Status, Value};
+use crate::loader::Want;
+use crate::size::Size;
+use crate::space::Space;
+use crate::space::deriving::graph::{Graph, downstream};
+
+/// A range is loaded a little beyond what was asked for, since runs may have deleted some of it.
+const LEAST_PAGE: usize = 32;
+const READS_AHEAD: usize = 32;
+
+type Listing = Vec<(DocId, DerivedValue)>;
+
+/// Why a run blocked.
+#[derive(Default)]
+pub struct Lacks {
+    pub loads: Vec<Want>,
+    /// Derived values to bring up to date, in the order of the reads.
+    pub needs: Vec<Edge>,
+    pub exceeded: Option<EventError>,
+}
+
+pub struct View<'a> {
+    cache: &'a mut Cache,
+    graph: &'a Graph,
+    reader: Reader,
+    attempt: &'a mut Attempt,
+    held_spans: &'a mut BTreeSet<Span>,
+    stores_inputs: bool,
+    pub lacks: Lacks,
+}
+
+/// Where a derived value is to be had.
+enum Source {
+    Shared,
+    Private(DerivedValue),
+    NotReady,
+}
+
+impl Space {
+    /// The view of the job whose attempt it is.
+    pub(in crate::space) fn view(&mut self, owner: JobId) -> View<'_> {
+        let job = &mut **self.jobs.get_mut(&owner).expect("the job has not ended");
+        View {
+            cache: &mut self.cache,
+            graph: &self.graph,
+            reader: Reader::Job(owner),
+            stores_inputs: matches!(job.task, Task::Derive(_)),
+            attempt: &mut job.attempt,
+            held_spans: &mut job.held_spans,
+            lacks: Lacks::default(),
+        }
+    }
+}
+
+impl View<'_> {
+    /// Takes an edge as read, unless it is to a derived value that must first be brought up to date.
+    pub fn try_record(&mut self, edge: &Edge) -> bool {
+        let source = if let Edge::Cell(ix) = edge { self.source(*ix) } else { Source::Shared };
+        if matches!(source, Source::Shared) {
+            self.record(edge.clone());
+        }
+        !matches!(source, Source::NotReady)
+    }
+
+    /// The limit that the attempt has gone over, if any.
+    pub fn exceeded(&self) -> Option<EventError> {
+        let limit = if self.attempt.value_bytes > limits::RUN_READ_BYTES {
+            format!("{} bytes of values", limits::RUN_READ_BYTES)
+        } else if self.stores_inputs && self.attempt.id_bytes > limits::DERIVED_INPUT_BYTES {
+            format!("{} bytes of ids for a derived value", limits::DERIVED_INPUT_BYTES)
+        } else {
+            return None;
+        };
+        Some(over_limit(&limit))
+    }
+
+    fn check_limits(&mut self) -> Result<(), Blocked> {
+        self.lacks.exceeded = self.exceeded();
+        if self.lacks.exceeded.is_some() { Err(Blocked) } else { Ok(()) }
+    }
+
+    fn record(&mut self, edge: Edge) -> bool {
+        if !self.cache.link(&edge, self.reader) {
+            return false;
+        }
+        match &edge {
+            Edge::Cell(ix) => {
+                self.cache.pin(*ix);
+                let cell = &mut self.cache[*ix];
+                cell.recent = true;
+                self.attempt.value_bytes += cell.visible().map_or(0, Value::size);
+                self.attempt.id_bytes += cell.id.size();
+            }
+            Edge::Range(range) => self.attempt.id_bytes += range.size(),
+        }
+        self.attempt.reads.push(edge);
+        true
+    }
+
+    fn source(&mut self, ix: CellIx) -> Source {
+        let Some(node) = &self.cache[ix].node else { return Source::Shared };
+        let is_clean = node.status == Status::Clean;
+        if self.attempt.writes.is_empty() {
+            return if is_clean { Source::Shared } else { Source::NotReady };
+        }
+        let overlay = self.attempt.overlay.get_or_insert_default();
+        if let Some(value) = overlay.values.get(&(self.attempt.write_count, ix)) {
+            return Source::Private(value.clone());
+        }
+        let now = Some((self.attempt.write_count, self.graph.version));
+        if is_clean && std::mem::replace(&mut overlay.affected_at, now) != now {
+            overlay.affected = downstream(self.cache, self.attempt.writes.keys(), |_| {});
+        }
+        if is_clean && !overlay.affected.contains(&ix) { Source::Shared } else { Source::NotReady }
+    }
+
+    fn read(&mut self, id: &DocId) -> Result<Value, Blocked> {
+        if let Some(written) = self.attempt.writes.get(id) {
+            return Ok(written.clone().map(Ok));
+        }
+        let ix = self.cache.intern(id);
+        let value = if id.is_derived() {
+            // Edges keep the order in which derived values were waited for, which decides cycles.
+            match if self.lacks.needs.is_empty() { self.source(ix) } else { Source::NotReady } {
+                Source::Shared if self.cache[ix].node.is_none() => Some(None),
+                Source::Shared => self.cache[ix].visible().cloned(),
+                Source::Private(value) => return Ok(Some(value)),
+                Source::NotReady => {
+                    self.lacks.needs.push(Edge::Cell(ix));
+                    return Err(Blocked);
+                }
+            }
+        } else {
+            self.cache.document(ix).cloned()
+        };
+        self.record(Edge::Cell(ix));
+        value.ok_or_else(|| {
+            self.lacks.loads.push(Want::Doc(ix));
+            Blocked
+        })
+    }
+
+    pub fn list_range(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
+        if limit == 0 || Span::of(&range).is_empty() {
+            return Ok(Vec::new());
+        }
+        let limit = limit.min(limits::RUN_READS + 1);
+        let listing = if range.prefix.starts_with('@') {
+            self.list_derived(range, limit, reverse)?
+        } else {
+            self.list_documents(range, limit, reverse)?
+        };
+        if listing.len() > limits::RUN_READS {
+            self.lacks.exceeded = Some(over_limit(&format!("{} documents", limits::RUN_READS)));
+            return Err(Blocked);
+        }
+        self.check_limits().map(|()| listing)
+    }
+
+    fn list_derived(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
+        let span = Span::of(&range);
+        let members = self.graph.members.range::<str, _>(span.bounds()).map(|(id, _)| id.clone());
+        let ids: Vec<_> = in_direction(members, reverse).take(limit).collect();
+        self.record(range_read(range, ids.get(limit - 1), reverse));
+        let values = self.get_many(&ids)?;
+        Ok(ids.into_iter().zip(values).filter_map(|(id, value)| Some((id, value?))).collect())
+    }
+
+    fn list_documents(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
+        let span = Span::of(&range);
+        let known = self.cache.listable_part(&span, reverse);
+        self.held_spans.insert(span.clone());
+        let listing = self.merge_own_writes(&known, limit, reverse);
+        let bytes = listing.size();
+        if listing.len() == limit || known == span || bytes > limits::RUN_READ_BYTES {
+            if self.record(range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse)) {
+                self.attempt.value_bytes += bytes;
+            }
+            return Ok(listing);
+        }
+        let rest = match (known.is_empty(), reverse) {
+            (true, _) => range,
+            (false, true) => IdRange { below: Some(known.from), ..range },
+            (false, false) => IdRange { above: Some(just_below(&known.to)), ..range },
+        };
+        let limit = (limit - listing.len()).max(LEAST_PAGE) as u32;
+        self.lacks.loads.push(Want::Range { range: Arc::new(rest), reverse, limit });
+        Err(Blocked)
+    }
+
+    fn merge_own_writes(&mut self, span: &Span, limit: usize, reverse: bool) -> Listing {
+        let writes = &self.attempt.writes;
+        let cells = in_direction(self.cache.list(span), reverse);
+        let cells: Vec<_> =
+            cells.filter(|ix| !writes.contains_key(&self.cache[*ix].id)).take(limit).collect();
+        let mut listing = Vec::with_capacity(cells.len());
+        for ix in cells {
+            let cell = &mut self.cache[ix];
+            cell.recent = true;
+            listing.extend(cell.visible().cloned().flatten().map(|value| (cell.id.clone(), value)));
+        }
+        let own = in_direction(writes.range::<str, _>(span.bounds()), reverse);
+        listing.extend(own.filter_map(|(id, value)| Some((id.clone(), Ok(value.clone()?)))).take(limit));
+        listing.sort_by(|(a, _), (b, _)| if reverse { b.cmp(a) } else { a.cmp(b) });
+        listing.truncate(limit);
+        listing
+    }
+}
+
+impl Host for View<'_> {
+    fn get(&mut self, id: &DocId) -> Result<Value, Blocked> {
+        let value = self.read(id);
+        if let Ok(Some(Ok(text))) = &value {
+            prefetch(text.as_bytes());
+        }
+        self.check_limits().and(value)
+    }
+
+    fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Value>, Blocked> {
+        let mut values = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(READS_AHEAD) {
+            self.cache.prefetch_ids(ids);
+            for id in ids {
+                values.extend(self.read(id));
+                self.check_limits()?;
+            }
+        }
+        if values.len() == ids.len() { Ok(values) } else { Err(Blocked) }
+    }
+
+    fn list(&mut self, query: &ListQuery) -> Result<Listing, Blocked> {
+        let (prefix, after) = (query.prefix.clone(), query.after.clone());
+        let (above, below) = if query.reverse { (None, after) } else { (after, None) };
+        let limit = query.limit.map_or(usize::MAX, |limit| limit as usize);
+        self.list_range(IdRange { prefix, above, below }, limit, query.reverse)
+    }
+
+    fn write(&mut self, id: DocId, value: Option<Json>) {
+        self.attempt.writes.insert(id, value);
+        self.attempt.write_count += 1;
+    }
+}
+
+/// What a listing depends on: nothing beyond `last`, if it stopped there at its limit.
+fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Edge {
+    match last {
+        Some(last) if reverse => range.above = range.above.max(Some(a_little_below(last))),
+        Some(last) => range.below = Some(just_above(last)),
+        None => {}
+    }
+    Edge::Range(Arc::new(range))
+}
+
+fn in_direction<I: DoubleEndedIterator>(mut items: I, reverse: bool) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
+}
+
+fn over_limit(limit: &str) -> EventError {
+    EventError::new(EventErrorCode::LimitExceeded, format!("the run read more than the limit of {limit}"))
+}

@@ -1,0 +1,239 @@
+//! Jobs that wait for loads and for each other, and how those waits end badly: in a permanent load
+//! failure, or in a cycle.
+//!
+//! A job waits for at most one other, so a cycle is a ring of waits, found when its last wait is added.
+//! Each run reads in an order that its inputs alone decide, so which derived values end up in a ring
+//! does not depend on where evaluation began. All of them get the same error, and none can catch it.
+
+use std::sync::Arc;
+
+use tidewell_model::wave::IdRange;
+use tidewell_model::{DocId, EventError, EventErrorCode, Name, mark};
+
+use super::job::{Losses, Task, Wait};
+use super::run::failed;
+use crate::cache::{CellIx, Edge, JobId};
+use crate::context::Context;
+use crate::loader::{Waiter, Want};
+use crate::space::Space;
+use crate::space::deriving::graph::CYCLE;
+
+/// How many derived values, with how many inputs each, may tell what their program's handler will read.
+const FEW_TO_GUESS_FROM: usize = 4;
+
+impl Space {
+    pub(in crate::space) fn wait_for_loads(&mut self, id: JobId, wants: Vec<Want>) {
+        let job = self.job(id);
+        let (waiter, priority) = (Waiter { job: id, ticket: job.ticket }, job.priority(id));
+        let is_first_wait = !std::mem::replace(&mut job.has_waited, true);
+        // A document that is asked for twice is counted twice, and wakes its waiter twice.
+        wants.iter().for_each(|want| self.load(want.clone(), priority, Some(waiter)));
+        let job = self.job(id);
+        job.wait = Wait::Loads { left: wants.len(), wants };
+        match &job.task {
+            &(Task::Derive(cell) | Task::Private { cell, .. }) if is_first_wait => self.read_ahead(id, cell),
+            Task::Handle(event) if is_first_wait => {
+                let program = event.program.clone();
+                self.read_ahead_for_handler(id, &program);
+            }
+            _ => {}
+        }
+    }
+
+    /// A handler mostly works on what its program's derived values read, and those will need it next.
+    fn read_ahead_for_handler(&mut self, id: JobId, name: &Name) {
+        let Some(program) = self.programs.get(name) else { return };
+        let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
+        let cells = derived.filter_map(|derived| self.cache.find(&DocId::derived(name, derived)));
+        let is_small = |ix: &CellIx| {
+            self.cache[*ix].node.as_ref().is_some_and(|node| node.inputs.len() <= FEW_TO_GUESS_FROM)
+        };
+        cells.filter(is_small).collect::<Vec<_>>().into_iter().for_each(|cell| self.read_ahead(id, cell));
+    }
+
+    /// A derived value will most likely read what it read last time.
+    fn read_ahead(&mut self, id: JobId, cell: CellIx) {
+        let inputs = self.cache[cell].node.iter().flat_map(|node| &node.inputs);
+        let cells = inputs.filter_map(|edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None });
+        let is_stored = |ix: &CellIx| self.cache[*ix].node.is_some() || !self.cache[*ix].id.is_derived();
+        let unknown: Vec<_> =
+            cells.filter(|ix| self.cache[*ix].visible().is_none()).filter(is_stored).collect();
+        let priority = self.jobs[&id].priority(id);
+        unknown.into_iter().for_each(|ix| self.load(Want::Doc(ix), priority, None));
+    }
+
+    pub(in crate::space) fn on_load_settled(&mut self, waiter: Waiter, bytes: usize) {
+        let Some(job) = self.claim(waiter) else { return };
+        let Wait::Loads { left, .. } = &mut job.wait else { return };
+        *left -= 1;
+        let (is_last, owner) = (*left == 0, job.owner(waiter.job));
+        let owner_job = self.job(owner);
+        if !owner_job.spoiled && !owner_job.attempt.reads.is_empty() {
+            owner_job.attempt.value_bytes += bytes;
+        }
+        if is_last || self.view(owner).exceeded().is_some() {
+            self.wake(waiter.job, false);
+        }
+    }
+
+    pub(in crate::space) fn on_load_failed(
+        &mut self,
+        cx: &mut Context,
+        waiter: Waiter,
+        want: &Want,
+        error: &EventError,
+        last_job: JobId,
+    ) {
+        let Some(job) = self.claim(waiter) else { return };
+        // A derived value can do without its own old value.
+        if matches!((&job.task, want), (Task::Derive(cell), Want::Doc(ix)) if cell == ix) {
+            self.on_load_settled(waiter, 0);
+        } else {
+            self.fail_waiters(cx, vec![waiter], error, last_job);
+        }
+    }
+
+    /// Fails jobs for a load, and all that wait for them. A derived value keeps no trace of it.
+    /// `last_job` was the newest when the load was sent.
+    fn fail_waiters(
+        &mut self,
+        cx: &mut Context,
+        mut waiters: Vec<Waiter>,
+        error: &EventError,
+        last_job: JobId,
+    ) {
+        while let Some(waiter) = waiters.pop() {
+            let Some(job) = self.claim(waiter) else { continue };
+            let (id, owner) = (waiter.job, job.owner(waiter.job));
+            match job.task {
+                // What sent it to this load is no longer so.
+                _ if job.spoiled => self.wake(id, false),
+                Task::Derive(cell) => {
+                    waiters.append(&mut self.remove_job(id).waiters);
+                    mark!("a derived value is stuck on a failed load");
+                    self.mark_stuck(cell, cx.now);
+                }
+                // The store may have answered before this event or read was even made.
+                _ if owner > last_job => {
+                    mark!("a run that joined a failing load tries for itself");
+                    self.wake(id, false);
+                }
+                _ => {
+                    // The derived value's reads are lost with its job, so the failure rests on everything.
+                    if matches!(job.wait, Wait::Job(_)) {
+                        mark!("a load failure reaches a run through a derived value");
+                        let everything =
+                            ["", "@"].map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix))));
+                        job.attempt.reads.extend(everything);
+                    }
+                    self.finish(cx, owner, failed(error.clone()));
+                }
+            }
+        }
+    }
+
+    pub(in crate::space) fn wait_for_job(&mut self, id: JobId, other: JobId) {
+        let job = self.job(id);
+        job.wait = Wait::Job(other);
+        let waiter = Waiter { job: id, ticket: job.ticket };
+        self.job(other).waiters.push(waiter);
+    }
+
+    /// Waits for the derived value at the front of the job's needs, starting a job for it if none has.
+    pub(super) fn wait_for_first_need(&mut self, cx: &mut Context, id: JobId) {
+        let job = &self.jobs[&id];
+        let Some(&Edge::Cell(cell)) = job.needs.front() else {
+            unreachable!("a blocked run lacks something")
+        };
+        let (owner, demanded, ticket) = (job.owner(id), job.demanded, job.ticket);
+        let node = self.cache[cell].node.as_ref().expect("only a node can be out of date");
+        let other = if !self.jobs[&owner].attempt.writes.is_empty() {
+            self.private_job(owner, cell)
+        } else if let Some(other) = node.job {
+            other
+        } else if node.stuck && !demanded {
+            let error = EventError::new(EventErrorCode::LoadFailed, "");
+            return self.fail_waiters(cx, vec![Waiter { job: id, ticket }], &error, self.last_job);
+        } else {
+            self.start_deriving(cell)
+        };
+        self.wait_for_job(id, other);
+        if demanded {
+            self.demand(other);
+        }
+        if self.closes_a_ring(id, other) {
+            self.break_ring(id);
+        }
+    }
+
+    fn private_job(&mut self, owner: JobId, cell: CellIx) -> JobId {
+        if let Some(&job) = self.job(owner).attempt.overlay.get_or_insert_default().jobs.get(&cell) {
+            return job;
+        }
+        mark!("a derived value is evaluated over a run's own writes");
+        let job = self.spawn(Task::Private { owner, cell }, Losses::default(), true);
+        let (program, _) = self.names_of(cell);
+        let attempt = &mut self.job(owner).attempt;
+        attempt.programs.push(program);
+        attempt.overlay.get_or_insert_default().jobs.insert(cell, job);
+        job
+    }
+
+    /// Moves forward the loads that an event or a query has come to depend on.
+    fn demand(&mut self, mut id: JobId) {
+        while let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.demanded) {
+            job.demanded = true;
+            match &job.wait {
+                Wait::Job(next) => id = *next,
+                Wait::Loads { wants, .. } => {
+                    wants.iter().for_each(|want| self.loader.promote(want.clone(), job.priority(id)));
+                }
+                Wait::Nothing | Wait::Wave => {}
+            }
+        }
+    }
+
+    fn awaited_by(&self, id: JobId) -> Option<JobId> {
+        if let Wait::Job(next) = self.jobs.get(&id)?.wait { Some(next) } else { None }
+    }
+
+    /// Walks ahead from `other` and back from `id` in step, so that a long line of waits on one side
+    /// costs nothing.
+    fn closes_a_ring(&self, id: JobId, mut other: JobId) -> bool {
+        let mut behind = vec![id];
+        while other != id {
+            let (Some(next), Some(last)) = (self.awaited_by(other), behind.pop()) else { return false };
+            other = next;
+            behind.extend(self.jobs.get(&last).iter().flat_map(|job| &job.waiters).map(|waiter| waiter.job));
+        }
+        true
+    }
+
+    fn break_ring(&mut self, id: JobId) {
+        mark!("derived values wait for each other in a ring");
+        let ring =
+            std::iter::successors(Some(id), |&member| self.awaited_by(member).filter(|&next| next != id));
+        let ring: Vec<_> = ring.collect();
+        // A wait that rests on an outdated read proves nothing.
+        if let Some(&outdated) = ring.iter().find(|member| self.jobs[member].spoiled) {
+            return self.wake(outdated, true);
+        }
+        let mut jobs: Vec<_> = ring.into_iter().map(|member| self.remove_job(member)).collect();
+        for job in &mut jobs {
+            match job.task {
+                Task::Private { owner, cell } => self.job(owner).attempt.remember(cell, CYCLE.clone()),
+                Task::Derive(cell) => {
+                    let inputs = job.attempt.reads.drain(..).chain(job.needs.pop_front()).collect();
+                    self.set_derived(cell, CYCLE.clone(), inputs, Vec::new());
+                }
+                Task::Handle(_) | Task::Answer(_) => unreachable!("no derived value waits for these"),
+            }
+        }
+        for job in jobs {
+            if let Task::Derive(cell) = job.task {
+                self.mark_clean(cell);
+            }
+            self.wake_all(job.waiters);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Change rows: the direct writes and deploys that the executor has not yet accounted for.
+//!
+//! Only these can come between what a wave read and its commit. So checking a wave against them, in
+//! memory, equals checking the version of every document, absence and range that it read.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use tidewell_model::feed::{Change, FeedItem};
+use tidewell_model::wave::{IdRange, ReadSet};
+use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
+
+use crate::format::rows::CHANGES;
+use crate::format::{Span, decode, number_in};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+/// Direct writes are refused while this much is unconsumed.
+const MAX_WEIGHT: u64 = 64 << 20;
+const ENTRY_WEIGHT: usize = 256;
+
+/// What a change touched, without its values.
+#[derive(Debug)]
+struct Touched {
+    seq: Seq,
+    docs: Vec<DocId>,
+    programs: Vec<Name>,
+    /// The row is malformed, so it may have touched anything.
+    unknown: bool,
+    weight: u64,
+}
+
+impl Touched {
+    fn of(change: &Change) -> Self {
+        let docs = change.docs.iter().map(|(id, value)| id.len() + value.as_ref().map_or(0, Json::byte_len));
+        let programs =
+            change.programs.iter().map(|(_, new)| new.as_ref().map_or(0, |new| new.config.byte_len()));
+        Self {
+            seq: change.seq,
+            docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),
+            programs: change.programs.iter().map(|(name, _)| name.clone()).collect(),
+            unknown: false,
+            weight: docs.chain(programs).map(|bytes| (bytes + ENTRY_WEIGHT) as u64).sum(),
+        }
+    }
+
+    fn unknown(seq: Seq) -> Self {
+        Self { seq, docs: Vec::new(), programs: Vec::new(), unknown: true, weight: 0 }
+    }
+
+    fn bytes(&self) -> usize {
+        let ids: usize = self.docs.iter().map(|id| size_of::<DocId>() + id.len()).sum();
+        size_of::<Self>() + ids + self.programs.len() * size_of::<Name>()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(in crate::rules) struct Changes {
+    rows: VecDeque<Touched>,
+    pub bytes: usize,
+}
+
+impl Changes {
+    fn push(&mut self, touched: Touched) {
+        self.bytes += touched.bytes();
+        self.rows.push_back(touched);
+    }
+}
+
+fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
+    let start = match &range.above {
+        Some(above) if *above >= range.prefix => Bound::Excluded(above.as_str()),
+        _ => Bound::Included(range.prefix.as_str()),
+    };
+    ids.range::<str, _>((start, Bound::Unbounded)).next().is_some_and(|id| range.contains(id))
+}
+
+impl Edit<'_> {
+    pub(super) fn check_change_backlog(&self) -> Result<()> {
+        if self.header.change_weight < MAX_WEIGHT {
+            return Ok(());
+        }
+        let message =
+            format!("the space's executor is over {} MiB behind its direct writes", MAX_WEIGHT >> 20);
+        Err(Problem::refused(ErrorCode::Overloaded, message))
+    }
+
+    /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
+    pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
+        let derives = had_derived_values || self.header.deriving_programs > 0;
+        if derives {
+            self.header.derived_change = change.seq;
+        }
+        if derives || self.header.lease.is_some() {
+            if self.header.change_weight == 0 {
+                self.header.change_floor = change.seq - 1;
+                self.cache.changes = Some(Changes::default());
+            }
+            let touched = Touched::of(&change);
+            self.header.change_weight += touched.weight;
+            self.put(&CHANGES, &change.seq, &change);
+            if let Some(changes) = &mut self.cache.changes {
+                changes.push(touched);
+            }
+        }
+        self.items.push(FeedItem::Change(change));
+    }
+
+    /// Whether a change after `seen` touched anything in `reads`.
+    pub(in crate::rules) fn conflicts(&mut self, seen: Seq, reads: &ReadSet) -> Result<bool> {
+        if self.header.change_weight == 0 {
+            return Ok(false);
+        }
+        let unseen = self.changes()?.rows.iter().rev().take_while(|change| change.seq > seen);
+        let docs: BTreeSet<&str> =
+            unseen.clone().flat_map(|change| &change.docs).map(DocId::as_str).collect();
+        let programs: HashSet<&Name> = unseen.clone().flat_map(|change| &change.programs).collect();
+        Ok(unseen.clone().any(|change| change.unknown)
+            || reads.docs.iter().any(|id| docs.contains(id.as_str()))
+            || reads.ranges.iter().any(|range| holds_any(range, &docs))
+            || (reads.all_programs && !programs.is_empty())
+            || reads.programs.iter().any(|name| programs.contains(name)))
+    }
+
+    /// Deletes the change rows up to `seen`.
+    pub(in crate::rules) fn consume_changes(&mut self, seen: Seq) -> Result<()> {
+        if self.header.derived_change <= seen {
+            self.header.derived_change = 0;
+        }
+        while self.header.change_weight > 0 {
+            let changes = self.changes()?;
+            let Some(change) = changes.rows.pop_front_if(|change| change.seq <= seen) else { break };
+            changes.bytes -= change.bytes();
+            let left: u64 = changes.rows.len() as u64;
+            self.header.change_weight =
+                if left == 0 { 0 } else { self.header.change_weight.saturating_sub(change.weight).max(left) };
+            self.header.change_floor = change.seq;
+            self.delete(&CHANGES, &change.seq);
+        }
+        Ok(())
+    }
+
+    fn changes(&mut self) -> Result<&mut Changes> {
+        if self.cache.changes.is_none() {
+            let mut changes = Changes::default();
+            self.stored.scan(&CHANGES, &Span::all().after(Some(&self.header.change_floor)), |key, row| {
+                let touched = decode(row).map(|change| Touched::of(&change));
+                if let Some(touched) = touched.or(number_in(key).map(Touched::unknown)) {
+                    changes.push(touched);
+                }
+                Ok(true)
+            })?;
+            self.cache.changes = Some(changes);
+        }
+        Ok(self.cache.changes.get_or_insert_default())
+    }
+}

@@ -1,0 +1,91 @@
+//! Clients' direct writes.
+
+use tidewell_model::feed::Change;
+use tidewell_model::load::Versioned;
+use tidewell_model::request::{Commit, Expect};
+use tidewell_model::wave::DerivedValue;
+use tidewell_model::{ApiError, DocId, ErrorCode, Seq};
+
+use super::triggers::Firings;
+use crate::format::rows::{DOCS, values_of};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+use crate::rules::events::idempotency::Claim;
+
+impl Edit<'_> {
+    /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
+    /// copy of the request cannot commit after its client has been told that it did not.
+    pub fn commit(&mut self, commit: Commit) -> Result<std::result::Result<Seq, ApiError>> {
+        let Commit { expect, writes, user, key } = commit;
+        let claim = key.as_ref().map(|key| Claim::new(&user, key, &("commit", &expect, &writes)));
+        if let Some(seq) = self.earlier_answer(claim.as_ref())? {
+            return Ok(Ok(seq));
+        }
+        for id in expect.iter().map(|(id, _)| id).chain(writes.iter().map(|(id, _)| id)) {
+            DocId::writable(id).map_err(Problem::Refused)?;
+        }
+        if let Some(message) = self.first_mismatch(&expect)? {
+            self.remember_answer(claim, Err(message.clone()));
+            return Ok(Err(ApiError::new(ErrorCode::VersionMismatch, message)));
+        }
+        if writes.is_empty() {
+            self.remember_answer(claim, Ok(self.header.seq));
+            return Ok(Ok(self.header.seq));
+        }
+        self.check_change_backlog()?;
+        if writes.iter().any(|(_, value)| value.is_some()) {
+            self.check_room()?;
+        }
+        let seq = self.next_seq();
+        let mut firings = Firings::default();
+        for (id, value) in &writes {
+            self.write_value(id, value.clone().map(Ok), seq, 0, &mut firings)?;
+        }
+        firings.check_limit()?;
+        if !firings.is_empty() {
+            self.check_backlog(&user, key.as_ref())?;
+        }
+        self.record_change(Change { seq, docs: writes, programs: Vec::new() }, false);
+        self.fire(firings)?;
+        self.remember_answer(claim, Ok(seq));
+        self.counters.direct_commits += 1;
+        Ok(Ok(seq))
+    }
+
+    fn first_mismatch(&self, expect: &[(DocId, Expect)]) -> Result<Option<String>> {
+        for (id, expected) in expect {
+            let version = self.stored.get(&DOCS, id)?.map_or(0, |doc| doc.version);
+            return Ok(Some(match (*expected, version) {
+                (Expect::Version(wanted), _) if wanted == version => continue,
+                (Expect::Present, 1..) => continue,
+                (_, 0) => format!("the document {id:?} does not exist"),
+                (Expect::Version(0), _) => format!("the document {id:?} exists, at version {version}"),
+                (Expect::Version(wanted), _) => {
+                    format!("the document {id:?} is at version {version}, not {wanted}")
+                }
+            }));
+        }
+        Ok(None)
+    }
+
+    /// Writes or deletes a document or a derived value, and notes the triggers that this fires.
+    pub(in crate::rules) fn write_value(
+        &mut self,
+        id: &DocId,
+        value: Option<DerivedValue>,
+        version: Seq,
+        hops: u8,
+        firings: &mut Firings,
+    ) -> Result<()> {
+        self.match_triggers(id, value.as_ref(), hops, firings)?;
+        let doc = value.map(|value| Versioned { version, value });
+        match &doc {
+            Some(doc) => self.put(values_of(id), id, doc),
+            None => self.delete(values_of(id), id),
+        }
+        if self.setting.is_watched {
+            self.values.push((id.clone(), doc));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,8 @@
+//! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
+//! the `triggers` that they fire.
+
+pub mod changes;
+mod commit;
+pub mod deploy;
+mod faults;
+pub mod triggers;

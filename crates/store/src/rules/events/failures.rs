@@ -1,0 +1,127 @@
+//! The list of failures. One stays until it is retried or dismissed.
+//!
+//! Nothing that is listed has a `reply_to` any more: its sender has had the one reply.
+
+use serde::Serialize;
+use tidewell_model::event::{Event, EventId, EventStatus, Failure};
+use tidewell_model::outbox::{Letter, MaybeSecret, Parcel};
+use tidewell_model::{EventError, Json, Millis, Name, Seq, Text};
+
+use super::outcomes::{is_foreign, user_of};
+use crate::format::rows::{
+    Again, FAILURE_NUMBERS, FAILURES, FailureRow, OUTBOX_ENDS, PendingRequest, RECEIPTS, Receipt,
+};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+impl Edit<'_> {
+    pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
+        let Event { id, program, stream, payload, source, key, attempt, .. } = event.clone();
+        let (failed_at, error) = (self.setting.now.wall, error.clone());
+        let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
+        self.list(&FailureRow { failure, again: Again::Event { source, key } });
+    }
+
+    /// Lists the letter that was row `number` of the outbox for `target`, and came back.
+    pub(in crate::rules) fn list_undeliverable(
+        &mut self,
+        target: &Name,
+        number: u64,
+        sender: &Name,
+        attempt: u32,
+        Letter { program, stream, payload, .. }: Letter,
+        error: EventError,
+    ) {
+        let id = EventId::Effect { source: self.space().clone(), target: target.clone(), number };
+        let again = Again::Letter { sender: sender.clone(), target: target.clone(), stream: stream.clone() };
+        let (target, stream, failed_at) =
+            (Some(target.clone()), stream.as_str().into(), self.setting.now.wall);
+        self.list_effect(Failure { id, target, program, stream, payload, attempt, failed_at, error }, again);
+    }
+
+    pub(in crate::rules) fn list_failed_request(
+        &mut self,
+        seq: Seq,
+        pending: PendingRequest,
+        error: EventError,
+    ) {
+        #[derive(Serialize)]
+        struct Shown<'a> {
+            method: &'a str,
+            url: &'a str,
+        }
+        let PendingRequest { program, request, attempt, .. } = pending;
+        let url = match &request.url {
+            MaybeSecret::Plain(url) => url,
+            MaybeSecret::Secret(_) => "[secret]",
+        };
+        let payload = Json::of(&Shown { method: &request.method, url });
+        let id = EventId::Local { space: self.space().clone(), seq };
+        let (stream, failed_at) = (Text::default(), self.setting.now.wall);
+        let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
+        self.list_effect(failure, Again::Request { seq, request: Box::new(request) });
+    }
+
+    fn list_effect(&mut self, failure: Failure, again: Again) {
+        let seq = self.next_seq();
+        self.write_receipt(failure.id.clone(), seq, None, (Err(Box::new(failure.error.clone())), seq));
+        self.list(&FailureRow { failure, again });
+    }
+
+    fn list(&mut self, row: &FailureRow) {
+        self.header.last_failure += 1;
+        let number = self.header.last_failure;
+        self.put(&FAILURES, &number, row);
+        self.put(&FAILURE_NUMBERS, &row.failure.id, &number);
+        self.counters.events_failed += 1;
+    }
+
+    /// Takes a failure off the list, and returns its number.
+    fn unlist(&mut self, id: &EventId) -> Result<u64> {
+        let number = self.stored.get(&FAILURE_NUMBERS, id)?.filter(|_| !is_foreign(id, self.space()));
+        let number =
+            number.ok_or_else(|| Problem::not_found(format!("the space has no failure \"{id}\"")))?;
+        self.delete(&FAILURE_NUMBERS, id);
+        self.delete(&FAILURES, &number);
+        Ok(number)
+    }
+
+    pub fn dismiss_failure(&mut self, id: &EventId) -> Result<Seq> {
+        self.unlist(id)?;
+        Ok(self.next_seq())
+    }
+
+    pub fn retry_failure(&mut self, id: &EventId) -> Result<EventStatus> {
+        let number = self.unlist(id)?;
+        let FailureRow { failure, again } =
+            self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
+        let Failure { mut id, program, stream, payload, attempt, .. } = failure;
+        let attempt = attempt.saturating_add(1);
+        let seq = match again {
+            Again::Event { source, key } => {
+                let event = self.new_event(program, stream, payload, source);
+                self.requeue(Event { id: id.clone(), key, attempt, ..event })?
+            }
+            Again::Letter { sender, target, stream } => {
+                let letter = Letter { program, stream, payload, reply_to: None };
+                let number = self.send(&target, 0, Parcel::Letter { sender, attempt, letter })?;
+                let number = number.ok_or_else(|| OUTBOX_ENDS.malformed())?;
+                id = EventId::Effect { source: self.space().clone(), target, number };
+                self.next_seq()
+            }
+            Again::Request { seq, request } => {
+                self.delete(&RECEIPTS, &id);
+                self.add_request(seq, program, *request, 0, attempt);
+                self.next_seq()
+            }
+        };
+        Ok(EventStatus { id, seq, finished: None })
+    }
+
+    /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
+    fn requeue(&mut self, event: Event) -> Result<Seq> {
+        let (seq, user) = (event.seq, user_of(&event.source));
+        self.put(&RECEIPTS, &event.id, &Receipt { stamp: Millis::MAX, seq, user, finished: None });
+        self.accept(event).map(|()| seq)
+    }
+}

@@ -1,0 +1,71 @@
+//! Clients' idempotency keys.
+//!
+//! A key is forgotten after the retention. A UUIDv7 key tells its own age, so a repeat that comes
+//! later than that is refused instead of being run again.
+
+use serde::Serialize;
+use tidewell_model::{ErrorCode, Seq, Text, UnixMs};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::format::encode;
+use crate::format::rows::{KEYS, KeyUse};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+/// A user's key, and the request that it came with.
+pub(in crate::rules) struct Claim {
+    row_key: (u16, (Text, Text)),
+    fingerprint: u64,
+    made_at: Option<UnixMs>,
+}
+
+impl Claim {
+    pub fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
+        Self {
+            row_key: (user.len() as u16, (user.clone(), key.clone())),
+            fingerprint: xxh3_64(&encode(request)),
+            made_at: uuid_v7_time(key),
+        }
+    }
+}
+
+fn uuid_v7_time(key: &str) -> Option<UnixMs> {
+    let uuid = Uuid::try_parse(key).ok().filter(|uuid| uuid.get_variant() == uuid::Variant::RFC4122)?;
+    // Any 32 hex digits parse, but only the hyphenated form was surely meant as a UUID.
+    (key.contains('-') && uuid.get_version_num() == 7).then(|| (uuid.as_u128() >> 80) as UnixMs)
+}
+
+impl Edit<'_> {
+    /// The seq that an earlier request with this key got.
+    pub(in crate::rules) fn earlier_answer(&self, claim: Option<&Claim>) -> Result<Option<Seq>> {
+        let Some(claim) = claim else { return Ok(None) };
+        let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
+        match self.stored.get(&KEYS, &claim.row_key)? {
+            Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(Problem::refused(
+                ErrorCode::KeyReused,
+                "this idempotency key has been used for a different request",
+            )),
+            Some(KeyUse { answer, .. }) => {
+                answer.map(Some).map_err(|message| Problem::refused(ErrorCode::VersionMismatch, message))
+            }
+            None if claim.made_at.is_some_and(|made_at| made_at <= expired_before) => Err(Problem::refused(
+                ErrorCode::KeyExpired,
+                "this idempotency key is older than the retention, so it may have been used already",
+            )),
+            None => Ok(None),
+        }
+    }
+
+    pub(in crate::rules) fn remember_answer(
+        &mut self,
+        claim: Option<Claim>,
+        answer: std::result::Result<Seq, String>,
+    ) {
+        let Some(Claim { row_key, fingerprint, made_at }) = claim else { return };
+        // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
+        let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.wall));
+        let stamp = self.stamp().saturating_add(ahead.min(self.setting.retention));
+        self.put(&KEYS, &row_key, &KeyUse { stamp, fingerprint, answer });
+    }
+}

@@ -1,0 +1,80 @@
+//! Granting and ending a space's lease.
+//!
+//! Each grant raises the epoch, and a wave commits only under the current one. That alone keeps two
+//! executors from both handling an event; whom the lease goes to, and when, is a matter of speed.
+
+use tidewell_model::Seq;
+
+use crate::executors::Lessee;
+use crate::problem::Result;
+use crate::rules::Edit;
+
+impl Edit<'_> {
+    /// Watchers keep a space warm, but do not bring one into being.
+    pub(in crate::rules) fn needs_holder(&self) -> bool {
+        self.header.has_work() || (self.setting.is_watched && self.header.seq > 0)
+    }
+
+    /// Grants the lease if nobody holds it and an executor can take it.
+    pub fn ensure_holder(&mut self) {
+        if self.header.lease.is_none()
+            && let Some(lessee) = self.setting.executors.choose(self.setting.now.mono, None)
+        {
+            self.grant(lessee);
+        }
+    }
+
+    /// Ends the lease, and grants the next one elsewhere if there is something to do.
+    pub fn revoke(&mut self) -> Result<()> {
+        let Some(old) = self.header.lease else { return Ok(()) };
+        self.counters.leases_revoked += 1;
+        let is_busy = self.header.is_busy() || self.needs_holder();
+        match is_busy.then(|| self.setting.executors.choose(self.setting.now.mono, Some(old.node))).flatten()
+        {
+            Some(lessee) => self.grant(lessee),
+            None => self.end_lease()?,
+        }
+        Ok(())
+    }
+
+    /// Comes before every rule. A holder from an earlier era may have lost commits in its cache.
+    pub(in crate::rules) fn enter_era(&mut self) -> Result<()> {
+        let floor = self.setting.era.floor();
+        if (1..floor).contains(&self.header.seq) {
+            self.header.seq = floor;
+        }
+        if self.header.epoch < floor { self.revoke() } else { Ok(()) }
+    }
+
+    /// Lets the holder go, unless there is work or a watcher, or something that it has not seen.
+    pub fn release(&mut self, seen: Seq) -> Result<bool> {
+        if self.needs_holder() || seen < self.header.seq {
+            self.repeat_feed = true;
+            return Ok(false);
+        }
+        self.end_lease()?;
+        Ok(true)
+    }
+
+    /// Shows the holder the current seq, and asks it for a sign of life.
+    pub fn nudge(&mut self) {
+        (self.repeat_feed, self.nudge) = (true, true);
+    }
+
+    fn grant(&mut self, lessee: Lessee) {
+        self.header.epoch = self.header.epoch.max(self.setting.era.floor()) + 1;
+        self.header.lease = Some(lessee);
+        self.header.last_wave = None;
+        self.counters.leases_granted += 1;
+    }
+
+    fn end_lease(&mut self) -> Result<()> {
+        self.header.lease = None;
+        self.header.last_wave = None;
+        if self.header.derived_change > 0 {
+            return Ok(());
+        }
+        // They were kept only to check this holder's waves.
+        self.consume_changes(self.header.seq)
+    }
+}

@@ -1,0 +1,83 @@
+//! What becomes of an event: its receipt, and the reply to its sender.
+
+use tidewell_model::event::{Event, EventId, EventStatus, Outcome, Source};
+use tidewell_model::outbox::Parcel;
+use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text};
+
+use super::queue::{malformed_row_error, stand_in};
+use crate::format::Reader;
+use crate::format::rows::{EVENTS, RECEIPTS, Receipt};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+pub fn no_such_event(id: &EventId) -> Problem {
+    Problem::not_found(format!("the space has no event \"{id}\", or its outcome has expired"))
+}
+
+pub(super) fn user_of(source: &Source) -> Option<Text> {
+    match source {
+        Source::User { user } => Some(user.clone()),
+        _ => None,
+    }
+}
+
+pub(super) fn is_foreign(id: &EventId, own: &Name) -> bool {
+    matches!(id, EventId::Local { space, .. } if space != own)
+}
+
+/// Looks an event up by its id. That does not find an effect before its first outcome.
+pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> Result<Option<EventStatus>> {
+    if is_foreign(id, stored.space) {
+        return Ok(None);
+    }
+    let found = match (stored.get(&RECEIPTS, id)?, id) {
+        (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished)),
+        (None, EventId::Local { seq, .. }) => {
+            let event = stored.get(&EVENTS, seq)?.filter(|event| event.id == *id);
+            event.map(|event| (event.seq, user_of(&event.source), None))
+        }
+        (None, EventId::Effect { .. }) => None,
+    };
+    let visible = found.filter(|(_, user, _)| only_for.is_none() || only_for == user.as_ref());
+    Ok(visible.map(|(seq, _, finished)| EventStatus { id: id.clone(), seq, finished }))
+}
+
+impl Edit<'_> {
+    /// Gives an event that is not, or no longer, on the queue its outcome.
+    pub(super) fn conclude(&mut self, mut event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+        if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.take(), &event.source) {
+            let reply = Parcel::Reply { program: program.clone(), reply_to, outcome: outcome.clone() };
+            self.send(space, event.hops.saturating_add(1), reply)?;
+        }
+        match &outcome {
+            Err(error) if error.code != EventErrorCode::Rejected => self.list_failed_event(&event, error),
+            _ => self.counters.events_done += 1,
+        }
+        self.write_receipt(event.id, event.seq, user_of(&event.source), (outcome, commit_seq));
+        Ok(())
+    }
+
+    /// Fails a new event in place of queueing it.
+    pub(in crate::rules) fn fail_unqueued(&mut self, event: Event, error: EventError) -> Result<()> {
+        let seq = event.seq;
+        self.conclude(event, Err(Box::new(error)), seq)
+    }
+
+    /// Lists a failure for an effect that was lost to a malformed row of this kind.
+    pub(in crate::rules) fn report_loss(&mut self, kind: &'static str) -> Result<()> {
+        let seq = self.next_seq();
+        self.fail_unqueued(stand_in(self.space(), seq), *malformed_row_error(kind))
+    }
+
+    pub(super) fn write_receipt(
+        &mut self,
+        id: EventId,
+        seq: Seq,
+        user: Option<Text>,
+        finished: (Outcome, Seq),
+    ) {
+        let receipt = Receipt { stamp: self.stamp(), seq, user, finished: Some(finished) };
+        self.put(&RECEIPTS, &id, &receipt);
+        self.finished.push(EventStatus { id, seq, finished: receipt.finished });
+    }
+}

@@ -1,0 +1,156 @@
+//! A space's one queue of pending events, in seq order.
+
+use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::feed::FeedItem;
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, hops, limits};
+
+use crate::format::rows::EVENTS;
+use crate::format::{Span, decode, number_in};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+/// About how much memory an event takes.
+pub fn event_weight(event: &Event) -> usize {
+    let context = event.reply_to.as_ref().and_then(|reply_to| reply_to.context.as_ref());
+    size_of::<Event>() + event.payload.byte_len() + context.map_or(0, Json::byte_len)
+}
+
+/// Decodes a queued event. A malformed one must not hold up those behind it, so it is replaced by a
+/// stand-in that no handler takes, and that fails visibly.
+pub fn decode_event(space: &Name, seq: Seq, bytes: &[u8]) -> Event {
+    decode(bytes).filter(|event: &Event| event.seq == seq).unwrap_or_else(|| stand_in(space, seq))
+}
+
+pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
+    Event {
+        id: EventId::Local { space: space.clone(), seq },
+        seq,
+        program: Name::new("_malformed").expect("a valid name"),
+        stream: Text::default(),
+        payload: Json::NULL,
+        source: Source::Reply,
+        key: None,
+        accepted_at: 0,
+        // A real event starts at 1.
+        attempt: 0,
+        hops: 0,
+        reply_to: None,
+    }
+}
+
+pub(super) fn is_stand_in(event: &Event) -> bool {
+    event.attempt == 0
+}
+
+pub(super) fn malformed_row_error(kind: &'static str) -> Box<EventError> {
+    Box::new(EventError::new(EventErrorCode::LoadFailed, Problem::Malformed(kind).into_error().message))
+}
+
+impl Edit<'_> {
+    /// A first attempt, at the next seq.
+    pub(in crate::rules) fn new_event(
+        &mut self,
+        program: Name,
+        stream: Text,
+        payload: Json,
+        source: Source,
+    ) -> Event {
+        let seq = self.next_seq();
+        Event {
+            id: EventId::Local { space: self.space().clone(), seq },
+            seq,
+            program,
+            stream,
+            payload,
+            source,
+            key: None,
+            accepted_at: self.setting.now.wall,
+            attempt: 1,
+            hops: 0,
+            reply_to: None,
+        }
+    }
+
+    /// Queues an event, or fails it if too many events have led to it.
+    pub(in crate::rules) fn accept(&mut self, event: Event) -> Result<()> {
+        // The last event of a chain, and the one that fails, may still have their replies.
+        let limit = if event.source == Source::Reply { limits::HOPS + 2 } else { limits::HOPS };
+        if hops::count(event.hops) > limit {
+            let message =
+                format!("events have caused events for more than the limit of {} hops", limits::HOPS);
+            let error = EventError::new(EventErrorCode::LimitExceeded, message);
+            return self.fail_unqueued(event, error);
+        }
+        if self.header.pending_events == 0 {
+            self.header.first_event = event.seq;
+        }
+        self.header.pending_events += 1;
+        self.put(&EVENTS, &event.seq, &event);
+        self.cache.keep_event(&event, self.setting.cache_bytes);
+        self.items.push(FeedItem::Event(event));
+        Ok(())
+    }
+
+    /// Takes events off the queue. Changes nothing and returns `None` unless each is pending, and
+    /// named once.
+    pub(super) fn take_events(&mut self, seqs: &[Seq]) -> Result<Option<Vec<Event>>> {
+        let mut sorted = seqs.to_vec();
+        sorted.sort_unstable();
+        if sorted.windows(2).any(|pair| pair[0] == pair[1]) {
+            return Ok(None);
+        }
+        let mut events = Vec::with_capacity(seqs.len());
+        for &seq in seqs {
+            match self.cache.take_event(seq) {
+                Some(event) => events.push(event),
+                None => match self.stored_event(seq)? {
+                    Some(event) => events.push(event),
+                    None => return Ok(None),
+                },
+            }
+        }
+        for seq in seqs {
+            self.delete(&EVENTS, seq);
+        }
+        self.header.pending_events = self.header.pending_events.saturating_sub(seqs.len() as u64);
+        if sorted.first() == Some(&self.header.first_event) {
+            self.header.first_event = self.first_event_without(&sorted)?;
+        }
+        Ok(Some(events))
+    }
+
+    fn stored_event(&self, seq: Seq) -> Result<Option<Event>> {
+        match self.stored.get(&EVENTS, &seq) {
+            Err(Problem::Malformed(_)) => Ok(Some(stand_in(self.space(), seq))),
+            other => other,
+        }
+    }
+
+    fn first_event_without(&self, taken: &[Seq]) -> Result<Seq> {
+        if self.header.pending_events == 0 {
+            return Ok(0);
+        }
+        let mut first = self.cache.first_event(self.header.pending_events);
+        if first.is_none() {
+            self.stored.scan(&EVENTS, &Span::all().from(&self.header.first_event), |key, _| {
+                first = number_in(key).filter(|seq| taken.binary_search(seq).is_err());
+                Ok(first.is_none())
+            })?;
+        }
+        Ok(first.unwrap_or(self.header.first_event))
+    }
+
+    pub fn oldest_pending_ms(&self) -> Result<Millis> {
+        if self.header.pending_events == 0 {
+            return Ok(0);
+        }
+        let seq = self.header.first_event;
+        let accepted_at = match self.cache.event(seq) {
+            Some(event) => Some(event.accepted_at),
+            None => {
+                self.stored_event(seq)?.filter(|event| !is_stand_in(event)).map(|event| event.accepted_at)
+            }
+        };
+        Ok(accepted_at.map_or(0, |at| self.setting.now.wall.saturating_sub(at)))
+    }
+}

@@ -1,0 +1,163 @@
+//! Judging and committing a wave.
+//!
+//! A handler's writes commit exactly once because they commit in the write that takes its event off
+//! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
+//! header, and a copy that arrives later finds its number used.
+
+use tidewell_model::event::Event;
+use tidewell_model::feed::FeedItem;
+use tidewell_model::outbox::{Effect, Parcel};
+use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
+use tidewell_model::{Name, Seq, hops, mark};
+
+use super::queue::{is_stand_in, malformed_row_error};
+use crate::format::rows::{EVENTS, GRAPH, Timer};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+use crate::rules::direct::triggers::Firings;
+
+impl Edit<'_> {
+    /// The epoch must be current. Returns `None` for a wave that has been judged before.
+    /// After `LimitExceeded`, another edit must record that the wave is too large.
+    pub fn wave(&mut self, wave: &Wave) -> Result<Option<Verdict>> {
+        let last_number = self.header.last_wave.map_or(0, |fate| fate.number);
+        if wave.number <= last_number {
+            // The feed with its fate may have been lost, which another feed makes plain.
+            mark!("a wave comes again after its verdict");
+            self.repeat_feed = true;
+            return Ok(None);
+        }
+        match self.admit(wave, last_number)? {
+            Ok(events) => self.commit_wave(wave, events).map(|()| Some(Verdict::Committed)),
+            Err(verdict) => Ok(Some(self.refuse_wave(wave, verdict))),
+        }
+    }
+
+    pub fn refuse_wave(&mut self, wave: &Wave, verdict: Verdict) -> Verdict {
+        self.counters.waves_refused += 1;
+        self.record_fate(wave, verdict);
+        verdict
+    }
+
+    fn record_fate(&mut self, wave: &Wave, verdict: Verdict) -> Seq {
+        let fate = WaveFate { number: wave.number, seq: self.next_seq(), verdict };
+        self.header.last_wave = Some(fate);
+        self.items.push(FeedItem::Wave(fate));
+        fate.seq
+    }
+
+    /// Takes the wave's events off the queue, if it may commit.
+    fn admit(&mut self, wave: &Wave, last_number: u64) -> Result<std::result::Result<Vec<Event>, Verdict>> {
+        if wave.number != last_number + 1 || wave.seen > self.header.seq {
+            return Ok(Err(Verdict::Invalid));
+        }
+        if self.conflicts(wave.seen, &wave.reads)? {
+            mark!("a wave conflicts with a direct write");
+            return Ok(Err(Verdict::Conflict));
+        }
+        if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
+            return Ok(Err(Verdict::Full));
+        }
+        let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
+        Ok(self.take_events(&seqs)?.ok_or(Verdict::Invalid))
+    }
+
+    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>) -> Result<()> {
+        let seq = self.record_fate(wave, Verdict::Committed);
+        self.consume_changes(wave.seen)?;
+        let mut firings = Firings::default();
+        for write in &wave.writes {
+            let hops = write.hops.saturating_add(1);
+            self.write_value(&write.id, write.value.clone().map(Ok), seq, hops, &mut firings)?;
+        }
+        for update in &wave.derived {
+            self.update_derived(update, seq, &mut firings)?;
+        }
+        self.header.stale_count = wave.stale_count;
+        for (handled, event) in wave.handled.iter().zip(events) {
+            self.commit_run(handled, event, seq)?;
+        }
+        for (id, lines) in &wave.derived_logs {
+            if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {
+                self.log(&program, id, lines);
+            }
+        }
+        self.flush_outbox();
+        self.counters.waves_committed += 1;
+        if wave.handled.len() <= 1 {
+            return self.fire(firings);
+        }
+        // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
+        firings.check_limit()?;
+        self.fire(firings)?;
+        self.check_size(self.setting.wave_bytes)
+    }
+
+    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq, firings: &mut Firings) -> Result<()> {
+        match update {
+            DerivedUpdate::Set { id, value, node, hops } => {
+                if let Some(node) = node {
+                    self.put(&GRAPH, id, node);
+                }
+                if value.is_some() {
+                    self.write_value(id, value.clone(), seq, hops.saturating_add(1), firings)?;
+                }
+                Ok(())
+            }
+            DerivedUpdate::Mark { id, stale } => {
+                mark!("a wave only sets a stale mark");
+                let node = absent_if_malformed(self.get(&GRAPH, id))?;
+                // Without its inputs it can only be stale.
+                let stale = *stale || node.is_none();
+                self.put(&GRAPH, id, &GraphNode { stale, ..node.unwrap_or_default() });
+                Ok(())
+            }
+            DerivedUpdate::Remove { id } => {
+                self.delete(&GRAPH, id);
+                self.write_value(id, None, seq, 0, firings)
+            }
+        }
+    }
+
+    fn commit_run(&mut self, handled: &Handled, event: Event, seq: Seq) -> Result<()> {
+        if is_stand_in(&event) {
+            return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
+        }
+        self.runs.events += 1;
+        self.runs.longest_wait =
+            self.setting.now.wall.saturating_sub(event.accepted_at).max(self.runs.longest_wait);
+        self.log(&event.program, &event.id, &handled.logs);
+        if handled.outcome.is_ok() {
+            for effect in &handled.effects {
+                self.commit_effect(&event, effect)?;
+            }
+        }
+        self.conclude(event, handled.outcome.clone(), seq)
+    }
+
+    fn commit_effect(&mut self, cause: &Event, effect: &Effect) -> Result<()> {
+        let sender = &cause.program;
+        match effect {
+            Effect::Send { target, letter, delay_ms, key } => {
+                if let Some(key) = key {
+                    self.cancel_timer(sender, key)?;
+                }
+                let hops = if hops::start_anew(effect) { 0 } else { cause.hops.saturating_add(1) };
+                let (sender, letter) = (sender.clone(), letter.clone());
+                if *delay_ms == 0 {
+                    return self.send(target, hops, Parcel::Letter { sender, attempt: 1, letter }).map(drop);
+                }
+                let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
+                let due = cause.accepted_at.saturating_add(*delay_ms);
+                self.set_timer(due, &Timer { set_at, sender, key, target, hops, letter });
+                Ok(())
+            }
+            Effect::Cancel { key } => self.cancel_timer(sender, key),
+            Effect::Request(request) => {
+                let seq = self.next_seq();
+                self.add_request(seq, sender.clone(), (**request).clone(), cause.hops.saturating_add(1), 1);
+                Ok(())
+            }
+        }
+    }
+}
