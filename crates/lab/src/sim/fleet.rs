@@ -11,10 +11,10 @@ use tidewell_model::cluster::{CONTROL_GROUP, Role};
 use tidewell_model::{Millis, NodeId};
 use tokio::time::sleep;
 
-use super::knobs::Knobs;
 use super::machine::Machine;
 use super::trial::{Passed, connect, run_alone};
 use super::world::World;
+use super::world::knobs::Knobs;
 use crate::chaos::{Load, Recorder, Trial};
 use crate::check::check;
 use crate::client::{Client, ClusterView};

@@ -2,22 +2,14 @@
 //!
 //! The gateway, cores, Raft and sandbox are the production code. The clients and the checker are those
 //! of `chaos`, talking HTTP over streams in memory. Only a node's threads and sockets are replaced.
+//!
+//! A `trial` starts each `machine` in a `world`, and plays `faults` on them. A `batch` runs many.
 
-mod audit;
 mod batch;
-mod clock;
-mod copies;
-mod executor;
 mod faults;
 mod fleet;
-mod knobs;
 mod machine;
-mod process;
-mod replies;
-mod runner;
-mod store;
 mod summary;
-mod trap;
 mod trial;
 mod world;
 

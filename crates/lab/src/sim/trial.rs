@@ -14,12 +14,11 @@ use tidewell_model::mark::{self, Mark};
 use tokio::task::LocalSet;
 use tokio::time::timeout;
 
-use super::clock;
-use super::faults::{Injector, Kind};
-use super::knobs::Knobs;
-use super::machine::Machine;
-use super::process::{EPOCH_MS, token_key};
-use super::world::World;
+use super::faults::Injector;
+use super::machine::{EPOCH_MS, Machine, token_key};
+use super::world::fault_kinds::Kind;
+use super::world::knobs::Knobs;
+use super::world::{World, clock};
 use crate::chaos::{Load, Outside, Recorder, Trial};
 use crate::check::{Violation, check};
 use crate::client::Client;

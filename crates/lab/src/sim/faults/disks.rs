@@ -9,7 +9,7 @@ use tidewell_replica::Engine;
 
 use super::{Cure, Injector};
 use crate::check::history::{Entry, Micros};
-use crate::sim::store::Disk;
+use crate::sim::machine::Disk;
 
 impl Injector {
     pub(super) fn slow_disk(&mut self, store: usize) {

@@ -11,9 +11,8 @@ use super::Injector;
 use super::links::MAX_LATENESS;
 use crate::chaos::until;
 use crate::check::history::Micros;
-use crate::sim::copies::{self, Copies};
-use crate::sim::machine::Machine;
-use crate::sim::store::RETENTION;
+use crate::sim::machine::copies::{self, Copies};
+use crate::sim::machine::{Machine, RETENTION};
 
 /// Readings are some hundred milliseconds old.
 const WHOLE_FOR: Millis = 700;

@@ -5,8 +5,8 @@ use rand::Rng;
 use tidewell_model::cluster::{CONTROL_GROUP, Role};
 
 use super::{Cure, Injector};
-use crate::sim::copies::Copies;
 use crate::sim::machine::Machine;
+use crate::sim::machine::copies::Copies;
 
 const MAX_MACHINES: usize = 12;
 /// So that there is always a seed to join through, even while one has lost its disk.

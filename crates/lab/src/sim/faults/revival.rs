@@ -10,7 +10,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::{Millis, NodeId};
 
 use super::{Cure, Injector};
-use crate::sim::store::Disk;
+use crate::sim::machine::Disk;
 
 /// A cluster that has no room to replace two stores is given up on after this long.
 const PATIENCE: Millis = 40_000;

@@ -12,9 +12,10 @@ use tidewell_node::cores::lanes::{self, Lane, LaneInput, lane_of};
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
 use tidewell_replica::WriteError;
 
-use super::process::{Duty, Port};
+use super::duty::Duty;
+use super::port::Port;
 use super::runner::SeededRunner;
-use super::world::Input;
+use crate::sim::world::Input;
 
 struct Thread {
     lane: Lane<SeededRunner>,

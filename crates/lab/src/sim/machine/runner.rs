@@ -14,7 +14,7 @@ use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json};
 use tidewell_sandbox::{Config, Sandbox, SandboxRunner};
 
-use super::world::World;
+use crate::sim::world::World;
 
 static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);

@@ -2,113 +2,32 @@
 
 use std::sync::Arc;
 
-use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::Rng;
-use tidewell_control::{Activity, Atlas, Member, MemberAction};
-use tidewell_gateway::{Backend, CompileError, Gateway, TokenKey};
-use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question, Role};
-use tidewell_model::program::Code;
+use tidewell_control::{Atlas, Member, MemberAction};
+use tidewell_gateway::{Backend, Gateway, TokenKey};
+use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::wire::Label;
-use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::{Name, NodeId, mark};
 use tidewell_node::cores::handover::Handover;
 use tidewell_node::cores::routing::{is_for_duty, route};
-use tidewell_replica::WriteError;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::oneshot;
 
-use super::clock::Alarm;
+use super::disk::Disk;
+use super::duty::Duty;
 use super::executor::SimExecutor;
-use super::machine::{Conditions, Hardware};
-use super::runner;
-use super::store::{Disk, SimStore};
-use super::world::{Input, World};
-
-/// The wall clock's reading when a run begins.
-pub const EPOCH_MS: u64 = 1_800_000_000_000;
-
-type Asker = oneshot::Sender<Result<Answer, ApiError>>;
+use super::hardware::Hardware;
+use super::port::{Asker, Port};
+use super::store::SimStore;
+use crate::sim::world::clock::Alarm;
+use crate::sim::world::{Input, World};
 
 pub fn token_key() -> TokenKey {
     TokenKey::from_cluster_secret(b"the secret of a simulated cluster")
-}
-
-/// The part of a process that does its role's job.
-pub trait Duty {
-    fn on_map(&mut self, change: &MapChange);
-    fn take_in(&mut self, input: Input);
-    /// Works on what has been taken in, and says when it next wants to, at the latest.
-    fn work(&mut self) -> Result<Millis, WriteError>;
-    fn activity(&self) -> Activity;
-    /// Begins to hand leaderships or leases over to other nodes.
-    fn begin_stopping(&mut self);
-}
-
-/// A process's way to the world.
-pub struct Port {
-    pub world: Arc<World>,
-    pub hardware: Arc<Hardware>,
-    pub me: NodeId,
-    pub boot: BootId,
-    started: Millis,
-    /// The speed of the monotonic clock.
-    pace_percent: u64,
-    names: Mutex<HashMap<NodeId, Name>>,
-    questions: Mutex<Vec<(Question, Asker)>>,
-}
-
-impl Port {
-    pub fn conditions(&self) -> Conditions {
-        *self.hardware.conditions.lock()
-    }
-}
-
-impl Backend for Port {
-    /// A process that has run into a trap sends nothing more in that round.
-    fn send(&self, to: NodeId, message: Message) {
-        if self.conditions().paused {
-            return;
-        }
-        if self.world.springs_trap(self.me, |trap| trap.springs_on_message(&message)) {
-            self.hardware.set_paused(true);
-        }
-        self.world.send(self.me, to, message);
-    }
-
-    fn now(&self) -> Now {
-        let (elapsed, conditions) = (self.world.elapsed(), self.conditions());
-        Now {
-            mono: (elapsed - self.started) * self.pace_percent / 100 + conditions.aged,
-            wall: (EPOCH_MS + elapsed).saturating_add_signed(conditions.clock_error_ms),
-        }
-    }
-
-    fn name_of(&self, node: NodeId) -> Option<Name> {
-        self.names.lock().get(&node).cloned()
-    }
-
-    fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
-        let (asker, answer) = oneshot::channel();
-        self.questions.lock().push((question, asker));
-        let unanswered = |_| ApiError::new(ErrorCode::Unavailable, "a later question took its place");
-        Box::pin(async move { answer.await.map_err(unanswered)? })
-    }
-
-    fn readiness(&self) -> Result<(), String> {
-        self.hardware.readings.lock().as_ref().map_or(Ok(()), |readings| readings.readiness())
-    }
-
-    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-
-    fn compile(&self, source: &str) -> Result<Code, CompileError> {
-        Ok(runner::compile(source))
-    }
 }
 
 pub struct Process {
@@ -132,20 +51,8 @@ impl Process {
         disk: &Disk,
         seeds: &[NodeId],
     ) -> Self {
-        let (me, boot, started) = (info.id(), world.rng().random(), world.elapsed());
-        let drift = world.knobs.max_drift_percent;
-        let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
-        let (world, hardware) = (world.clone(), hardware.clone());
-        let port = Arc::new(Port {
-            world,
-            hardware,
-            me,
-            boot,
-            started,
-            pace_percent,
-            names: Mutex::default(),
-            questions: Mutex::default(),
-        });
+        let port = Port::new(world, hardware, info.id());
+        let boot = port.boot;
         let config = tidewell_gateway::Config {
             boot,
             token_key: token_key(),

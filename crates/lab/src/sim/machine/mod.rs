@@ -1,67 +1,39 @@
 //! A simulated node from the outside: it can be started, killed and paused, and its disk and clock
 //! outlive its process.
 
+pub mod copies;
+mod disk;
+mod duty;
+mod executor;
+mod hardware;
+mod port;
+mod process;
+mod replies;
+mod runner;
+mod store;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
 use anyhow::Context;
-use futures_util::task::AtomicWaker;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use tidewell_model::cluster::{NodeInfo, Role};
-use tidewell_model::{Millis, Name, NodeId};
-use tidewell_node::cores::store_work::StoreReadings;
-use tokio::io::DuplexStream;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tidewell_model::{Name, NodeId};
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::JoinHandle;
 
-use super::copies::Copies;
-use super::process::Process;
-use super::store::Disk;
+pub use self::disk::Disk;
+use self::hardware::{Conditions, Hardware};
+pub use self::port::EPOCH_MS;
+use self::process::Process;
+pub use self::process::token_key;
+pub use self::store::RETENTION;
 use super::world::World;
 use crate::client::Connector;
 
 const STREAM_BUFFER: usize = 1 << 16;
-
-/// What is wrong with a machine at the moment.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Conditions {
-    pub paused: bool,
-    /// The process has been asked to stop.
-    pub stopping: bool,
-    /// It has left the cluster for good.
-    pub retired: bool,
-    /// One handler thread stands still.
-    pub thread_stalled: bool,
-    pub clock_error_ms: i64,
-    /// Time that the monotonic clock has skipped.
-    pub aged: Millis,
-    /// Added to all of the disk's work.
-    pub disk_delay: Millis,
-    pub log_is_full: bool,
-    /// The engine has used up its memory, since the disk does not keep up.
-    pub engine_is_clogged: bool,
-    /// The limit on a space's size that the process gets when it starts.
-    pub space_bytes: Option<u64>,
-}
-
-/// What the process, its clients and the fault injector all reach.
-#[derive(Default)]
-pub struct Hardware {
-    pub conditions: Mutex<Conditions>,
-    pub readings: Mutex<Option<StoreReadings>>,
-    pub copies: Mutex<Option<Copies>>,
-    listener: Mutex<Option<UnboundedSender<DuplexStream>>>,
-    resumed: AtomicWaker,
-}
-
-impl Hardware {
-    pub fn set_paused(&self, paused: bool) {
-        self.conditions.lock().paused = paused;
-        self.resumed.wake();
-    }
-}
 
 pub struct Machine {
     pub info: NodeInfo,

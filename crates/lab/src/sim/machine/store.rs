@@ -1,11 +1,9 @@
-//! A simulated store's disk, and the threads that wait for it or for the outside server.
+//! A simulated store's threads, which wait for its disk or for the outside server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use tidewell_control::Activity;
 use tidewell_gateway::Backend;
 use tidewell_model::cluster::{MapChange, NodeInfo};
@@ -15,47 +13,19 @@ use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId};
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
-use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
+use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
 use tidewell_store::{HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
-use super::process::{Duty, Port};
+use super::disk::Disk;
+use super::duty::Duty;
+use super::port::Port;
 use super::replies::stint;
-use super::world::Input;
+use crate::sim::world::Input;
 
 const READINGS_INTERVAL: Millis = 200;
 pub const RETENTION: Millis = 24 * 3_600_000;
-
-/// Clones are handles to the same disk.
-#[derive(Clone, Default)]
-pub struct Disk {
-    pub log: MemoryLog,
-    pub engine: MemoryEngine,
-    pub map: Arc<Mutex<Vec<u8>>>,
-}
-
-impl Disk {
-    pub fn crash(&self, rng: &mut impl Rng) {
-        // The system may have written out what nobody had asked it to yet.
-        if let Some(&token) = self.log.unsynced_tokens().choose(rng).filter(|_| rng.random()) {
-            self.log.sync(token);
-        }
-        if rng.random_ratio(1, 4) {
-            self.engine.flush();
-        }
-        self.log.crash();
-        self.engine.crash();
-    }
-
-    /// What a snapshot of the block device would hold.
-    pub fn copy(&self, rng: &mut impl Rng) -> Self {
-        let map = Arc::new(Mutex::new(self.map.lock().clone()));
-        let copy = Self { log: self.log.duplicate(), engine: self.engine.duplicate(), map };
-        copy.crash(rng);
-        copy
-    }
-}
 
 enum Operation {
     SyncLog(u64),

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use tidewell_control::Policy;
 use tidewell_model::Millis;
 
-use super::faults::Kind;
+use super::fault_kinds::Kind;
 use crate::chaos::Deadline;
 
 /// Requests a second. The slowest simulated spaces handle about as many.

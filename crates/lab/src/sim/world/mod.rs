@@ -1,5 +1,11 @@
 //! What all simulated processes share: the seed's randomness, the time and the network.
 
+mod audit;
+pub mod clock;
+pub mod fault_kinds;
+pub mod knobs;
+pub mod trap;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
@@ -14,10 +20,10 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::audit::{self, Audit};
-use super::clock::{self, Alarm};
-use super::knobs::Knobs;
-use super::trap::Trap;
+use self::audit::Audit;
+use self::clock::Alarm;
+use self::knobs::Knobs;
+use self::trap::Trap;
 use crate::chaos::Outside;
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]

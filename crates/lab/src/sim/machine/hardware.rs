@@ -1,0 +1,49 @@
+//! The state of a simulated machine that its process shares with the world outside.
+
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use tidewell_model::Millis;
+use tidewell_node::cores::store_work::StoreReadings;
+use tokio::io::DuplexStream;
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::copies::Copies;
+
+/// What is wrong with a machine at the moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub paused: bool,
+    /// The process has been asked to stop.
+    pub stopping: bool,
+    /// It has left the cluster for good.
+    pub retired: bool,
+    /// One handler thread stands still.
+    pub thread_stalled: bool,
+    pub clock_error_ms: i64,
+    /// Time that the monotonic clock has skipped.
+    pub aged: Millis,
+    /// Added to all of the disk's work.
+    pub disk_delay: Millis,
+    pub log_is_full: bool,
+    /// The engine has used up its memory, since the disk does not keep up.
+    pub engine_is_clogged: bool,
+    /// The limit on a space's size that the process gets when it starts.
+    pub space_bytes: Option<u64>,
+}
+
+/// What the process, its clients and the fault injector all reach.
+#[derive(Default)]
+pub struct Hardware {
+    pub conditions: Mutex<Conditions>,
+    pub readings: Mutex<Option<StoreReadings>>,
+    pub copies: Mutex<Option<Copies>>,
+    pub(super) listener: Mutex<Option<UnboundedSender<DuplexStream>>>,
+    pub(super) resumed: AtomicWaker,
+}
+
+impl Hardware {
+    pub fn set_paused(&self, paused: bool) {
+        self.conditions.lock().paused = paused;
+        self.resumed.wake();
+    }
+}

@@ -1,0 +1,93 @@
+//! What a simulated process has in place of sockets and clocks.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::Rng;
+use tidewell_gateway::{Backend, CompileError};
+use tidewell_model::cluster::{Answer, Question};
+use tidewell_model::program::Code;
+use tidewell_model::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, Now};
+use tokio::sync::oneshot;
+
+use super::hardware::{Conditions, Hardware};
+use super::runner;
+use crate::sim::world::World;
+
+/// The wall clock's reading when a run begins.
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub type Asker = oneshot::Sender<Result<Answer, ApiError>>;
+
+/// A process's way to the world.
+pub struct Port {
+    pub world: Arc<World>,
+    pub hardware: Arc<Hardware>,
+    pub me: NodeId,
+    pub boot: BootId,
+    started: Millis,
+    /// The speed of the monotonic clock.
+    pace_percent: u64,
+    pub names: Mutex<HashMap<NodeId, Name>>,
+    pub questions: Mutex<Vec<(Question, Asker)>>,
+}
+
+impl Port {
+    pub fn new(world: &Arc<World>, hardware: &Arc<Hardware>, me: NodeId) -> Arc<Self> {
+        let (boot, started) = (world.rng().random(), world.elapsed());
+        let drift = world.knobs.max_drift_percent;
+        let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
+        let (world, hardware) = (world.clone(), hardware.clone());
+        let (names, questions) = Default::default();
+        Arc::new(Self { world, hardware, me, boot, started, pace_percent, names, questions })
+    }
+
+    pub fn conditions(&self) -> Conditions {
+        *self.hardware.conditions.lock()
+    }
+}
+
+impl Backend for Port {
+    /// A process that has run into a trap sends nothing more in that round.
+    fn send(&self, to: NodeId, message: Message) {
+        if self.conditions().paused {
+            return;
+        }
+        if self.world.springs_trap(self.me, |trap| trap.springs_on_message(&message)) {
+            self.hardware.set_paused(true);
+        }
+        self.world.send(self.me, to, message);
+    }
+
+    fn now(&self) -> Now {
+        let (elapsed, conditions) = (self.world.elapsed(), self.conditions());
+        Now {
+            mono: (elapsed - self.started) * self.pace_percent / 100 + conditions.aged,
+            wall: (EPOCH_MS + elapsed).saturating_add_signed(conditions.clock_error_ms),
+        }
+    }
+
+    fn name_of(&self, node: NodeId) -> Option<Name> {
+        self.names.lock().get(&node).cloned()
+    }
+
+    fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
+        let (asker, answer) = oneshot::channel();
+        self.questions.lock().push((question, asker));
+        let unanswered = |_| ApiError::new(ErrorCode::Unavailable, "a later question took its place");
+        Box::pin(async move { answer.await.map_err(unanswered)? })
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        self.hardware.readings.lock().as_ref().map_or(Ok(()), |readings| readings.readiness())
+    }
+
+    fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+
+    fn compile(&self, source: &str) -> Result<Code, CompileError> {
+        Ok(runner::compile(source))
+    }
+}

@@ -1,0 +1,61 @@
+//! The kinds of fault that a seed draws from.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Crash,
+    CrashAll,
+    Stop,
+    Pause,
+    StallThread,
+    Outage,
+    Trap,
+    Cut,
+    Weather,
+    ClockJump,
+    SlowDisk,
+    FullDisk,
+    LimitSizes,
+    Wipe,
+    RollBack,
+    Corrupt,
+    Amnesia,
+    Evict,
+    DisturbLoads,
+    Burst,
+    Join,
+    Retire,
+    LoseStore,
+    StopControlGroup,
+    Reunion,
+}
+
+impl Kind {
+    /// Each with its weight.
+    pub const ALL: &[(Kind, u32)] = &[
+        (Self::Crash, 5),
+        (Self::CrashAll, 1),
+        (Self::Stop, 2),
+        (Self::Pause, 4),
+        (Self::StallThread, 1),
+        (Self::Outage, 1),
+        (Self::Trap, 8),
+        (Self::Cut, 5),
+        (Self::Weather, 3),
+        (Self::ClockJump, 1),
+        (Self::SlowDisk, 2),
+        (Self::FullDisk, 1),
+        (Self::LimitSizes, 1),
+        (Self::Wipe, 1),
+        (Self::RollBack, 2),
+        (Self::Corrupt, 2),
+        (Self::Amnesia, 1),
+        (Self::Evict, 2),
+        (Self::DisturbLoads, 1),
+        (Self::Burst, 1),
+        (Self::Join, 3),
+        (Self::Retire, 3),
+        (Self::LoseStore, 2),
+        (Self::StopControlGroup, 1),
+        (Self::Reunion, 1),
+    ];
+}
