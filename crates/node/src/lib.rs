@@ -2,7 +2,7 @@
 //!
 //! [`cores`] joins the cores of one process, still without I/O. Around it, `store` and `executor` hold
 //! each role's threads, `membership` keeps the node in its cluster, and `switchboard` carries messages
-//! between all of them, the gateway and the transport.
+//! between their inboxes, the gateway and the transport.
 
 mod allocator;
 mod backend;

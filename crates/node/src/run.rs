@@ -18,13 +18,14 @@ use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::cores::handover::Handover;
 use crate::cores::store_host;
-use crate::executor::ExecutorThreads;
+use crate::executor::inbox::ExecutorThreads;
 use crate::files::read_secret;
-use crate::membership::Membership;
+use crate::membership::{MembershipTask, find_seeds};
 use crate::metrics::NodeMetrics;
 use crate::stop::{Stop, abort_on_panic};
+use crate::store::inbox::StoreInbox;
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, https, spare_pages, store};
+use crate::{Options, executor, https, spare_pages, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
@@ -96,7 +97,7 @@ impl Node {
         let map_file =
             options.data.as_ref().filter(|_| options.role == Role::Store).map(|data| data.join(MAP_FILE));
         let (membership, membership_task) =
-            Membership::new(self.info.clone(), self.boot, options.seeds.len(), map_file);
+            MembershipTask::new(self.info.clone(), self.boot, options.seeds.len(), map_file);
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport()?;
         switchboard.plug_in(Parts {
@@ -106,7 +107,7 @@ impl Node {
             duty,
         });
 
-        membership.find_seeds(switchboard, &self.info, &options.seeds).await;
+        find_seeds(&membership, switchboard, &self.info, &options.seeds).await;
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
@@ -139,7 +140,7 @@ impl Node {
         Sandbox::new(tidewell_sandbox::Config { secret, threads, code_cache_bytes, paused_bytes: 3 * eighth })
     }
 
-    fn start_store(&self, stop: &Stop) -> anyhow::Result<Arc<store::StoreInbox>> {
+    fn start_store(&self, stop: &Stop) -> anyhow::Result<Arc<StoreInbox>> {
         let data = self.options.data.as_deref().context("a store needs --data")?;
         let memory = self.options.memory.as_u64() as usize;
         let open =
@@ -164,7 +165,13 @@ impl Node {
 
     fn start_executor(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Arc<ExecutorThreads>> {
         let threads = ExecutorThreads::new(self.boot, self.clock, self.handler_threads());
-        threads.start(&self.switchboard, stop, sandbox, self.options.memory.as_u64() as usize / 2)?;
+        executor::start(
+            &threads,
+            &self.switchboard,
+            stop,
+            sandbox,
+            self.options.memory.as_u64() as usize / 2,
+        )?;
         Ok(threads)
     }
 

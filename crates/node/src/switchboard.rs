@@ -10,9 +10,9 @@ use tidewell_model::{Message, NodeId};
 use tidewell_net::{Handler, PeerId, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
-use crate::executor::ExecutorThreads;
-use crate::membership::Membership;
-use crate::store::StoreInbox;
+use crate::executor::inbox::ExecutorThreads;
+use crate::membership::inbox::Membership;
+use crate::store::inbox::StoreInbox;
 
 /// The threads that do this node's own job.
 pub(crate) enum Duty {
@@ -138,7 +138,7 @@ impl Handler for Switchboard {
         parts.membership.contacted_by(from);
         match &parts.duty {
             Duty::Store(inbox) => inbox.deliver(from, for_duty, bytes),
-            Duty::Executor(threads) => threads.deliver(self, from, for_duty, bytes),
+            Duty::Executor(threads) => threads.deliver(from, for_duty, bytes, |reply| self.send(from, reply)),
         }
     }
 

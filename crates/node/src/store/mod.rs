@@ -1,5 +1,6 @@
 //! The threads of a store: one drives the core, one writes the log, one reads snapshots, and a few answer reads.
 
+pub mod inbox;
 mod readers;
 mod requests;
 mod rounds;
@@ -7,17 +8,12 @@ mod rounds;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tidewell_control::Activity;
-use tidewell_model::cluster::MapChange;
-use tidewell_model::storage::ReadError;
+use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_model::wire::Sealed;
-use tidewell_model::{Millis, NodeId, SpaceHash};
 use tidewell_replica::disk::{Disk, DiskEngine, DiskLog};
-use tidewell_replica::{ChunkRead, LogBatch, SnapshotJob, WriteError};
-use tidewell_store::{HttpResult, HttpTicket};
+use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 
+use self::inbox::{Input, StoreInbox};
 use self::readers::Readers;
 pub use self::requests::AllowedHost;
 use self::requests::Requester;
@@ -25,7 +21,6 @@ use self::rounds::Rounds;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
-use crate::cores::store_work::StoreReadings;
 use crate::mailbox::Mailbox;
 use crate::stop::Stop;
 use crate::switchboard::{Switchboard, open};
@@ -33,64 +28,6 @@ use crate::switchboard::{Switchboard, open};
 /// About half a millisecond's work.
 const CALLS_PER_SLICE: usize = 32;
 const READINGS_INTERVAL: Millis = 200;
-/// The core publishes readings several times a second, unless it is stuck.
-const STUCK_AFTER: Millis = 5_000;
-
-enum Input {
-    Message(NodeId, Sealed),
-    Map(Arc<MapChange>),
-    Absent(NodeId),
-    LogSynced(u64),
-    EngineFlushed,
-    ChunkRead(ChunkRead),
-    WriteFailed(WriteError),
-    ReadError(SpaceHash, ReadError),
-    HttpDone(Box<(HttpTicket, HttpResult)>),
-    HandOver,
-}
-
-#[derive(Default)]
-pub(crate) struct StoreInbox {
-    mailbox: Mailbox<Input>,
-    /// With the time at which they were taken; `None` until the core has had a map.
-    readings: Mutex<Option<(Millis, StoreReadings)>>,
-}
-
-impl StoreInbox {
-    pub fn deliver(&self, from: NodeId, messages: Vec<Sealed>, bytes: usize) {
-        let sorted = |message| (rounds::urgency_of(&message), Input::Message(from, message));
-        self.mailbox.offer_sorted(messages.into_iter().map(sorted), bytes);
-    }
-
-    pub fn on_map(&self, change: &Arc<MapChange>) {
-        self.mailbox.put(Input::Map(change.clone()));
-    }
-
-    pub fn on_absent(&self, node: NodeId) {
-        self.mailbox.offer([Input::Absent(node)], 0);
-    }
-
-    /// Passes the leadership of every group to another copy.
-    pub fn begin_stopping(&self) {
-        self.mailbox.put(Input::HandOver);
-    }
-
-    pub fn readings(&self) -> StoreReadings {
-        self.readings.lock().as_ref().map(|(_, readings)| readings.clone()).unwrap_or_default()
-    }
-
-    pub fn activity(&self) -> Activity {
-        self.readings.lock().as_ref().map(|(_, readings)| readings.activity.clone()).unwrap_or_default()
-    }
-
-    pub fn readiness(&self, now: Millis) -> Result<(), String> {
-        match &*self.readings.lock() {
-            None => Err("the store is starting".into()),
-            Some((at, _)) if now > at + STUCK_AFTER => Err("the store's thread is stuck".into()),
-            Some((_, readings)) => readings.readiness(),
-        }
-    }
-}
 
 pub(crate) fn start(
     switchboard: &Arc<Switchboard>,

@@ -14,7 +14,7 @@ use tidewell_store::serve;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::{Input, StoreInbox};
+use super::inbox::{Input, StoreInbox};
 use crate::clock::Clock;
 use crate::switchboard::Switchboard;
 

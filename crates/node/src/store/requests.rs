@@ -14,7 +14,7 @@ use tidewell_store::{HttpJob, HttpResult};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::{Input, StoreInbox};
+use super::inbox::{Input, StoreInbox};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_IN_FLIGHT: usize = 1_024;
