@@ -32,7 +32,7 @@ impl<T> Group<T> {
             }
         }
         if self.record.applied != applied_before {
-            self.applied_bytes += bytes as u64;
+            self.retention.applied_bytes += bytes as u64;
             context.engine.record(self.id, &self.record);
         }
         self.evict(context);

@@ -1,6 +1,5 @@
 //! How a copy comes to be: blank, from the disk, or with a group's first state.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use raft::Raft;
@@ -28,12 +27,7 @@ impl<T> Group<T> {
             recovered_index: 0,
 
             written: Default::default(),
-            checkpoints: VecDeque::new(),
-            applied_bytes: 0,
-            log_needed_until: 0,
-            log_needed_after: 0,
-            log_needed_percent: 0,
-            held_at_last_flush: 0,
+            retention: Default::default(),
             repair_at: 0,
             dirty: false,
         }
@@ -68,7 +62,7 @@ impl<T> Group<T> {
                 let committed = state.commit.min(log.last().index);
                 group.rebuild_raft(context, log);
                 group.raft.raft_log.commit_to(committed);
-                group.add_checkpoint();
+                group.retention.add_checkpoint(group.record.applied);
             }
             Ok(None) => {
                 mark!("the log does not reach the state");
@@ -150,7 +144,7 @@ impl<T> Group<T> {
 
     pub(super) fn restart_log(&mut self, context: &mut Context<T>) {
         context.log.push(self.id, LogWrite::Clear);
-        self.checkpoints.clear();
+        self.retention.forget_checkpoints();
         self.rebuild_raft(context, self.log().emptied(self.record.applied));
         self.touch_log(context);
     }

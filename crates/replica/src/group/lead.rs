@@ -299,7 +299,7 @@ impl<T> Group<T> {
                 follower.kept_up_at = context.now;
             }
         }
-        leadership.brake.is_on = self.log_needed_percent >= BRAKE_AT_PERCENT
+        leadership.brake.is_on = self.retention.needed_percent >= BRAKE_AT_PERCENT
             && leadership.brake.is_copy_asking(&context.config, context.now)
             && leadership.followers.iter().any(|follower| !follower.keeps_up);
         self.steer(context);

@@ -13,11 +13,10 @@ mod persist;
 mod recover;
 mod reshape;
 mod respond;
+mod retention;
 mod slow_disk;
 mod spare;
 mod witness;
-
-use std::collections::VecDeque;
 
 use raft::{Raft, StateRole};
 use tidewell_model::cluster::CONTROL_GROUP;
@@ -61,17 +60,7 @@ pub(crate) struct Group<T> {
     recovered_index: u64,
 
     written: persist::Written,
-    /// What was applied when each of the last few flushes of the engine began, oldest first.
-    checkpoints: VecDeque<persist::Checkpoint>,
-    /// Since the process started.
-    applied_bytes: u64,
-    /// Another copy is catching up from this one until then.
-    log_needed_until: Millis,
-    /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
-    log_needed_after: u64,
-    /// How much it needs, in percent of the log that may be kept for it.
-    log_needed_percent: u64,
-    held_at_last_flush: u64,
+    retention: retention::Retention,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
     dirty: bool,

@@ -1,23 +1,25 @@
 //! All the groups of one process, as its driver sees them.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod serving;
+mod steering;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use crate::context::{Context, Offspring};
 use crate::group::Group;
-use crate::layout::{Contents, Layout, MAX_MEMBERS, Record, Standing, decode_stored};
+use crate::layout::{Layout, Record, Standing, decode_stored};
 use crate::peers::PeerChange;
 use crate::sources::{ChunkRead, Sources, State};
 use crate::wire::{self, Answer, Message};
-use crate::{Config, CopyStatus, Engine, GroupStatus, Leader, Log, Output, Refused, WriteError};
+use crate::{Config, Engine, Log, Output, WriteError};
 
-/// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`]s, and
+/// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`](crate::Leader)s, and
 /// calls [`Replicas::flush`] whenever it has nothing else to do. `T` is what those cores hold.
 pub struct Replicas<E: Engine, T> {
     context: Context<T>,
@@ -290,162 +292,6 @@ impl<E: Engine, T> Replicas<E, T> {
             let members = live.flat_map(|group| group.record().layout.nodes());
             let others = members.filter(|&node| node != self.context.me()).collect();
             self.context.peers.track(&others, self.context.now);
-        }
-    }
-}
-
-/// Reading and writing.
-impl<E: Engine, T> Replicas<E, T> {
-    /// `Some` from [`Leading`](crate::Event::Leading) until just before
-    /// [`SteppedDown`](crate::Event::SteppedDown) is handed out.
-    pub fn leader(&mut self, id: ShardId) -> Option<Leader<'_, E, T>> {
-        let group = self.groups.get_mut(&id)?;
-        let range = group.serving()?.serving?;
-        group.propose_if_full(&mut self.context);
-        group.mark_dirty(&mut self.context);
-        let max_pending_bytes = self.context.config.pending_bytes;
-        Some(Leader {
-            group: id,
-            range,
-            engine: &self.engine,
-            leadership: group.serving()?,
-            max_pending_bytes,
-        })
-    }
-
-    /// The shard that this node serves the hash in, if it does.
-    pub fn leader_of(&mut self, hash: SpaceHash) -> Option<Leader<'_, E, T>> {
-        self.leader(self.group_of(hash)?).filter(|leader| leader.range().contains(hash))
-    }
-
-    /// The shard that has the hash, if this node has a copy of it.
-    pub fn group_of(&self, hash: SpaceHash) -> Option<ShardId> {
-        let (_, &id) = self.by_first_hash.range(..=hash).next_back()?;
-        self.groups[&id].claim()?.contains(hash).then_some(id)
-    }
-
-    /// Whether a [`Replicas::snapshot`] taken now has committed state for the hash, from a recovered copy.
-    pub fn holds(&self, hash: SpaceHash) -> bool {
-        self.group_of(hash).is_some_and(|id| self.groups[&id].is_active())
-    }
-
-    /// All that has been applied, which includes whatever a released item rests on.
-    pub fn snapshot(&self) -> E::Snapshot {
-        self.engine.snapshot()
-    }
-
-    /// A read of the group's rows has failed. The copy goes on serving what it can until it is replaced.
-    pub fn report_corrupt(&mut self, group: ShardId) {
-        if let Some(group) = self.groups.get_mut(&group) {
-            group.report_corrupt(&mut self.context);
-        }
-    }
-}
-
-/// For the control plane. A change is only begun, and may be lost with its leader: repeat the call
-/// until the group's route shows it.
-impl<E: Engine, T> Replicas<E, T> {
-    /// What this node last knew of a group, even if its copy has been removed.
-    pub fn route(&self, group: ShardId) -> Option<Route> {
-        self.groups.get(&group)?.route()
-    }
-
-    /// The routes of the groups that this node has a copy of.
-    pub fn routes(&self) -> impl Iterator<Item = Route> {
-        self.groups.values().filter(|group| !group.is_dormant()).filter_map(|group| group.route())
-    }
-
-    /// A group's members, if this node leads it.
-    pub fn copies(&self, group: ShardId) -> Vec<CopyStatus> {
-        self.groups.get(&group).map(|group| group.copies(&self.context)).unwrap_or_default()
-    }
-
-    pub fn status(&self) -> Vec<GroupStatus> {
-        let status = |id, group: &Group<T>| GroupStatus {
-            group: id,
-            role: group.role(self.context.me()),
-            route: group.route(),
-            applied_index: group.record().applied.index,
-            has_state: group.record().has_state(),
-            damaged: group.record().contents == Contents::Damaged,
-            size_bytes: group
-                .claim()
-                .filter(|_| id != CONTROL_GROUP)
-                .map_or(0, |range| self.engine.size(range)),
-            copies: group.copies(&self.context),
-        };
-        self.groups
-            .iter()
-            .filter(|(_, group)| !group.is_dormant())
-            .map(|(&id, group)| status(id, group))
-            .collect()
-    }
-
-    /// To be given every group in the cluster's map, the control group too: the saved map before the first
-    /// message, and each later change. See `group/witness.rs`. Nothing is deleted on its word.
-    pub fn note_mapped(&mut self, id: ShardId, generation: u64, members: &[NodeId]) {
-        // The first map is laid out before the groups are founded, with their first members.
-        let generation = generation.max(1);
-        self.mapped.insert(id, members.contains(&self.context.me()));
-        if self.context.note_rumour(id, generation, members)
-            && let Some(group) = self.groups.get_mut(&id)
-        {
-            group.on_rumour(&mut self.context, generation);
-        }
-    }
-
-    /// Whether this node has recovered every copy that its map gives it, and the map knows all their splits.
-    /// If that map is current and saved, whatever the disk had forgotten at the start can do no more harm.
-    pub fn agrees_with_map(&self) -> bool {
-        let is_mapped = |id| self.mapped.contains_key(&id);
-        let mut own = self.mapped.iter().filter(|(_, is_member)| **is_member);
-        self.groups.values().all(|group| group.is_dormant() || group.is_settled(is_mapped))
-            && own.all(|(id, _)| self.groups.get(id).is_some_and(|group| group.is_active()))
-    }
-
-    fn led(&mut self, group: ShardId) -> Result<(&mut Group<T>, &mut Context<T>), Refused> {
-        Ok((self.groups.get_mut(&group).ok_or(Refused::NotLeader)?, &mut self.context))
-    }
-
-    /// The node gets a snapshot, and becomes a voter when it has caught up.
-    pub fn add_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
-        self.led(group).and_then(|(group, context)| group.add_copy(context, node))
-    }
-
-    pub fn remove_copy(&mut self, group: ShardId, node: NodeId) -> Result<(), Refused> {
-        self.led(group).and_then(|(group, context)| group.remove_copy(context, node))
-    }
-
-    pub fn transfer(&mut self, group: ShardId, to: NodeId) -> Result<(), Refused> {
-        self.led(group).and_then(|(group, context)| group.transfer(context, to))
-    }
-
-    /// Gives the hashes from `at` up to a new group with the same members. Its id must be unused.
-    pub fn split(&mut self, group: ShardId, at: SpaceHash, new_group: ShardId) -> Result<(), Refused> {
-        self.led(group).and_then(|(group, context)| group.split(context, at, new_group))
-    }
-
-    /// Before a shutdown: from now on, every group that can find another leader does.
-    /// True once this node leads none but those that cannot.
-    pub fn hand_over_all(&mut self) -> bool {
-        self.context.draining = true;
-        self.groups.values_mut().for_each(|group| group.hand_over(&mut self.context));
-        !self.groups.values().any(|group| group.can_hand_over(&self.context))
-    }
-
-    /// The operator's remedy for a lost majority, to be used once, on one surviving copy. It takes the best log
-    /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
-    /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
-    pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
-        let nodes: BTreeSet<_> = survivors.iter().copied().chain([self.context.me()]).collect();
-        match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
-            None => Err(Refused::Invalid("this node has no copy of the group")),
-            Some(_) if nodes.len() > MAX_MEMBERS => Err(Refused::Invalid("too many survivors")),
-            Some(group) if group.is_rewriting() => Err(Refused::Busy),
-            Some(group) => {
-                group.force(&mut self.context, &Vec::from_iter(nodes));
-                Ok(())
-            }
         }
     }
 }

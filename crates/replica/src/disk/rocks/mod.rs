@@ -1,63 +1,38 @@
 //! RocksDB, as a keeper of sorted files. Nothing goes through its write-ahead log or its memtables.
-//!
-//! All tables share one key space, so that one file holds all of a buffer and is added atomically. A key
-//! starts with the number of its section: a table's, or that of the groups' records.
+
+mod keys;
+mod new_file;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
+use std::{fs, io};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
-    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter,
-    properties,
+    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, properties,
 };
-use smallvec::SmallVec;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
-use super::leisure::{Leisure, Stints};
+use self::keys::{RECORDS, bounded, end_key, row_key};
+use self::new_file::{is_empty_range, read_into_page_cache, write_file};
+use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
-use crate::command::{TABLES, table_number};
 use crate::{EngineWrite, WriteError};
 
-const RECORDS: u8 = TABLES.len() as u8;
 const NEW_FILE: &str = "incoming";
-const READ_BACK_BYTES: usize = 512 << 10;
 /// A seek searches every file of the first level, and costs about as much as this many steps.
 const STEPS_BEFORE_A_SEEK: usize = 64;
 const COMPACTION_POLL: Duration = Duration::from_millis(5);
 
 type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
-type StoredKey = SmallVec<[u8; 96]>;
-
-fn stored_key(section: u8, key: &[u8]) -> StoredKey {
-    let mut stored = StoredKey::from_slice(&[section]);
-    stored.extend_from_slice(key);
-    stored
-}
-
-fn row_key(table: Table, key: &[u8]) -> StoredKey {
-    stored_key(table_number(table) as u8, key)
-}
-
-/// `None` is the end of the table.
-fn end_key(table: Table, end: Option<&[u8]>) -> StoredKey {
-    end.map_or_else(|| stored_key(table_number(table) as u8 + 1, &[]), |end| row_key(table, end))
-}
-
-fn bounded(mut options: ReadOptions, start: &[u8], end: &[u8]) -> ReadOptions {
-    options.set_iterate_lower_bound(start);
-    options.set_iterate_upper_bound(end);
-    options
-}
 
 pub struct Rocks {
     db: DB,
@@ -243,44 +218,6 @@ impl Rocks {
     }
 }
 
-/// In small pieces. The kernel would read megabytes ahead, and the log's syncs would wait behind those.
-fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
-    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
-    while let bytes @ 1.. = file.read(&mut piece)? {
-        stints.count(bytes);
-    }
-    Ok(())
-}
-
-fn is_empty_range(write: &EngineWrite<'_>) -> bool {
-    matches!(*write, EngineWrite::DeleteRange { start, end: Some(end), .. } if end <= start)
-}
-
-fn write_file<'a>(
-    path: &Path,
-    writes: impl Iterator<Item = EngineWrite<'a>>,
-    stints: &mut Stints,
-) -> Result<(), rocksdb::Error> {
-    let options = tuning::new_file();
-    let mut file = SstFileWriter::create(&options);
-    file.open(path)?;
-    for write in writes {
-        stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
-        match write {
-            EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
-            EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),
-            EngineWrite::DeleteRange { table, start, end } => {
-                file.delete_range(row_key(table, start), end_key(table, end))
-            }
-            EngineWrite::Record { group, record } => {
-                file.put(stored_key(RECORDS, &group.to_be_bytes()), record)
-            }
-        }?;
-    }
-    file.finish()
-}
-
 self_cell::self_cell!(
     pub struct RocksSnapshot {
         owner: Arc<Rocks>,
@@ -332,116 +269,4 @@ fn open_error(error: rocksdb::Error) -> OpenError {
     let damaged = matches!(error.kind(), ErrorKind::Corruption | ErrorKind::NotSupported)
         || lacks.iter().any(|words| error.as_ref().contains(words));
     if damaged { OpenError::Corrupt(format!("state: {error}")) } else { std::io::Error::other(error).into() }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use super::*;
-
-    fn open(dir: &Path) -> Rocks {
-        Rocks::open(&Arc::new(DataFolder::lock(dir, "store").unwrap()), true, &Budget::of(64 << 20)).unwrap()
-    }
-
-    #[test]
-    fn a_size_that_was_asked_for_before_follows_each_write() {
-        let dir = tempfile::tempdir().unwrap();
-        let (rocks, value) = (open(dir.path()), vec![7; 100_000]);
-        for written in 0..3 {
-            assert_eq!(rocks.size(HashRange::ALL) / 100_000, written);
-            let key = &[written as u8; 9];
-            rocks.write([EngineWrite::Put { table: Table::Data, key, value: &value }].into_iter()).unwrap();
-        }
-    }
-
-    fn write_files(rocks: &Rocks, count: u64) {
-        for _ in 0..count {
-            let put = EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" };
-            rocks.write([put].into_iter()).unwrap();
-        }
-    }
-
-    fn let_compact(rocks: &Rocks, may: bool) {
-        rocks.db.set_options(&[("disable_auto_compactions", &(!may).to_string())]).unwrap();
-    }
-
-    fn wait_until(what: &str, is_so: impl Fn() -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(120);
-        while !is_so() {
-            assert!(Instant::now() < deadline, "waited in vain until {what}");
-            std::thread::sleep(COMPACTION_POLL);
-        }
-    }
-
-    #[test]
-    fn a_probe_finds_just_the_stored_keys_however_far_apart_it_asks() {
-        let dir = tempfile::tempdir().unwrap();
-        let (rocks, table) = (open(dir.path()), Table::Queues);
-        let keys: Vec<_> = (0..3_000u32).map(u32::to_be_bytes).collect();
-        rocks
-            .write(keys.iter().step_by(2).map(|key| EngineWrite::Put { table, key, value: b"row" }))
-            .unwrap();
-        rocks.write(keys.iter().step_by(6).map(|key| EngineWrite::Delete { table, key })).unwrap();
-        for stride in [1, 7, 3 * STEPS_BEFORE_A_SEEK + 1, 9 * STEPS_BEFORE_A_SEEK + 1] {
-            let mut is_stored = rocks.probe(table);
-            for (at, key) in keys.iter().enumerate().step_by(stride) {
-                assert_eq!(is_stored(key), at % 2 == 0 && at % 6 != 0, "key {at}, {stride} apart");
-            }
-        }
-    }
-
-    #[test]
-    fn large_files_crowd_the_first_level_sooner() {
-        let dir = tempfile::tempdir().unwrap();
-        let rocks = open(dir.path());
-        rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
-        let row = EngineWrite::Put { table: Table::Data, key: b"key", value: &[7; 100_000] };
-        // The first goes to the last level.
-        (0..=tuning::CROWDED_FIRST_LEVEL_FILES / 2).for_each(|_| rocks.write([row].into_iter()).unwrap());
-        assert_eq!(rocks.file_bytes.load(Relaxed) / 100_000, 1);
-        assert!(!rocks.check_crowding());
-        rocks.file_bytes.store(2 * tuning::USUAL_FILE_BYTES, Relaxed);
-        assert!(rocks.check_crowding());
-    }
-
-    #[test]
-    fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
-        let dir = tempfile::tempdir().unwrap();
-        let rocks = open(dir.path());
-        assert!(!rocks.is_crowded());
-
-        let_compact(&rocks, false);
-        write_files(&rocks, tuning::MAX_FIRST_LEVEL_FILES);
-        assert!(rocks.is_crowded());
-
-        let_compact(&rocks, true);
-        wait_until("the first level is compacted", || !rocks.is_crowded());
-    }
-
-    #[test]
-    fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
-        let dir = tempfile::tempdir().unwrap();
-        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
-        let mut options = tuning::database(&Budget::of(64 << 20), true);
-        // Lets RocksDB go on after any error, as it does after a passing lack of space.
-        options.set_paranoid_checks(false);
-        let rocks = Rocks::open_with(&folder, options).unwrap();
-        let_compact(&rocks, false);
-        write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
-
-        let numbers = rocks.db.live_files().unwrap().into_iter().map(|file| file.name[1..7].parse::<u64>());
-        let next = numbers.map(Result::unwrap).max().unwrap() + 1;
-        let obstacle = |number| folder.state_path().join(format!("{number:06}.sst"));
-        (next..next + 20).for_each(|number| fs::create_dir(obstacle(number)).unwrap());
-        let_compact(&rocks, true);
-        wait_until("a compaction fails", || rocks.count(properties::BACKGROUND_ERRORS) > 0);
-        // RocksDB may have removed some itself.
-        (next..next + 20).for_each(|number| drop(fs::remove_dir(obstacle(number))));
-        wait_until("one succeeds", || rocks.count(&properties::num_files_at_level(0)) == 0);
-
-        let_compact(&rocks, false);
-        write_files(&rocks, tuning::CROWDED_FIRST_LEVEL_FILES + 1);
-        assert!(rocks.is_crowded());
-    }
 }

@@ -1,0 +1,52 @@
+//! Writes a batch as one sorted file, for RocksDB to take over.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use rocksdb::SstFileWriter;
+
+use super::keys::{RECORDS, end_key, row_key, stored_key};
+use crate::EngineWrite;
+use crate::disk::leisure::Stints;
+use crate::disk::tuning;
+
+const READ_BACK_BYTES: usize = 512 << 10;
+
+/// In small pieces. The kernel would read megabytes ahead, and the log's syncs would wait behind those.
+pub fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> {
+    let (mut file, mut piece) = (File::open(path)?, vec![0; READ_BACK_BYTES]);
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    while let bytes @ 1.. = file.read(&mut piece)? {
+        stints.count(bytes);
+    }
+    Ok(())
+}
+
+pub fn is_empty_range(write: &EngineWrite<'_>) -> bool {
+    matches!(*write, EngineWrite::DeleteRange { start, end: Some(end), .. } if end <= start)
+}
+
+pub fn write_file<'a>(
+    path: &Path,
+    writes: impl Iterator<Item = EngineWrite<'a>>,
+    stints: &mut Stints,
+) -> Result<(), rocksdb::Error> {
+    let options = tuning::new_file();
+    let mut file = SstFileWriter::create(&options);
+    file.open(path)?;
+    for write in writes {
+        stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
+        match write {
+            EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
+            EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),
+            EngineWrite::DeleteRange { table, start, end } => {
+                file.delete_range(row_key(table, start), end_key(table, end))
+            }
+            EngineWrite::Record { group, record } => {
+                file.put(stored_key(RECORDS, &group.to_be_bytes()), record)
+            }
+        }?;
+    }
+    file.finish()
+}

@@ -1,0 +1,108 @@
+
+use std::path::Path;
+use std::time::Instant;
+
+use super::*;
+
+fn open(dir: &Path) -> Rocks {
+    Rocks::open(&Arc::new(DataFolder::lock(dir, "store").unwrap()), true, &Budget::of(64 << 20)).unwrap()
+}
+
+#[test]
+fn a_size_that_was_asked_for_before_follows_each_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rocks, value) = (open(dir.path()), vec![7; 100_000]);
+    for written in 0..3 {
+        assert_eq!(rocks.size(HashRange::ALL) / 100_000, written);
+        let key = &[written as u8; 9];
+        rocks.write([EngineWrite::Put { table: Table::Data, key, value: &value }].into_iter()).unwrap();
+    }
+}
+
+fn write_files(rocks: &Rocks, count: u64) {
+    for _ in 0..count {
+        let put = EngineWrite::Put { table: Table::Data, key: b"key", value: b"value" };
+        rocks.write([put].into_iter()).unwrap();
+    }
+}
+
+fn let_compact(rocks: &Rocks, may: bool) {
+    rocks.db.set_options(&[("disable_auto_compactions", &(!may).to_string())]).unwrap();
+}
+
+fn wait_until(what: &str, is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
+        std::thread::sleep(COMPACTION_POLL);
+    }
+}
+
+#[test]
+fn a_probe_finds_just_the_stored_keys_however_far_apart_it_asks() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rocks, table) = (open(dir.path()), Table::Queues);
+    let keys: Vec<_> = (0..3_000u32).map(u32::to_be_bytes).collect();
+    rocks.write(keys.iter().step_by(2).map(|key| EngineWrite::Put { table, key, value: b"row" })).unwrap();
+    rocks.write(keys.iter().step_by(6).map(|key| EngineWrite::Delete { table, key })).unwrap();
+    for stride in [1, 7, 3 * STEPS_BEFORE_A_SEEK + 1, 9 * STEPS_BEFORE_A_SEEK + 1] {
+        let mut is_stored = rocks.probe(table);
+        for (at, key) in keys.iter().enumerate().step_by(stride) {
+            assert_eq!(is_stored(key), at % 2 == 0 && at % 6 != 0, "key {at}, {stride} apart");
+        }
+    }
+}
+
+#[test]
+fn large_files_crowd_the_first_level_sooner() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    rocks.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+    let row = EngineWrite::Put { table: Table::Data, key: b"key", value: &[7; 100_000] };
+    // The first goes to the last level.
+    (0..=tuning::CROWDED_FIRST_LEVEL_FILES / 2).for_each(|_| rocks.write([row].into_iter()).unwrap());
+    assert_eq!(rocks.file_bytes.load(Relaxed) / 100_000, 1);
+    assert!(!rocks.check_crowding());
+    rocks.file_bytes.store(2 * tuning::USUAL_FILE_BYTES, Relaxed);
+    assert!(rocks.check_crowding());
+}
+
+#[test]
+fn writes_go_on_while_it_is_crowded_and_compaction_alone_ends_that() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    assert!(!rocks.is_crowded());
+
+    let_compact(&rocks, false);
+    write_files(&rocks, tuning::MAX_FIRST_LEVEL_FILES);
+    assert!(rocks.is_crowded());
+
+    let_compact(&rocks, true);
+    wait_until("the first level is compacted", || !rocks.is_crowded());
+}
+
+#[test]
+fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let mut options = tuning::database(&Budget::of(64 << 20), true);
+    // Lets RocksDB go on after any error, as it does after a passing lack of space.
+    options.set_paranoid_checks(false);
+    let rocks = Rocks::open_with(&folder, options).unwrap();
+    let_compact(&rocks, false);
+    write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
+
+    let numbers = rocks.db.live_files().unwrap().into_iter().map(|file| file.name[1..7].parse::<u64>());
+    let next = numbers.map(Result::unwrap).max().unwrap() + 1;
+    let obstacle = |number| folder.state_path().join(format!("{number:06}.sst"));
+    (next..next + 20).for_each(|number| fs::create_dir(obstacle(number)).unwrap());
+    let_compact(&rocks, true);
+    wait_until("a compaction fails", || rocks.count(properties::BACKGROUND_ERRORS) > 0);
+    // RocksDB may have removed some itself.
+    (next..next + 20).for_each(|number| drop(fs::remove_dir(obstacle(number))));
+    wait_until("one succeeds", || rocks.count(&properties::num_files_at_level(0)) == 0);
+
+    let_compact(&rocks, false);
+    write_files(&rocks, tuning::CROWDED_FIRST_LEVEL_FILES + 1);
+    assert!(rocks.is_crowded());
+}

@@ -1,0 +1,148 @@
+//! How much of the log is kept for other copies, and cutting the rest.
+
+use std::collections::VecDeque;
+
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, NodeId, mark};
+
+use super::Group;
+use crate::LogWrite;
+use crate::context::Context;
+use crate::layout::Position;
+use crate::pace::HURRY_AT_PERCENT;
+use crate::wire::Message;
+
+/// How many flushes' worth of log is kept for a member that lags...
+const FLUSHES_KEPT_FOR_LAG: usize = 8;
+/// ...and for one that is catching up.
+const FLUSHES_KEPT_FOR_TRANSFER: usize = 32;
+/// It gets more, up to this many times the group's size: during another snapshot it would only fall as far behind.
+const SIZES_KEPT_FOR_TRANSFER: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Checkpoint {
+    applied: Position,
+    applied_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Retention {
+    /// What was applied when each of the last few flushes of the engine began, oldest first.
+    checkpoints: VecDeque<Checkpoint>,
+    /// Since the process started.
+    pub applied_bytes: u64,
+    /// Another copy is catching up from this one until then.
+    needed_until: Millis,
+    /// The entry after which that copy last asked for more, or 0 while it pulls a snapshot.
+    needed_after: u64,
+    /// How much it needs, in percent of the log that may be kept for it.
+    pub needed_percent: u64,
+    held_at_last_flush: u64,
+}
+
+impl Retention {
+    /// An idle group adds no more than it takes to have its whole log cut.
+    pub fn add_checkpoint(&mut self, applied: Position) {
+        let checkpoint = Checkpoint { applied, applied_bytes: self.applied_bytes };
+        if self.checkpoints.iter().nth_back(FLUSHES_KEPT_FOR_TRANSFER) != Some(&checkpoint) {
+            self.checkpoints.push_back(checkpoint);
+        }
+    }
+
+    pub fn forget_checkpoints(&mut self) {
+        self.checkpoints.clear();
+    }
+
+    /// Where the log may be cut after a flush. `held` is the last entry that all members have, and raft-rs may
+    /// still read those after `told`. `size` measures the group, if it has rows.
+    fn after_flush<T>(
+        &mut self,
+        context: &Context<T>,
+        held: u64,
+        told: u64,
+        size: impl FnOnce() -> Option<u64>,
+    ) -> Position {
+        let is_in_use = context.now < self.needed_until;
+        if is_in_use && self.is_follower_catching_up(held) {
+            self.keep_log(context);
+        }
+        self.held_at_last_flush = held;
+        let most_kept = if is_in_use { FLUSHES_KEPT_FOR_TRANSFER } else { FLUSHES_KEPT_FOR_LAG };
+        let unneeded = if is_in_use { 0 } else { held };
+        let bytes_kept = is_in_use.then(size).flatten().map(|size| SIZES_KEPT_FOR_TRANSFER * size);
+        let mut base = Position::default();
+        while self.checkpoints.len() > 1 {
+            let oldest = self.checkpoints[0];
+            let is_small = bytes_kept.is_some_and(|most| self.applied_bytes - oldest.applied_bytes <= most);
+            let is_needed =
+                oldest.applied.index > unneeded && (self.checkpoints.len() <= most_kept || is_small);
+            if is_needed || oldest.applied.index > told {
+                break;
+            }
+            base = base.max(oldest.applied);
+            self.checkpoints.pop_front();
+        }
+        self.needed_percent = bytes_kept.map_or(0, |most| self.percent_needed(most));
+        base
+    }
+
+    /// The log is cut only once it exceeds both limits.
+    fn percent_needed(&self, bytes_kept: u64) -> u64 {
+        let mut needed = self.checkpoints.iter().filter(|it| it.applied.index > self.needed_after);
+        let by_flushes = 100 * needed.clone().count() / FLUSHES_KEPT_FOR_TRANSFER;
+        let bytes = needed.next().map_or(0, |oldest| self.applied_bytes - oldest.applied_bytes);
+        (100 * bytes / bytes_kept.max(1)).min(by_flushes as u64)
+    }
+
+    /// Whether the slowest follower has advanced since the last flush, but needs more than is kept for mere lag.
+    fn is_follower_catching_up(&self, held: u64) -> bool {
+        let oldest_for_lag = self.checkpoints.iter().nth_back(FLUSHES_KEPT_FOR_LAG - 1);
+        self.held_at_last_flush < held && oldest_for_lag.is_some_and(|it| held < it.applied.index)
+    }
+
+    fn keep_log<T>(&mut self, context: &Context<T>) {
+        self.needed_until = context.now + context.config.stall_ms();
+    }
+}
+
+impl<T> Group<T> {
+    pub fn on_flush_begun(&mut self) {
+        if self.record.has_state() {
+            self.retention.add_checkpoint(self.record.applied);
+        }
+    }
+
+    /// Cuts the log, but keeps what was applied since the flush before, for a copy that is a little behind.
+    pub fn on_flushed(&mut self, context: &mut Context<T>, size_of: impl FnOnce(HashRange) -> u64) {
+        if !self.is_active() {
+            self.mark_dirty(context);
+        }
+        let (held, claim) = (self.index_held_by_all(), self.claim());
+        // raft-rs is told of an applied entry only once it is synced, and may read it until then.
+        let told = self.raft.raft_log.applied;
+        let base = self.retention.after_flush(context, held, told, || claim.map(size_of));
+        if base > self.log().base() {
+            mark!("the log is cut");
+            self.raft.mut_store().cut(base);
+            context.log.push(self.id, LogWrite::CutBefore(base.index + 1));
+            self.touch_log(context);
+        }
+    }
+
+    /// Only a leader knows of anyone who lags.
+    fn index_held_by_all(&self) -> u64 {
+        let matched = self.raft.prs().iter().map(|(_, progress)| progress.matched);
+        matched.min().filter(|_| self.leadership.is_some()).unwrap_or(u64::MAX)
+    }
+
+    /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
+    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64) {
+        self.retention.keep_log(context);
+        self.retention.needed_after = needs_after;
+        if self.retention.needed_percent >= HURRY_AT_PERCENT {
+            mark!("a copy is told to hurry");
+            self.send(context, copy, Message::Hurry);
+        }
+        self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, context.now));
+    }
+}

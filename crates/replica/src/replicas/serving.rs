@@ -1,0 +1,53 @@
+//! What the cores above use to read and write.
+
+use tidewell_model::{ShardId, SpaceHash};
+
+use super::Replicas;
+use crate::{Engine, Leader};
+
+impl<E: Engine, T> Replicas<E, T> {
+    /// `Some` from [`Leading`](crate::Event::Leading) until just before
+    /// [`SteppedDown`](crate::Event::SteppedDown) is handed out.
+    pub fn leader(&mut self, id: ShardId) -> Option<Leader<'_, E, T>> {
+        let group = self.groups.get_mut(&id)?;
+        let range = group.serving()?.serving?;
+        group.propose_if_full(&mut self.context);
+        group.mark_dirty(&mut self.context);
+        let max_pending_bytes = self.context.config.pending_bytes;
+        Some(Leader {
+            group: id,
+            range,
+            engine: &self.engine,
+            leadership: group.serving()?,
+            max_pending_bytes,
+        })
+    }
+
+    /// The shard that this node serves the hash in, if it does.
+    pub fn leader_of(&mut self, hash: SpaceHash) -> Option<Leader<'_, E, T>> {
+        self.leader(self.group_of(hash)?).filter(|leader| leader.range().contains(hash))
+    }
+
+    /// The shard that has the hash, if this node has a copy of it.
+    pub fn group_of(&self, hash: SpaceHash) -> Option<ShardId> {
+        let (_, &id) = self.by_first_hash.range(..=hash).next_back()?;
+        self.groups[&id].claim()?.contains(hash).then_some(id)
+    }
+
+    /// Whether a [`Replicas::snapshot`] taken now has committed state for the hash, from a recovered copy.
+    pub fn holds(&self, hash: SpaceHash) -> bool {
+        self.group_of(hash).is_some_and(|id| self.groups[&id].is_active())
+    }
+
+    /// All that has been applied, which includes whatever a released item rests on.
+    pub fn snapshot(&self) -> E::Snapshot {
+        self.engine.snapshot()
+    }
+
+    /// A read of the group's rows has failed. The copy goes on serving what it can until it is replaced.
+    pub fn report_corrupt(&mut self, group: ShardId) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.report_corrupt(&mut self.context);
+        }
+    }
+}
