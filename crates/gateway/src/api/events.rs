@@ -10,8 +10,9 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use serde::{Serialize, Serializer};
 use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, ErrorCode, Json, Millis, Seq, Text, limits};
+use tidewell_model::{ApiError, Json, Millis, Seq, Text, limits};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Scope, name};
@@ -29,10 +30,7 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     if !scope.claims.covers(Right::Post, "") {
         scope.claims.require(Right::Post, &[&program, "/", &stream].concat())?;
     }
-    if stream.starts_with('_') {
-        let message = format!("{stream:?} starts with '_', so it takes only effects and replies");
-        return Err(ApiError::new(ErrorCode::Forbidden, message));
-    }
+    check_open_to_clients(&stream)?;
     let [wait] = query_params(scope.query, ["wait"])?;
     let wait = parse_wait(wait)?;
     let key = scope.idempotency_key()?;

@@ -12,6 +12,7 @@ mod programs;
 mod queue;
 mod reads;
 mod route;
+mod scope;
 mod secrets;
 mod status;
 mod versions;
@@ -22,83 +23,25 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::{Either, Full, StreamBody};
+use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, AUTHORIZATION, CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, StatusCode};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::load::Page;
-use tidewell_model::request::{Docs, Request, Response, Selection};
-use tidewell_model::seniority::Ticket;
-use tidewell_model::{ApiError, Json, Name, Text, limits};
+use tidewell_model::{ApiError, Json, Name};
 
 use crate::Gateway;
 use crate::auth::Claims;
-use crate::calls::wrong_response;
 use crate::http::{
     JSON, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply, query_params,
     reply_of,
 };
-use crate::shedder::Seat;
 use route::{Route, SpaceRoute};
+use scope::Scope;
 
 type Answer = Result<Reply, ApiError>;
-
-/// A request about one space, with a token that is good for that space.
-struct Scope<'a> {
-    gateway: &'a Gateway,
-    claims: &'a Claims,
-    space: Name,
-    headers: &'a HeaderMap,
-    query: &'a str,
-}
-
-impl Scope<'_> {
-    fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
-        self.gateway.calls.ask(&self.space, request)
-    }
-
-    /// For new work, which is refused while the cluster is overloaded.
-    fn admit(&self, key: Option<&Text>) -> Result<Seat<'_>, ApiError> {
-        let space = self.space.space_hash();
-        let ticket = Ticket::new(space, self.claims.user_name(), key);
-        self.gateway.shedder.admit(space, ticket, self.gateway.backend.now().mono)
-    }
-
-    fn finish(&self, seat: Seat<'_>) {
-        seat.finish(self.gateway.backend.now().mono);
-    }
-
-    async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
-        self.gateway.calls.select(&self.space, selection).await
-    }
-
-    /// Makes a request whose answer is the seq that it committed at.
-    async fn change(&self, request: Request) -> Answer {
-        let Response::Committed(seq) = self.ask(request).await? else { return Err(wrong_response()) };
-        Ok(ok(&json!({ "seq": seq })))
-    }
-
-    /// A header that may appear once.
-    fn header(&self, name: &'static str) -> Result<Option<&str>, ApiError> {
-        let mut values = self.headers.get_all(name).iter();
-        match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
-            (None, _) => Ok(None),
-            (Some(Ok(text)), None) => Ok(Some(text)),
-            _ => Err(bad_request(format!("the header {name} must be given once, in UTF-8"))),
-        }
-    }
-
-    fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {
-        match self.header("idempotency-key")? {
-            Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
-                Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
-            }
-            key => Ok(key.map(Text::from)),
-        }
-    }
-}
 
 type Body = Either<Full<Bytes>, StreamBody<watches::Events>>;
 

@@ -169,11 +169,6 @@ impl LocalCluster {
         found.unwrap_or_else(|| panic!("the cluster has no node {name:?}"))
     }
 
-    /// The CPU time of all nodes' present processes.
-    pub fn cpu_time(&self) -> Duration {
-        self.nodes.iter().filter_map(Node::cpu_time).sum()
-    }
-
     pub fn is_running(&self, name: &str) -> bool {
         self.node(name).pid.is_some_and(|pid| self.group.is_running(pid))
     }

@@ -173,14 +173,19 @@ fn a_program_that_has_loaded_its_documents_runs_its_next_event_before_they_are_e
     world.finish();
 }
 
-#[test]
-fn what_a_programs_derived_values_read_comes_with_the_opening_of_its_space() {
+fn evicted_with_a_view_of_count() -> World {
     let mut world = World::default();
     world.deploy("p", vec![("view", vec![get("count")])]);
     world.put("count", 4);
     world.settle();
     world.evict();
     world.settle();
+    world
+}
+
+#[test]
+fn what_a_programs_derived_values_read_comes_with_the_opening_of_its_space() {
+    let mut world = evicted_with_a_view_of_count();
     let loads = world.record(|message| loads_in(message).any(|id| id == "count"));
     assert_eq!(world.run("p", vec![get("count")]), 4);
     assert!(loads.borrow().is_empty());
@@ -189,12 +194,7 @@ fn what_a_programs_derived_values_read_comes_with_the_opening_of_its_space() {
 
 #[test]
 fn a_document_that_changes_while_its_space_opens_is_not_taken_from_the_opening() {
-    let mut world = World::default();
-    world.deploy("p", vec![("view", vec![get("count")])]);
-    world.put("count", 4);
-    world.settle();
-    world.evict();
-    world.settle();
+    let mut world = evicted_with_a_view_of_count();
     world.filter = Box::new(|message| {
         if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
             let changes = reply.loaded.iter_mut().filter(|loaded| matches!(loaded, Loaded::Changes(_)));

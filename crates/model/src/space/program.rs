@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CodeHash, Json, Name, Text};
+use crate::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
 
 /// What a module exports, found once, at deploy time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,4 +46,12 @@ impl Program {
             None => entry == "*" || entry == space.as_str(),
         })
     }
+}
+
+pub fn check_open_to_clients(stream: &Name) -> Result<(), ApiError> {
+    if stream.starts_with('_') {
+        let message = format!("{stream:?} starts with '_', so it takes only effects and replies");
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
 }

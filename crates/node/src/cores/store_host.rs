@@ -15,7 +15,7 @@ use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
-use tidewell_model::{Message, Millis, NodeId, Now, ShardId, SpaceHash, Text};
+use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, SpaceHash, Text};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
 use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
 
@@ -147,7 +147,7 @@ impl<E: Engine> StoreHost<E> {
         }
         loop {
             self.take_bulk();
-            self.hand_over_outputs();
+            self.pass_on_outputs();
             let output = self.around.replicas.flush()?;
             let messages = output.messages.into_iter().map(|(to, bytes)| (to, Message::Replica(bytes)));
             self.work.messages.extend(messages);
@@ -261,22 +261,17 @@ impl<E: Engine> StoreHost<E> {
     }
 
     /// Passes what the shards' rules have put out to their groups and to the driver.
-    fn hand_over_outputs(&mut self) {
+    fn pass_on_outputs(&mut self) {
         let mut read_errors = Vec::new();
         let mut strays = Vec::new();
         for (&group, led) in &mut self.led {
             while let Some((from, message)) = led.next_deferred(&mut self.around) {
-                match &message {
-                    Message::Call { space, .. }
-                        if self
-                            .around
-                            .replicas
-                            .leader(group)
-                            .is_some_and(|leader| leader.range().contains(space.space_hash())) =>
-                    {
-                        led.run(&mut self.around, |rules, context| rules.handle(context, from, message));
-                    }
-                    _ => strays.push((from, message)),
+                let range = self.around.replicas.leader(group).map(|leader| leader.range());
+                let is_led = |space: &Name| range.is_some_and(|range| range.contains(space.space_hash()));
+                if matches!(&message, Message::Call { space, .. } if is_led(space)) {
+                    led.run(&mut self.around, |rules, context| rules.handle(context, from, message));
+                } else {
+                    strays.push((from, message));
                 }
             }
             if !led.out.held.is_empty() {

@@ -6,19 +6,21 @@
 mod ambient;
 mod documents;
 mod effects;
+mod job;
+mod refusal;
 
 use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_model::event::{Event, Source};
+use tidewell_model::event::Source;
 use tidewell_model::ids::excerpt;
-use tidewell_model::limits::{DOC_BYTES, KEY_BYTES, PAYLOAD_BYTES, RUN_MEMORY_BYTES, RUN_OUTPUT_BYTES};
+use tidewell_model::limits::{DOC_BYTES, KEY_BYTES, PAYLOAD_BYTES, RUN_OUTPUT_BYTES};
 use tidewell_model::outbox::Effect;
-use tidewell_model::program::Code;
-use tidewell_model::run::{Entry, RunSpec};
-use tidewell_model::{ApiError, EventError, EventErrorCode, Json, Name};
+use tidewell_model::{EventError, EventErrorCode, Json};
 
+pub use self::job::{Job, Task};
+pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
 use crate::abi::{Call, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
@@ -28,82 +30,6 @@ const MESSAGE_BYTES: usize = 4096;
 
 /// A run's result and effects, or why it failed.
 pub type Ending = Result<(Json, Vec<Effect>), Box<EventError>>;
-
-/// A `RunSpec` that a paused run can keep.
-pub struct Job {
-    pub code: Arc<Code>,
-    pub space: Name,
-    pub program: Name,
-    pub config: Json,
-    pub task: Task,
-}
-
-#[expect(clippy::large_enum_variant, reason = "most runs are handlers")]
-pub enum Task {
-    Handle(Event),
-    Derive(Name),
-    /// The result is the keys of the module's three sections.
-    Describe,
-}
-
-impl Job {
-    pub fn of(RunSpec { space, program, config, code, entry }: RunSpec<'_>) -> Self {
-        let task = match entry {
-            Entry::Handler(event) => Task::Handle(event.clone()),
-            Entry::Derived(name) => Task::Derive(name.clone()),
-        };
-        Self {
-            code: code.clone(),
-            space: space.clone(),
-            program: program.clone(),
-            config: config.clone(),
-            task,
-        }
-    }
-
-    fn event(&self, feature: &str) -> Result<&Event, Refusal> {
-        match &self.task {
-            Task::Handle(event) => Ok(event),
-            _ => Err(Refusal::Misuse(format!(
-                "{feature} can be used only in a handler, not in a derived value"
-            ))),
-        }
-    }
-}
-
-/// Why a call has no ordinary reply.
-pub enum Refusal {
-    /// Throws a `TypeError` with this message.
-    Misuse(String),
-    /// Throws an error that this JSON describes.
-    Raise(Json),
-    /// Ends the run.
-    Fail(Box<EventError>),
-}
-
-impl Refusal {
-    pub fn fail(code: EventErrorCode, message: String) -> Self {
-        Self::Fail(Box::new(EventError::new(code, message)))
-    }
-}
-
-impl From<ApiError> for Refusal {
-    fn from(error: ApiError) -> Self {
-        Self::Misuse(error.message)
-    }
-}
-
-pub fn exceeded(limit: String) -> Box<EventError> {
-    Box::new(EventError::new(EventErrorCode::LimitExceeded, format!("the run exceeded its limit of {limit}")))
-}
-
-pub fn out_of_memory() -> Box<EventError> {
-    exceeded(format!("{} MiB of memory", RUN_MEMORY_BYTES >> 20))
-}
-
-pub fn out_of_stack() -> Box<EventError> {
-    exceeded("stack space: its calls are nested too deeply".into())
-}
 
 pub struct Run {
     pub job: Job,

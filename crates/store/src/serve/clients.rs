@@ -8,7 +8,7 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
-use super::pages::PAGE_BYTES;
+use super::pages::is_full;
 use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, LOG_LINES, LOGS, MARKS, PROGRAMS, values_of};
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -123,7 +123,7 @@ impl Snapshot<'_> {
         let last = self.header.last_log;
         let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
         for number in after.min(last).max(last.saturating_sub(LOG_LINES)) + 1..=last {
-            page.more = page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES;
+            page.more = is_full(&page, bytes, limit);
             if page.more {
                 break;
             }

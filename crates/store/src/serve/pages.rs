@@ -13,6 +13,10 @@ use crate::problem::Result;
 /// A page, or a reply of several, ends with the item that takes it past this size.
 pub(super) const PAGE_BYTES: usize = 2 << 20;
 
+pub(super) fn is_full<T>(page: &Page<T>, bytes: usize, limit: u32) -> bool {
+    page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES
+}
+
 pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
     DocId::new(str::from_utf8(key).ok()?).ok()
 }
@@ -28,7 +32,7 @@ impl Snapshot<'_> {
     ) -> Result<Page<T>> {
         let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
         self.rows.scan(family, span, |key, row| {
-            page.more = page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES;
+            page.more = is_full(&page, bytes, limit);
             if !page.more
                 && let Some(item) = item(key, row)?
             {

@@ -1,6 +1,7 @@
 //! Accepting a client's event.
 
 use tidewell_model::event::{EventId, EventStatus, Source};
+use tidewell_model::program::check_open_to_clients;
 use tidewell_model::seniority::Ticket;
 use tidewell_model::{ErrorCode, Json, Name, Text, limits, mark};
 
@@ -42,11 +43,7 @@ impl Edit<'_> {
         if !installed.program.manifest.streams.contains(stream) {
             return Err(Problem::not_found(format!("the program {program:?} has no stream {stream:?}")));
         }
-        if stream.starts_with('_') {
-            let message = format!("{stream:?} starts with '_', so it takes only effects and replies");
-            return Err(Problem::refused(ErrorCode::Forbidden, message));
-        }
-        Ok(())
+        check_open_to_clients(stream).map_err(Problem::Refused)
     }
 
     /// Refuses a client's request that would add to a backlog which is already too long.

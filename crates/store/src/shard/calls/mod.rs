@@ -1,10 +1,11 @@
 //! Which rule or reader each request goes to.
 
+mod holder;
+
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{HeldUp, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
-use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Epoch, ErrorCode, Millis, Name, Seq, Text, mark};
+use tidewell_model::request::{InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, Text, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
@@ -207,81 +208,6 @@ impl Shard {
                 overloaded,
             }))
         })
-    }
-
-    fn on_unreadable(
-        &mut self,
-        call: &mut Call<'_, '_>,
-        epoch: Epoch,
-        records: Text,
-        held_up: &HeldUp,
-    ) -> Answer {
-        if !self.header(call.context, call.space)?.is_leased_at(epoch) {
-            return Ok(Some(Response::Superseded));
-        }
-        let cause = format!("no copy can read {records}");
-        self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);
-        self.unreadable.report(call.space, records, call.context.now.mono);
-        Ok(Some(Response::Done))
-    }
-
-    fn wave(&mut self, call: &mut Call<'_, '_>, wave: &Wave) -> Answer {
-        let judged = self.edit(call.context, call.space, |edit| {
-            edit.header.is_leased_at(wave.epoch).then(|| edit.wave(wave)).transpose()
-        });
-        let judged = match judged {
-            Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
-                let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_wave(wave, Verdict::TooLarge));
-                Some(Some(self.edit(call.context, call.space, refuse)?))
-            }
-            judged => judged?,
-        };
-        let Some(verdict) = judged else {
-            mark!("a wave comes from a former holder");
-            return Ok(Some(Response::Superseded));
-        };
-        if verdict == Some(Verdict::Committed)
-            && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)
-        {
-            self.end_turn(call.context, call.space);
-        }
-        match verdict {
-            Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {
-                self.take_turn(call, wave.epoch)
-            }
-            // A late copy must not begin a turn that no wave would end.
-            None if wave.takes_turn => {
-                Ok(Some(self.turns.seq_of(call.space).map_or(Response::Done, Response::Turn)))
-            }
-            _ => Ok(Some(Response::Done)),
-        }
-    }
-
-    fn take_turn(&mut self, call: &mut Call<'_, '_>, epoch: Epoch) -> Answer {
-        let header = self.header(call.context, call.space)?;
-        if !header.is_leased_at(epoch) {
-            return Ok(Some(Response::Superseded));
-        }
-        self.totals.counters.turns_taken += u64::from(!self.turns.is_taken(call.space));
-        Ok(Some(Response::Turn(self.turns.take(
-            call.space,
-            header.seq,
-            call.asker.id,
-            call.context.now.mono,
-        ))))
-    }
-
-    fn release(&mut self, call: &mut Call<'_, '_>, epoch: Epoch, seen: Seq) -> Answer {
-        if !self.header(call.context, call.space)?.is_leased_at(epoch) {
-            return Ok(Some(Response::Superseded));
-        }
-        if !self.edit(call.context, call.space, |edit| edit.release(seen))? {
-            mark!("work arrives as a lease is given back");
-            return Ok(Some(Response::Done));
-        }
-        self.end_turn(call.context, call.space);
-        mark!("an idle lease is given back");
-        Ok(Some(Response::Released))
     }
 
     pub(super) fn revoke(&mut self, context: &mut Context<'_>, space: &Name) -> Result<()> {

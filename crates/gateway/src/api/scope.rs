@@ -1,0 +1,69 @@
+//! What every request about a space works with.
+
+use hyper::HeaderMap;
+use serde_json::json;
+use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::seniority::Ticket;
+use tidewell_model::{ApiError, Name, Text, limits};
+
+use super::{Answer, ok};
+use crate::Gateway;
+use crate::auth::Claims;
+use crate::calls::wrong_response;
+use crate::http::bad_request;
+use crate::shedder::Seat;
+
+/// A request about one space, with a token that is good for that space.
+pub struct Scope<'a> {
+    pub gateway: &'a Gateway,
+    pub claims: &'a Claims,
+    pub space: Name,
+    pub headers: &'a HeaderMap,
+    pub query: &'a str,
+}
+
+impl Scope<'_> {
+    pub fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        self.gateway.calls.ask(&self.space, request)
+    }
+
+    /// For new work, which is refused while the cluster is overloaded.
+    pub fn admit(&self, key: Option<&Text>) -> Result<Seat<'_>, ApiError> {
+        let space = self.space.space_hash();
+        let ticket = Ticket::new(space, self.claims.user_name(), key);
+        self.gateway.shedder.admit(space, ticket, self.gateway.backend.now().mono)
+    }
+
+    pub fn finish(&self, seat: Seat<'_>) {
+        seat.finish(self.gateway.backend.now().mono);
+    }
+
+    pub async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
+        self.gateway.calls.select(&self.space, selection).await
+    }
+
+    /// Makes a request whose answer is the seq that it committed at.
+    pub async fn change(&self, request: Request) -> Answer {
+        let Response::Committed(seq) = self.ask(request).await? else { return Err(wrong_response()) };
+        Ok(ok(&json!({ "seq": seq })))
+    }
+
+    /// A header that may appear once.
+    pub fn header(&self, name: &'static str) -> Result<Option<&str>, ApiError> {
+        let mut values = self.headers.get_all(name).iter();
+        match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
+            (None, _) => Ok(None),
+            (Some(Ok(text)), None) => Ok(Some(text)),
+            _ => Err(bad_request(format!("the header {name} must be given once, in UTF-8"))),
+        }
+    }
+
+    pub fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {
+        match self.header("idempotency-key")? {
+            Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
+                Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
+            }
+            key => Ok(key.map(Text::from)),
+        }
+    }
+}

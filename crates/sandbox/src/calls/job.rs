@@ -1,0 +1,52 @@
+//! What a run is to do.
+
+use std::sync::Arc;
+
+use tidewell_model::event::Event;
+use tidewell_model::program::Code;
+use tidewell_model::run::{Entry, RunSpec};
+use tidewell_model::{Json, Name};
+
+use super::refusal::Refusal;
+
+/// A `RunSpec` that a paused run can keep.
+pub struct Job {
+    pub code: Arc<Code>,
+    pub space: Name,
+    pub program: Name,
+    pub config: Json,
+    pub task: Task,
+}
+
+#[expect(clippy::large_enum_variant, reason = "most runs are handlers")]
+pub enum Task {
+    Handle(Event),
+    Derive(Name),
+    /// The result is the keys of the module's three sections.
+    Describe,
+}
+
+impl Job {
+    pub fn of(RunSpec { space, program, config, code, entry }: RunSpec<'_>) -> Self {
+        let task = match entry {
+            Entry::Handler(event) => Task::Handle(event.clone()),
+            Entry::Derived(name) => Task::Derive(name.clone()),
+        };
+        Self {
+            code: code.clone(),
+            space: space.clone(),
+            program: program.clone(),
+            config: config.clone(),
+            task,
+        }
+    }
+
+    pub(super) fn event(&self, feature: &str) -> Result<&Event, Refusal> {
+        match &self.task {
+            Task::Handle(event) => Ok(event),
+            _ => Err(Refusal::Misuse(format!(
+                "{feature} can be used only in a handler, not in a derived value"
+            ))),
+        }
+    }
+}

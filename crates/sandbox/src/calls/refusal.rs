@@ -1,0 +1,38 @@
+//! How a call goes wrong, and the errors of a run that passes a limit.
+
+use tidewell_model::limits::RUN_MEMORY_BYTES;
+use tidewell_model::{ApiError, EventError, EventErrorCode, Json};
+
+/// Why a call has no ordinary reply.
+pub enum Refusal {
+    /// Throws a `TypeError` with this message.
+    Misuse(String),
+    /// Throws an error that this JSON describes.
+    Raise(Json),
+    /// Ends the run.
+    Fail(Box<EventError>),
+}
+
+impl Refusal {
+    pub fn fail(code: EventErrorCode, message: String) -> Self {
+        Self::Fail(Box::new(EventError::new(code, message)))
+    }
+}
+
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self::Misuse(error.message)
+    }
+}
+
+pub fn exceeded(limit: String) -> Box<EventError> {
+    Box::new(EventError::new(EventErrorCode::LimitExceeded, format!("the run exceeded its limit of {limit}")))
+}
+
+pub fn out_of_memory() -> Box<EventError> {
+    exceeded(format!("{} MiB of memory", RUN_MEMORY_BYTES >> 20))
+}
+
+pub fn out_of_stack() -> Box<EventError> {
+    exceeded("stack space: its calls are nested too deeply".into())
+}
