@@ -1,0 +1,16 @@
+# Journal
+
+Each entry gives a problem, the options with their numbers, and the choice. Its figures are from the day of the
+trial; [Performance](../docs/performance.md) has today's. The losing options are no longer in the code.
+
+| Topic | Entries |
+|---|---|
+| The aim | [The main job](main-job.md), [the baseline](baseline.md) |
+| The code's shape | [Cores and drivers](cores-and-drivers.md), [layout](layout.md), [what we assume of libraries](libraries.md) |
+| Clients | [Gateway](gateway.md), [watches](watches.md), [the package and `dev`](sdk.md), [console](console.md) |
+| Running programs | [Sandbox](sandbox.md), [a clean state](clean-state.md), [documents in the sandbox](documents-in-the-sandbox.md), [scheduler](scheduler.md), [a miss in mid-run](miss-in-mid-run.md), [a hot document](hot-document.md) |
+| A shard's rules | [Store](store.md), [leases](leases.md), [outbox](outbox.md) |
+| Copies and disks | [Replication](replication.md), [recovery](recovery.md), [former members](former-members.md), [state engine](state-engine.md), [write-back](write-back.md) |
+| The cluster | [Transport](transport.md), [placement](placement.md), [failover](failover.md), [overload](overload.md), [fleet runs](fleet-runs.md) |
+| Speed and size | [An event's budget](event-budget.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md) |
+| Finding bugs | [Checker](checker.md), [simulator](simulator.md) |
