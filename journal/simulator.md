@@ -239,7 +239,7 @@ behind accepted events falls under the rule. Before admission was made fair, 9 o
 
 | Addition | Found |
 |---|---|
-| A secret that clients replace and the server echoes, and an audit of every message for it | **A leak**, in 12 of the first 40 seeds. An answer was redacted with the secrets as stored when it arrived, so one that had been replaced meanwhile reached the program. The attempt now keeps its own: `a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_answer`. A server that repeats the secret of an earlier attempt still shows it. |
+| A secret that clients replace and the server echoes, and an audit of every message for it | **A leak**, in 12 of the first 40 seeds. An answer was redacted with the secrets as stored when it arrived, so one that had been replaced meanwhile reached the program. The first fix, to keep them with the attempt, [was not enough](store.md#secrets-in-answers). |
 | Stores that restart with a small limit on a space's size | Nothing in the system. A retried trigger loses its place, so the checker matches those out of order. |
 | Two derived values that form a cycle while two cells are present | Nothing. |
 | Spells in which every repeatable call comes again later, and an engine that is full while its disk is slow | Nothing. |

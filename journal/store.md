@@ -78,6 +78,21 @@ tick. That scan runs on the leader's thread and has not been measured against a 
 A UUIDv7 key older than the retention is refused. A client whose clock is ahead makes keys that look young
 for longer, so its rows are stamped later by as much.
 
+## Secrets in answers
+
+An answer was redacted with the secrets of its own attempt. A server that stores its reply under the idempotency key
+repeats the first attempt's, which may have been replaced since, and sent by another leader. Our simulated server only
+echoed, so no seed could show that.
+
+| Option | |
+|---|---|
+| Send the first attempt's value in all attempts | Not built. A revoked secret would go out for another hour, and a mended one not at all. |
+| Keep each secret's former values | Not built. It would also cover other requests, but nothing says when a value may be dropped, and a token that is renewed hourly adds 8,760 a year to search each answer for. |
+| Hide any long run of bytes that a secret also has | Not built. With a server that echoes bodies, a program could find a secret one byte at a time. |
+| Record with each request what its attempts carried | Built. An attempt with a new value waits for one more commit. A request without secrets costs nothing. It is a new kind of row, so no stored row changes. |
+
+Matching only the whole value had a second gap: a server never sees a secret URL whole, and a usual 404 page quotes its path.
+
 ## Smaller decisions
 
 - **Pending effects have no row under their id.** Looking one up scans the queue, on a reader thread. It is

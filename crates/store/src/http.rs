@@ -21,8 +21,6 @@ pub struct HttpJob {
 pub struct HttpTicket {
     pub space: Name,
     pub(crate) key: (UnixMs, Seq),
-    /// As the attempt carried them. The stored ones may have been replaced or deleted by its end.
-    pub(crate) secrets: Vec<Secret>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -11,6 +11,7 @@ mod executors;
 mod format;
 mod http;
 mod problem;
+mod redaction;
 mod rules;
 mod serve;
 mod shard;

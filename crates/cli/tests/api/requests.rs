@@ -16,37 +16,51 @@ const CALLER: &str = "on: {
         if (fail) throw new Error('after sending');
     },
     poke(ctx, url) { ctx.request(url, { method: 'POST', replyTo: '_got' }); },
+    hook(ctx) { ctx.request(ctx.secret('hook'), { replyTo: '_got' }); },
     _got(ctx, reply) { ctx.set('replies', [...(ctx.get('replies') ?? []), reply]); },
 }";
 
-/// Answers with the given heads in turn, and then always with the last. Its body ends with the request.
+/// Answers with the given heads in turn, and then always with the last. Its body ends with the first request
+/// under the same idempotency key, as if it were a stored reply.
 struct Server {
     address: String,
+    heads: Arc<Mutex<Vec<String>>>,
     requests: Arc<Mutex<Vec<String>>>,
 }
 
 impl Server {
     fn start(heads: Vec<String>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let server = Self { address: listener.local_addr().unwrap().to_string(), requests: Arc::default() };
-        let requests = server.requests.clone();
+        let address = listener.local_addr().unwrap().to_string();
+        let server = Self { address, heads: Arc::new(heads.into()), requests: Arc::default() };
+        let (heads, requests) = (server.heads.clone(), server.requests.clone());
         std::thread::spawn(move || {
-            for (stream, head) in
-                listener.incoming().zip(heads.iter().chain(heads.last().into_iter().cycle()))
-            {
+            for stream in listener.incoming() {
                 let mut stream = BufReader::new(stream.unwrap());
                 let mut request = String::new();
                 while stream.read_line(&mut request).unwrap() > 2 {}
                 let length = request.lines().find_map(|line| line.strip_prefix("content-length: "));
                 let length = length.map_or(0, |length| length.parse().unwrap());
                 stream.by_ref().take(length).read_to_string(&mut request).unwrap();
-                requests.lock().unwrap().push(request.clone());
-                let (head, start) = head.split_once("\r\n\r\n").unwrap_or((head, ""));
+                // The node was killed as it connected.
+                if request.is_empty() {
+                    continue;
+                }
+                let mut heads = heads.lock().unwrap();
+                let head = if heads.len() > 1 { heads.remove(0) } else { heads[0].clone() };
+                let mut requests = requests.lock().unwrap();
+                requests.push(request.clone());
+                let request = requests.iter().find(|first| key_of(first) == key_of(&request)).unwrap();
+                let (head, start) = head.split_once("\r\n\r\n").unwrap_or((&head, ""));
                 let _ =
                     write!(stream.get_mut(), "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{start}{request}");
             }
         });
         server
+    }
+
+    fn go_on_with(&self, head: &str) {
+        *self.heads.lock().unwrap() = vec![head.into()];
     }
 
     fn url(&self) -> String {
@@ -92,6 +106,35 @@ fn a_request_is_retried_under_one_key_and_answered_once_and_its_secret_is_never_
     assert_eq!(space.doc("replies"), replies);
     assert_eq!((&replies[0]["status"], &replies[0]["context"]), (&json!(201), &json!(server.url())));
     assert!(!replies.to_string().contains("hunter2") && !space.cluster.logs().contains("hunter2"));
+}
+
+#[test]
+fn a_stored_reply_does_not_show_a_secret_that_was_replaced_before_all_nodes_died() {
+    let server = Server::start(vec!["503 Busy".into()]);
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.send("PUT secrets/api", json!("Bearer hunter2")).is(200);
+    space.run("call", json!({ "url": server.url(), "secret": "api" }));
+    eventually("the first attempt", || server.requests().pop());
+    space.send("PUT secrets/api", json!("Bearer another")).is(200);
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    server.go_on_with("200 OK");
+    cluster.restart_killed().unwrap();
+
+    let replies = Space::once_ready(cluster, "caller").wait_for_items("replies", 1);
+    assert_contains(server.requests().last().unwrap(), "authorization: Bearer another\r\n");
+    assert_contains(&replies[0]["body"], "authorization: [secret]");
+    assert!(!replies.to_string().contains("hunter2"), "{replies}");
+}
+
+#[test]
+fn a_server_that_quotes_the_path_of_a_secret_url_does_not_show_it() {
+    let server = Server::start(vec!["404 Not Found".into()]);
+    let space = caller_on(cluster_that_may_reach(&server));
+    space.send("PUT secrets/hook", json!(server.url() + "/hunter2")).is(200);
+    space.run("hook", json!(null));
+    assert_contains(&space.wait_for_items("replies", 1)[0]["body"], "GET [secret] HTTP/1.1");
+    assert_contains(&server.requests()[0], "GET /hook/hunter2 HTTP/1.1");
 }
 
 #[test]

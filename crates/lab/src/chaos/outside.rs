@@ -1,5 +1,6 @@
 //! The server that programs' HTTP requests go to. It records every attempt, is often slow, fails as many
-//! as a call asks it to, and gives each of the others an answer of its own, which repeats any secret that came with it.
+//! as a call asks it to, and gives each of the others an answer of its own, which repeats
+//! the secrets of all attempts at that call.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ pub struct Outside {
     clients: Arc<Clients>,
     /// How many attempts at each call have been failed.
     failed: Mutex<BTreeMap<Tag, u32>>,
+    /// The secrets that each call's attempts have carried, one after another.
+    secrets: Mutex<BTreeMap<Tag, String>>,
 }
 
 /// What the server does with one attempt.
@@ -32,7 +35,7 @@ pub struct Treatment {
 
 impl Outside {
     pub fn new(clients: Arc<Clients>) -> Self {
-        Self { clients, failed: Mutex::default() }
+        Self { clients, failed: Mutex::default(), secrets: Mutex::default() }
     }
 
     pub fn treat<'a>(&self, header: impl Fn(&str) -> Option<&'a str>, body: &[u8]) -> Treatment {
@@ -64,8 +67,18 @@ impl Outside {
         Treatment {
             delay: Duration::from_millis(rng.random_range(1..=slowest)),
             status,
-            body: format!("{number}{}", secret.unwrap_or_default()),
+            body: format!(
+                "{number}{}",
+                secret.map(|secret| self.with_earlier_secrets(call.tag, secret)).unwrap_or_default()
+            ),
         }
+    }
+
+    fn with_earlier_secrets(&self, call: Tag, secret: &str) -> String {
+        let mut secrets = self.secrets.lock();
+        let all = secrets.entry(call).or_default();
+        *all += secret;
+        all.clone()
     }
 
     fn is_to_fail(&self, call: &CallBody) -> bool {

@@ -133,7 +133,7 @@ export default program({
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
     _answer(ctx, { context, status, body }: { context: number; status?: number; body?: string }) {
-      const result = status && mix(status, Number(body?.replace("[secret]", "")));
+      const result = status && mix(status, Number(body?.replaceAll("[secret]", "")));
       sign(ctx, `reply-${context}`, { reply: { tag: context, result } });
     },
   },

@@ -88,7 +88,7 @@ pub struct Call {
     /// How many attempts the server is to fail.
     pub mishaps: u32,
     pub wants_reply: bool,
-    /// It has the space's secret in a header, and the server's answer repeats that.
+    /// It has the space's secret in a header, and the server's answer repeats those of all attempts.
     pub with_secret: bool,
 }
 

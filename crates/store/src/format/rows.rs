@@ -40,6 +40,8 @@ pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
 pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
 pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
+/// By a request's seq: the values of secrets that its attempts have carried.
+pub const CARRIED: Family<Seq, Vec<Secret>> = Family::new(Queues, b'w', "record of a request's secrets");
 
 /// By the length of the user's name, that name, and the key.
 pub const KEYS: Family<(u16, (Text, Text)), KeyUse> = Family::new(History, b'k', "idempotency key");

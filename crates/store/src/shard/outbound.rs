@@ -60,7 +60,7 @@ impl Shard {
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
     pub fn on_http(&mut self, context: &mut Context<'_>, ticket: HttpTicket, result: HttpResult) {
-        let HttpTicket { space, key, secrets } = ticket;
+        let HttpTicket { space, key } = ticket;
         if let Some(in_flight) = self.outbound.in_flight.get_mut(&space) {
             self.outbound.count -= usize::from(in_flight.remove(&key));
             if in_flight.is_empty() {
@@ -68,7 +68,7 @@ impl Shard {
             }
         }
         if self.range.contains(space.space_hash()) {
-            self.chore(context, &space, |edit| edit.finish_request(key, &secrets, result));
+            self.chore(context, &space, |edit| edit.finish_request(key, result));
             self.outbound.agenda.set(&space, Some(context.now.mono));
         }
     }

@@ -14,7 +14,7 @@ use crate::shorthand::*;
 use crate::world::*;
 
 /// Spoils the first row of a family, as a new leader then finds it.
-fn spoil(world: &mut World, table: Table, space: &str, tag: char) {
+pub fn spoil(world: &mut World, table: Table, space: &str, tag: char) {
     let key = world.keys(table, space, tag).remove(0);
     world.disk.tables.0.insert(key, Bytes::from_static(b"\x01\xff"));
     world.reopen();

@@ -1,9 +1,10 @@
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
-use tidewell_model::storage::HashRange;
+use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::{EventErrorCode, SpaceHash};
 use tidewell_store::{HttpJob, HttpResult};
 
+use crate::damage::spoil;
 use crate::shorthand::*;
 use crate::world::*;
 
@@ -67,6 +68,69 @@ fn a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_an
         let reply = world.pending("a")[0].payload.to_string();
         assert!(reply.contains("got [secret]") && !reply.contains("hunter2"), "{reply}");
     }
+}
+
+fn replace_secret(world: &mut World, value: &str) {
+    world.ok("a", Request::SetSecret { name: name("token"), value: Some(Secret(value.into())) });
+}
+
+fn only_reply(world: &mut World) -> String {
+    let [reply] = world.pending("a").try_into().unwrap();
+    assert_eq!(world.keys(Table::Queues, "a", 'w'), [], "an old secret has outlasted its request");
+    reply.payload.to_string()
+}
+
+#[test]
+fn the_secret_of_an_earlier_attempt_stays_hidden_whether_that_failed_or_its_leader_did() {
+    for leader_fails in [false, true] {
+        let world = &mut requesting(1);
+        let first = world.http.remove(0);
+        replace_secret(world, "another");
+        if leader_fails {
+            world.reopen()
+        } else {
+            answer(world, first, 503)
+        }
+        world.pass(1_000);
+        let second = world.http.remove(0);
+        assert_eq!(second.headers[1].1.0, "another");
+        answer(world, second, 200);
+        assert!(only_reply(world).ends_with(r#"{"echo":"[secret], 2"},"body":"got [secret]"}"#));
+    }
+}
+
+#[test]
+fn the_secret_of_a_later_attempt_stays_hidden_in_a_slow_answer() {
+    let world = &mut requesting(1);
+    replace_secret(world, "another");
+    world.reopen();
+    world.pass(10);
+    let slow = world.http.remove(0);
+    let result = HttpResult::Response { status: 200, headers: vec![], body: "got another".into() };
+    world.drive(|shard, context| shard.on_http(context, slow.ticket, result));
+    assert!(only_reply(world).ends_with(r#""body":"got [secret]"}"#));
+}
+
+#[test]
+fn no_answer_is_shown_if_the_record_of_its_secrets_is_spoilt() {
+    let world = &mut requesting(1);
+    let job = world.http.remove(0);
+    spoil(world, Table::Queues, "a", 'w');
+    answer(world, job, 200);
+    let reply = only_reply(world);
+    assert!(reply.contains("secrets is malformed") && !reply.contains("hunter2"), "{reply}");
+}
+
+#[test]
+fn a_request_fails_visibly_before_it_carries_more_secrets_than_are_recorded() {
+    let world = &mut requesting(1);
+    for number in 0..200 {
+        replace_secret(world, &format!("value {number}"));
+        world.reopen();
+        world.pass(10);
+    }
+    assert_eq!((world.http.len(), world.failures("a").len()), (128, 1));
+    assert!(only_reply(world).contains("at most 128 values"));
 }
 
 #[test]

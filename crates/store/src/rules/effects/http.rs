@@ -1,19 +1,18 @@
-//! HTTP requests, and the secrets that they use.
+//! Programs' HTTP requests.
 //!
 //! The shard's leader makes the requests, so secrets never leave the store. A request's row stays until
 //! an answer is recorded, so it is sent at least once; and the write that deletes the row queues the
 //! reply, so that happens once.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, limits};
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq};
 
-use crate::format::rows::{PendingRequest, REQUESTS, RequestKey, SECRETS};
+use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -32,27 +31,7 @@ pub struct Attempts {
     pub next_in: Option<Millis>,
 }
 
-/// A server may echo a secret, and an error may quote part of a URL.
-fn redact(text: String, secrets: &[Secret]) -> String {
-    let mut secrets: Vec<_> = secrets.iter().map(|secret| &secret.0).filter(|it| !it.is_empty()).collect();
-    // One may be a part of another.
-    secrets.sort_by_key(|secret| Reverse(secret.len()));
-    secrets.into_iter().fold(text, |text, secret| text.replace(secret, "[secret]"))
-}
-
 impl Edit<'_> {
-    pub fn set_secret(&mut self, name: &Name, value: Option<&Secret>) -> Result<Seq> {
-        match value {
-            Some(Secret(text)) if text.len() > limits::SECRET_BYTES => {
-                let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
-                return Err(Problem::refused(ErrorCode::LimitExceeded, message));
-            }
-            Some(value) => self.check_room().map(|()| self.put(&SECRETS, name, value))?,
-            None => self.delete(&SECRETS, name),
-        }
-        Ok(self.next_seq())
-    }
-
     /// `seq` names the request for good: it is in its idempotency key, and in the id of its failure.
     pub(in crate::rules) fn add_request(
         &mut self,
@@ -75,7 +54,8 @@ impl Edit<'_> {
         self.put(&REQUESTS, &key, pending);
     }
 
-    fn remove_request(&mut self, key: RequestKey) {
+    fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
+        self.forget_carried(key.1, request);
         self.header.requests = self.header.requests.saturating_sub(1);
         self.delete(&REQUESTS, &key);
     }
@@ -103,26 +83,23 @@ impl Edit<'_> {
         self.header.request_floor = floor.unwrap_or(self.header.request_floor);
         for (key, pending) in due {
             let Ok(pending) = pending else {
-                self.remove_request(key);
+                self.remove_request(key, None);
                 self.report_loss(REQUESTS.kind)?;
                 continue;
             };
             match self.prepare(key, &pending.request) {
                 Ok(job) => attempts.jobs.push(job),
-                Err(problem @ Problem::Disk(_)) => return Err(problem),
-                Err(problem) => self.give_up_request(key, pending, problem.into_error().message)?,
+                Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
         }
         Ok(attempts)
     }
 
-    fn prepare(&self, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
+    fn prepare(&mut self, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
         let mut secrets = Vec::new();
         let mut fill = |part: &MaybeSecret| match part {
             MaybeSecret::Plain(text) => Ok(Secret(text.clone())),
-            MaybeSecret::Secret(name) => (self.stored.get(&SECRETS, name)?)
-                .inspect(|secret| secrets.push(secret.clone()))
-                .ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}"))),
+            MaybeSecret::Secret(name) => self.secret(name).inspect(|secret| secrets.push(secret.clone())),
         };
         let id = EventId::Local { space: self.space().clone(), seq: key.1 };
         let mut headers = vec![(IDEMPOTENCY_KEY.into(), Secret(id.to_string()))];
@@ -132,14 +109,19 @@ impl Edit<'_> {
             headers.push((name.clone(), fill(value)?));
         }
         let url = fill(&request.url)?;
-        let ticket = HttpTicket { space: self.space().clone(), key, secrets };
+        self.record_carried(key.1, secrets)?;
+        let ticket = HttpTicket { space: self.space().clone(), key };
         Ok(HttpJob { ticket, method: request.method.clone(), url, headers, body: request.body.clone() })
     }
 
     /// Records how an attempt ended, unless another's end has been recorded first.
-    pub fn finish_request(&mut self, key: RequestKey, secrets: &[Secret], result: HttpResult) -> Result<()> {
+    pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
         let Some(pending) = self.stored.get(&REQUESTS, &key)? else { return Ok(()) };
-        let redact = |text| redact(text, secrets);
+        let redactor = match self.redactor(key.1, &pending.request) {
+            Ok(redactor) => redactor,
+            Err(problem) => return self.give_up_unless_disk_failed(key, pending, problem),
+        };
+        let redact = |text| redactor.redact(text);
         let cause = |message| match &pending.request.url {
             MaybeSecret::Secret(name) => format!("the request to the secret URL {name:?} failed"),
             MaybeSecret::Plain(_) => redact(message),
@@ -163,7 +145,7 @@ impl Edit<'_> {
                     *all += if all.is_empty() { "" } else { ", " };
                     *all += &redact(value);
                 }
-                self.remove_request(key);
+                self.remove_request(key, Some(&pending.request));
                 self.answer_request(&pending, status, &joined, &redact(body))
             }
         }
@@ -208,11 +190,23 @@ impl Edit<'_> {
         self.accept(event)
     }
 
+    fn give_up_unless_disk_failed(
+        &mut self,
+        key: RequestKey,
+        pending: PendingRequest,
+        problem: Problem,
+    ) -> Result<()> {
+        match problem {
+            Problem::Disk(_) => Err(problem),
+            _ => self.give_up_request(key, pending, problem.into_error().message),
+        }
+    }
+
     fn give_up_request(&mut self, key: RequestKey, mut pending: PendingRequest, cause: String) -> Result<()> {
         let error = EventError::new(EventErrorCode::Undeliverable, cause);
         let (reply_to, program, hops) =
             (pending.request.reply_to.take(), pending.program.clone(), pending.hops);
-        self.remove_request(key);
+        self.remove_request(key, Some(&pending.request));
         self.list_failed_request(key.1, pending, error.clone());
         let Some(reply_to) = reply_to else { return Ok(()) };
         self.accept_reply(None, hops, program, reply_to, &Err(Box::new(error)))
