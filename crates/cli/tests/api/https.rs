@@ -16,7 +16,7 @@ impl Drop for Node {
     }
 }
 
-fn write_certificate(dir: &Path, name: &str) {
+pub fn write_certificate(dir: &Path, name: &str) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let pem = |tag, der: &[u8]| pem::encode(&pem::Pem::new(tag, der));
     fs::write(dir.join(format!("{name}.crt")), pem("CERTIFICATE", made.cert.der())).unwrap();

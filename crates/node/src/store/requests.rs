@@ -88,7 +88,11 @@ impl Requester {
         let expects_body = [Method::POST, Method::PUT, Method::PATCH].contains(&method);
         let mut request = match self.client.get_or_try_init(async || new_client()).await {
             Ok(client) => client.request(method, url),
-            Err(error) => return Ok(HttpResult::Failed(format!("the node cannot make requests: {error}"))),
+            Err(error) => {
+                let cause = format!("the node cannot make requests: {:#}", anyhow::Error::new(error));
+                tracing::warn!("{cause}");
+                return Ok(HttpResult::Failed(cause));
+            }
         };
         for (name, value) in &job.headers {
             // These would let a program reach another site at the same address, or smuggle a request.

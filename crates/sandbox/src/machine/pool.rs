@@ -91,7 +91,7 @@ impl Drop for Loan<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::task::{Context, Waker};
+    use std::task::{Context, Poll, Waker};
     use std::thread;
     use std::time::{Duration, Instant};
 
@@ -100,18 +100,50 @@ mod tests {
 
     use super::*;
     use crate::calls::{Job, Task};
+    use crate::machine::Export;
     use crate::mailbox::{Mailbox, Size};
     use crate::{Config, Sandbox, course};
 
-    fn drop_a_run_after(slice: Duration, pool: &Arc<Pool>, code: Arc<Code>) {
+    fn job(code: Arc<Code>) -> Job {
         let name = Name::new("it").unwrap();
-        let (space, program, task) = (name.clone(), name.clone(), Task::Derive(name));
+        Job { code, space: name.clone(), program: name.clone(), config: Json::NULL, task: Task::Derive(name) }
+    }
+
+    fn assert_next_machine_is_clean(pool: &Pool) {
+        let machine = pool.lend();
+        let (start, rest) = machine.memory.data(&machine.store).split_at(machine.base.len());
+        assert!(*start == *machine.base && rest.iter().all(|&byte| byte == 0));
+    }
+
+    fn drop_a_run_after(slice: Duration, pool: &Arc<Pool>, code: Arc<Code>) {
         let mailbox = Arc::new(Mailbox::default());
         mailbox.lock().size = Size::MayGrow;
         mailbox.lock().slice_end = Some(Instant::now() + slice);
-        let job = Job { code, space, program, config: Json::NULL, task };
-        let run = std::pin::pin!(course::run(pool.clone(), job, mailbox));
+        let run = std::pin::pin!(course::run(pool.clone(), job(code), mailbox));
         let _ = run.poll(&mut Context::from_waker(Waker::noop()));
+    }
+
+    /// No program is known to reach this trap, so the test moves the stack out of the memory. It also
+    /// writes the unmarked byte that some processors leave of a store that straddles the end.
+    #[test]
+    fn a_machine_that_has_trapped_out_of_bounds_is_not_lent_again() {
+        let sandbox = Sandbox::new(Config::new([1; 32], 1)).unwrap();
+        let code = Arc::new(sandbox.compile("export default { derive: { it: () => 1 } }").unwrap());
+        let pool = Pool::new(sandbox.0.clone());
+        let mut loan = pool.lend();
+        let machine = &mut *loan;
+        machine.begin(job(code), Arc::default());
+        let beyond = machine.memory.data_size(&machine.store) as i32 + (1 << 20);
+        machine.stack_pointer.set(&mut machine.store, beyond.into()).unwrap();
+        let ended =
+            std::pin::pin!(machine.call(Export::Compile)).poll(&mut Context::from_waker(Waker::noop()));
+        assert!(
+            matches!(&ended, Poll::Ready(Err(error)) if error.message.contains("out of bounds")),
+            "{ended:?}"
+        );
+        *machine.memory.data_mut(&mut machine.store).last_mut().unwrap() = 1;
+        drop(loan);
+        assert_next_machine_is_clean(&pool);
     }
 
     /// Long copies take most of this run's time, so its slice mostly ends in one.
@@ -126,9 +158,7 @@ mod tests {
             let runs = scope.spawn(|| {
                 for micros in (0..1000).step_by(10) {
                     drop_a_run_after(Duration::from_micros(micros), &pool, code.clone());
-                    let machine = pool.lend();
-                    let (start, rest) = machine.memory.data(&machine.store).split_at(machine.base.len());
-                    assert!(*start == *machine.base && rest.iter().all(|&byte| byte == 0));
+                    assert_next_machine_is_clean(&pool);
                 }
             });
             while !runs.is_finished() {

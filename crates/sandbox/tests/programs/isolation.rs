@@ -72,6 +72,28 @@ fn paused_runs_are_bounded_and_each_keeps_its_own_state() {
 }
 
 #[test]
+fn paused_runs_stay_within_the_systems_mappings_however_much_memory_they_may_have() {
+    const MAPPINGS_ALLOWED: usize = 65_530;
+    let sandbox = Sandbox::new(Config { paused_bytes: 1 << 40, ..Config::new([7; 32], 2) }).unwrap();
+    let (code, mut runs) = (program("ctx.get('a')"), Vec::new());
+    for _thread in 0..2 {
+        let mut space = Space { runner: sandbox.runner(), ..Space::new() };
+        space.docs.loading.insert("a");
+        while space.runner.has_room() {
+            let step = space.start(&code, None);
+            runs.push(blocked(&mut space, step));
+            assert!(runs.len() < 4_200, "nothing but memory bounds the machines");
+        }
+    }
+    let mappings = std::fs::read_to_string("/proc/self/maps").unwrap().lines().count();
+    assert!(
+        runs.len() > 4_000 && mappings < MAPPINGS_ALLOWED * 3 / 4,
+        "{} runs, {mappings} mappings",
+        runs.len()
+    );
+}
+
+#[test]
 fn nothing_reaches_the_next_run_or_another_space() {
     let code = compile(
         "let count = 0; const kept = new Map(); const next = (function* () { for (let i = 0; ; ) yield i++ })();
