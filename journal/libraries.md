@@ -66,8 +66,8 @@ way for JavaScript to read those bytes, which lay in free heap, but the argument
 | We assumed | The source | Now |
 |---|---|---|
 | A lack of memory shows when a machine is made. | The fiber's stack is mapped at the first call, and a refused `memory.grow` is only logged. Both became the event's outcome, `handler_threw`. | The node stops, and another runs the event. Tested under `RLIMIT_DATA`. |
-| Only memory bounds the number of machines. | Each takes 4 GiB of address space, and we counted 693 mappings for a hundred. Linux's 65,530 would have run out with a `--memory` of about 16 GiB. | About 4,096 at most. The limit itself was not reached in a test. |
-| A store that traps has written nothing. | On some processors one that straddles the memory's end writes a part first, which has no mark. | That trap also costs the machine. Only reasoned about. |
+| Only memory bounds the number of machines. | Each takes 4 GiB of address space, and we counted 693 mappings for a hundred. Linux's 65,530 would have run out with a `--memory` of about 16 GiB. | About 4,096 at most. A test reaches that, and counts the mappings. |
+| A store that traps has written nothing. | On some processors one that straddles the memory's end writes a part first, which has no mark. | That trap also costs the machine. The test forces the trap, and writes the stray byte itself. |
 
 ### What held
 
@@ -82,7 +82,7 @@ or idle machine counts for do not cover.
 
 ## reqwest, ureq and rustls
 
-Read in reqwest 0.13.6, hyper 1.13.1, ureq 3.6.1 and rustls-pki-types 1.16.0. All but the last row have tests.
+Read in reqwest 0.13.6, hyper 1.13.1, ureq 3.6.1 and rustls-pki-types 1.16.0. Each row has a test.
 
 | We assumed | The source | Now |
 |---|---|---|
@@ -103,6 +103,10 @@ protocol says were not processed. ureq's limit of 10 MB does not apply to the re
 | `export` warned on standard error if its pages were of different seqs, and exited with 0. | It prints one state or fails. | Reading twice and comparing versions would serve more busy spaces, but misses a document that comes and goes between the passes. A snapshot held on the store pins its files for as long as a client likes. Neither was built. |
 | A store's files, with their secrets, took the usual umask. | For the owner alone. | Changing the folder's mode fails on a volume that the node does not own. |
 | `cluster up` went back to 24 hours of `--retention` unless told again. | It keeps the last. | Keeping `--allow-host` and its like too: a forgotten permission is the unsafe side there. |
+| A node served plain HTTP on any address. The manual's own example did, with an admin token. | Beyond loopback it needs a certificate or `--plain-http`. | Exempting private addresses: `0.0.0.0` says nothing of its network, nor a private address of who else is on it. A certificate derived from the secret: browsers would not trust it. |
+| `--machine` was the host name. Three containers on one machine held all three copies, and three clones founded a cluster with one. | It must be given, unless `--listen` is on loopback. | The kernel's boot id is right for both, but changes at each boot and tells virtual machines on one host apart. `/etc/machine-id` is cloned too. |
+| An empty token, as a failed `$(tidewell token …)` leaves, meant the local admin's. An empty URL meant the local cluster. | Both are errors. | |
+| `cluster remove` fell back on the nodes' own URLs, which are plain behind a proxy that ends TLS. | Only on those that are encrypted, or as plain as the one given. | |
 
 The manual says never to start a store again that `cluster recover` was told is lost. We did so twice with both lost stores, while
 the survivor was paused. They answered no read, and took the survivor's state once it was back.

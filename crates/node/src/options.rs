@@ -29,7 +29,7 @@ pub struct Options {
     /// Where to listen for other nodes
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     pub listen: SocketAddr,
-    /// Where to listen for clients
+    /// Where to listen for clients. Beyond loopback it needs --tls-cert or --plain-http
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub http: SocketAddr,
     /// Serves clients over HTTPS, with the certificate chain in this PEM file
@@ -38,6 +38,9 @@ pub struct Options {
     /// The certificate's private key, in a PEM file
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+    /// Serves clients without TLS beyond loopback, so that the network sees their tokens and data
+    #[arg(long, conflicts_with = "tls_cert")]
+    pub plain_http: bool,
     /// Where other nodes reach this one [default: the --listen address]
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise: Option<String>,
@@ -48,7 +51,7 @@ pub struct Options {
     /// A file with the cluster's secret, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: PathBuf,
-    /// Copies of a shard never share a machine [default: the host name]
+    /// The physical machine, which copies of a shard never share. Needed unless --listen is on loopback
     #[arg(long, value_parser = label)]
     pub machine: Option<String>,
     /// Copies of a shard are spread over zones
@@ -91,12 +94,22 @@ fn label(text: &str) -> Result<String, Infallible> {
     Ok(text.trim().into())
 }
 
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 impl Options {
     pub(crate) fn info(&self) -> anyhow::Result<NodeInfo> {
         anyhow::ensure!(
             self.advertise.is_some() || !self.listen.ip().is_unspecified(),
             "other nodes cannot connect to {}: give --advertise HOST:PORT",
             self.listen
+        );
+        anyhow::ensure!(
+            is_loopback(self.http) || self.tls_cert.is_some() || self.plain_http,
+            "clients' tokens would reach {} unencrypted: give --tls-cert and --tls-key, or --plain-http \
+             if you trust that network",
+            self.http
         );
         let address = self.advertise.clone().unwrap_or_else(|| self.listen.to_string());
         let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
@@ -106,15 +119,27 @@ impl Options {
             }
             _ => format!("{scheme}://{}", self.http),
         };
-        let host_name = || gethostname::gethostname().to_string_lossy().into_owned();
         Ok(NodeInfo {
             name: self.name.clone(),
             role: self.role,
-            machine: self.machine.clone().unwrap_or_else(host_name).into(),
+            machine: self.machine()?.into(),
             zone: self.zone.as_deref().map(Into::into),
             address: address.into(),
             url: url.into(),
         })
+    }
+
+    /// Containers on one machine have different host names, and cloned machines the same. So that name
+    /// will do only for a node that no other machine can reach.
+    fn machine(&self) -> anyhow::Result<String> {
+        match &self.machine {
+            Some(machine) if !machine.is_empty() => Ok(machine.clone()),
+            None if is_loopback(self.listen) => Ok(gethostname::gethostname().to_string_lossy().into_owned()),
+            _ => anyhow::bail!(
+                "give --machine NAME, the same for all nodes that fail together and for no others; \
+                 the host name will do unless this is a container or a clone"
+            ),
+        }
     }
 
     pub(crate) fn cores(&self) -> usize {
@@ -134,6 +159,39 @@ mod tests {
         let matches =
             Options::augment_args(Command::new("node")).try_get_matches_from(line.chain([seeds]))?;
         Options::from_arg_matches(&matches)
+    }
+
+    /// Only reads the options: nothing listens.
+    fn info(flags: &str) -> Result<NodeInfo, String> {
+        let line = format!("node --role executor --name e --secret-file s --seed a:1 {flags}");
+        let matches = Options::augment_args(Command::new("node")).get_matches_from(line.split(' '));
+        Options::from_arg_matches(&matches).unwrap().info().map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn plain_http_beyond_loopback_must_be_asked_for() {
+        for address in ["192.0.2.1:1", "0.0.0.0:1", "[::]:1"] {
+            assert!(info(&format!("--http {address}")).unwrap_err().contains("--plain-http"), "{address}");
+            assert!(info(&format!("--http {address} --plain-http")).unwrap().url.starts_with("http:"));
+            assert!(
+                info(&format!("--http {address} --tls-cert c --tls-key k"))
+                    .unwrap()
+                    .url
+                    .starts_with("https:")
+            );
+        }
+        for address in ["127.0.0.2:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+            info(&format!("--http {address}")).unwrap();
+        }
+    }
+
+    #[test]
+    fn the_machine_is_not_guessed_for_a_node_that_other_machines_can_reach() {
+        for flags in ["--listen 192.0.2.1:1", "--listen 0.0.0.0:1 --advertise a:1", "--machine="] {
+            assert!(info(flags).unwrap_err().contains("give --machine"), "{flags}");
+        }
+        assert_eq!(info("--listen 192.0.2.1:1 --machine m").unwrap().machine, "m");
+        assert!(!info("--listen 127.0.0.1:1").unwrap().machine.is_empty());
     }
 
     #[test]

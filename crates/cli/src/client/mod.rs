@@ -6,10 +6,12 @@ mod request;
 
 use std::cell::Cell;
 use std::io::ErrorKind;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use ureq::Agent;
+use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
 
 pub use self::reply::{NoAnswer, Refusal, Reply};
@@ -28,6 +30,28 @@ pub struct Client {
     authorization: String,
     /// The node that last answered, or the next to try.
     current: Cell<usize>,
+}
+
+/// How a token travels.
+#[derive(PartialEq)]
+enum Way {
+    Encrypted,
+    PlainOnLoopback,
+    Plain,
+}
+
+impl Way {
+    fn to(url: &str) -> Self {
+        let uri: Uri = url.parse().unwrap_or_default();
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        if uri.scheme_str() == Some("https") {
+            Self::Encrypted
+        } else if host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) {
+            Self::PlainOnLoopback
+        } else {
+            Self::Plain
+        }
+    }
 }
 
 impl Client {
@@ -90,8 +114,10 @@ impl Client {
         }
     }
 
+    /// A user who came through TLS or a tunnel must not find the token sent around it.
     pub fn fall_back_on(&mut self, urls: impl IntoIterator<Item = String>) {
-        self.urls.extend(urls);
+        let accepted: Vec<_> = self.urls.iter().map(|url| Way::to(url)).chain([Way::Encrypted]).collect();
+        self.urls.extend(urls.into_iter().filter(|url| accepted.contains(&Way::to(url))));
     }
 
     pub fn try_another_node(&self) {
@@ -122,5 +148,25 @@ impl Client {
         } else {
             Reply { status, text: body.with_config().read_to_string()?, stream: None }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_falls_back_only_on_ways_that_are_encrypted_or_like_its_own() {
+        let [tls, near, far] = ["https://b.test", "http://127.0.0.1:2", "http://192.0.2.2:1"];
+        for (given, expected) in [
+            ("https://a.test", &[tls][..]),
+            ("http://localhost:1", &[tls, near]),
+            ("http://[::1]:1", &[tls, near]),
+            ("http://a.test", &[tls, far]),
+        ] {
+            let mut client = Client::new(vec![given.into()], "token").unwrap();
+            client.fall_back_on([tls, near, far].map(String::from));
+            assert_eq!(client.urls[1..], *expected, "{given}");
+        }
     }
 }

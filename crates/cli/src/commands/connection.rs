@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewell_model::Name;
 use ureq::http::Method;
 
@@ -31,17 +31,23 @@ pub struct Connection {
 impl Connection {
     /// The folder, if the cluster is a local one.
     pub fn local_dir(&self) -> Option<&std::path::Path> {
-        self.url.iter().all(|url| unpadded(url).is_empty()).then_some(&self.dir)
+        self.url.is_empty().then_some(&self.dir)
     }
 
     pub fn open(&self) -> Result<Client> {
-        let token = self.token.as_deref().map(unpadded).filter(|token| !token.is_empty());
+        let token = self.token.as_deref().map(unpadded);
+        // As a rule an empty one is left by a command that failed, and no wish for the local admin's rights.
+        ensure!(
+            token != Some(""),
+            "the token is empty: give one, or leave out --token and unset TIDEWELL_TOKEN"
+        );
         let urls = self.url.iter().map(|url| unpadded(url).trim_end_matches('/').to_owned());
         let urls: Vec<_> = urls.filter(|url| !url.is_empty()).collect();
-        if urls.is_empty() {
+        if self.local_dir().is_some() {
             let cluster = Folder::new(&self.dir)?.read_cluster_file()?;
             return Client::new(cluster.urls(), token.unwrap_or(&cluster.token));
         }
+        ensure!(!urls.is_empty(), "the URL is empty: give one, or leave out --url and unset TIDEWELL_URL");
         // The local admin token is not sent to a URL that may be another cluster's.
         Client::new(
             urls,

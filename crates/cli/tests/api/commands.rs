@@ -186,3 +186,21 @@ fn the_environment_names_a_cluster_and_its_absence_is_explained() {
     assert_contains(stderr(&get(&[url])), "TIDEWELL_TOKEN");
     assert_contains(stderr(&get(&[])), "tidewell cluster up");
 }
+
+#[test]
+fn an_empty_token_or_url_does_not_stand_for_the_local_clusters() {
+    let space = Shell::new().space;
+    space.put("a", 1);
+    let get = |flags: &[&str], variables: &[(&str, &str)]| {
+        let mut command = Command::new(BINARY);
+        command.env_clear().envs(variables.iter().copied()).args(["get", "a", "--space", &space.name]);
+        command.args(flags).arg("--dir").arg(&space.cluster.dir).output().unwrap()
+    };
+    assert_eq!(stdout(&get(&[], &[])), "1\n");
+    for empty in ["", " \r"] {
+        assert_contains(stderr(&get(&["--token", empty], &[])), "the token is empty");
+        assert_contains(stderr(&get(&[], &[("TIDEWELL_TOKEN", empty)])), "the token is empty");
+        assert_contains(stderr(&get(&["--url", empty], &[])), "the URL is empty");
+        assert_contains(stderr(&get(&[], &[("TIDEWELL_URL", empty)])), "the URL is empty");
+    }
+}

@@ -143,6 +143,8 @@ impl Machine {
             flags.push(("--data", self.dir.join(&seat.name).display().to_string()));
         }
         let mut words = vec![find_binary(settings.binary.clone())?.display().to_string(), "node".into()];
+        // The lab's client speaks no TLS.
+        words.push("--plain-http".into());
         words.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
         words.extend(settings.flags.iter().cloned());
         Ok(words)
