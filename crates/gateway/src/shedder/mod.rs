@@ -26,7 +26,7 @@ const MAX_GAP: Millis = 500;
 const HELD_WAIT: Millis = 200;
 const WINDOW: Millis = 100;
 /// Where waits are long without any queue, as on a slow disk, a limit only costs throughput. It is lifted after
-/// this many windows that show it, and not tried again for a while.
+/// this many windows that show it, and not tried again for a while unless it had helped before.
 const FUTILE_WINDOWS: u32 = 20;
 const LIFTED_FOR: Millis = 60_000;
 /// The limit's factors after a slow window and after a quick one.
@@ -112,8 +112,10 @@ struct Limit {
     began_at: Millis,
     /// Half of what finished in a millisecond without a limit.
     least_pace: f32,
-    /// Windows that finished less than that and none quickly, since the last quick window.
+    /// Slow windows that finished less than that, since the last quick window.
     futile_windows: u32,
+    /// It has kept waits short at that pace. If it no longer does, the cluster has slowed, and the pace is out of date.
+    has_helped: bool,
     refused_at: Millis,
     /// How many were under way in each share when a store refused another in this window.
     full_shares: HashMap<usize, u32>,
@@ -183,6 +185,7 @@ impl Limit {
             began_at: now,
             least_pace: pace / 2.0,
             futile_windows: 0,
+            has_helped: false,
             refused_at: now,
             full_shares: HashMap::default(),
         }
@@ -191,13 +194,15 @@ impl Limit {
     /// Waits from before the limit say nothing about it, so it stays as it is while those drain.
     fn adjust(&mut self, window: Window, now: Millis) {
         self.full_shares.clear();
+        let keeps_pace = window.finished as f32 >= self.least_pace * (now - window.began_at) as f32;
         if 2 * window.quick >= window.finished {
             self.futile_windows *= u32::from(window.finished == 0);
+            self.has_helped |= keeps_pace;
             if self.refused_at >= window.began_at {
                 self.seats = self.seats * RISE + 1.0;
             }
-        } else if (window.finished as f32) < self.least_pace * (now - window.began_at) as f32 {
-            self.futile_windows += u32::from(window.quick == 0);
+        } else if !keeps_pace {
+            self.futile_windows += u32::from(window.quick == 0 || self.has_helped);
         } else if 2 * window.slow_under_limit > window.finished {
             self.seats = LEAST_SEATS.max(self.seats * FALL);
         }
@@ -235,7 +240,8 @@ impl State {
         let Some(limit) = &mut self.limit else { return self.watch_for_overload(window, now) };
         limit.adjust(window, now);
         if limit.futile_windows > FUTILE_WINDOWS {
-            (self.limit, self.lifted_until) = (None, now + LIFTED_FOR);
+            self.lifted_until = if limit.has_helped { now } else { now + LIFTED_FOR };
+            self.limit = None;
         }
     }
 

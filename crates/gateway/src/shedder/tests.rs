@@ -19,6 +19,16 @@ fn ticket(key: u64) -> Ticket {
 /// Forty seconds of a cluster that finishes 100 requests in 10 ms, each no sooner than `least_wait`.
 /// Every 10 ms it is offered one of a quiet space, and `flood(now)` of `spaces` others.
 fn play(spaces: u64, least_wait: Millis, flood: impl Fn(Millis) -> u64) -> Vec<Second> {
+    play_with_pace(spaces, least_wait, flood, |_| 100)
+}
+
+/// The same with a cluster that finishes `pace(now)` requests in 10 ms.
+fn play_with_pace(
+    spaces: u64,
+    least_wait: Millis,
+    flood: impl Fn(Millis) -> u64,
+    pace: impl Fn(Millis) -> usize,
+) -> Vec<Second> {
     let shedder = Shedder::default();
     let (mut seats, mut seconds) = (VecDeque::<Seat>::new(), vec![Second::default(); 40]);
     let mut keys = 0..;
@@ -35,7 +45,7 @@ fn play(spaces: u64, least_wait: Millis, flood: impl Fn(Millis) -> u64) -> Vec<S
             }
         }
         let is_due = |seat: &mut Seat| now >= seat.taken_at + least_wait;
-        for seat in std::iter::from_fn(|| seats.pop_front_if(is_due)).take(100) {
+        for seat in std::iter::from_fn(|| seats.pop_front_if(is_due)).take(pace(now)) {
             second.finished += 1;
             second.mean_wait += now - seat.taken_at;
             seat.finish(now);
@@ -52,6 +62,21 @@ fn a_lasting_flood_is_cut_to_what_the_cluster_finishes_and_waits_are_held_short(
         let is_held = |second: &Second| second.finished >= 9_500 && second.mean_wait < 2 * HELD_WAIT;
         assert!(seconds[15..30].iter().all(is_held), "{spaces}: {seconds:?}");
         assert_eq!((seconds[2].refused, seconds[32].refused), (0, 0));
+    }
+}
+
+#[test]
+fn a_flood_is_cut_again_soon_after_the_cluster_slows_down_or_stalls() {
+    for (slow, pace_after) in [(30, 30), (5, 100)] {
+        let pace = |now| match now {
+            ..12_000 => 100,
+            12_000..15_000 => slow,
+            _ => pace_after,
+        };
+        let seconds = play_with_pace(9_000, 20, |_| 200, pace);
+        let is_held =
+            |second: &Second| second.finished >= 95 * pace_after as u64 && second.mean_wait < 2 * HELD_WAIT;
+        assert!(seconds[32..].iter().all(is_held), "{slow}: {seconds:?}");
     }
 }
 
