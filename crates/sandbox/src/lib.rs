@@ -21,9 +21,10 @@ mod stack;
 mod ticker;
 mod value;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tidewell_model::limits;
 use tidewell_model::program::Code;
 
@@ -68,6 +69,7 @@ struct Shared {
     modules: course::Modules,
     ticker: ticker::Ticker,
     workers: compile::Workers,
+    pools: Mutex<Vec<Weak<machine::Pool>>>,
 }
 
 impl Sandbox {
@@ -75,7 +77,8 @@ impl Sandbox {
         let blueprint = machine::Blueprint::new(config.secret)?;
         let ticker = ticker::Ticker::start(blueprint.engine())?;
         let modules = course::Modules::new(config.code_cache_bytes);
-        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers: Default::default() })))
+        let (workers, pools) = Default::default();
+        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers, pools })))
     }
 
     /// Strips the source's types, and evaluates it under a run's limits to find what it exports.
@@ -87,5 +90,11 @@ impl Sandbox {
     /// Make one for each thread that runs programs.
     pub fn runner(&self) -> SandboxRunner {
         SandboxRunner::new(self.0.clone())
+    }
+
+    /// Frees the machines that runners have kept from a backlog. They are made again as they are needed.
+    pub fn drop_spare_machines(&self) {
+        let pools = Vec::from_iter(self.0.pools.lock().iter().filter_map(Weak::upgrade));
+        pools.iter().for_each(|pool| pool.drop_spares());
     }
 }

@@ -14,6 +14,8 @@ use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Json};
 
+use crate::machine::FiberStack;
+
 pub enum Question {
     Get(DocId),
     GetMany(Vec<DocId>),
@@ -50,6 +52,7 @@ pub struct Letters {
     pub grown_bytes: usize,
     /// What the host kept for the run when it last asked a question.
     pub held_bytes: usize,
+    pub fiber_stack: FiberStack,
     pub size: Size,
 }
 

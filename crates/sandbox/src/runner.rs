@@ -16,7 +16,7 @@ use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
 use crate::calls::{Ending, Job, exceeded};
 use crate::machine::Pool;
 use crate::mailbox::{Mailbox, Size};
-use crate::{Shared, course, ticker};
+use crate::{Shared, abi, course, ticker};
 
 /// A run gives way at the first tick after this long.
 const SLICE: Duration = Duration::from_millis(2);
@@ -24,7 +24,7 @@ const SLICE: Duration = Duration::from_millis(2);
 const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
 /// A blocked run that is kept makes the next run use another machine, which the processor's caches do not
 /// hold. That costs about as much as this.
-const CHEAP_RUN: Duration = Duration::from_micros(100);
+pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
 /// Reading the thread's CPU clock is a system call, so a step may go by a reading of this age.
 const MAX_READING_AGE: Duration = Duration::from_millis(1);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
@@ -51,6 +51,8 @@ pub struct Paused {
     course: Pin<Box<dyn Future<Output = Ending> + Send>>,
     mailbox: Arc<Mailbox>,
     cpu_used: Duration,
+    /// What deep calls have added to its stacks.
+    stack_bytes: usize,
     claim: Option<Claim>,
 }
 
@@ -82,7 +84,7 @@ impl SandboxRunner {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let flag = shared.ticker.new_flag();
         Self {
-            pool: Arc::new(Pool::new(shared.clone())),
+            pool: Pool::new(shared.clone()),
             shared,
             flag,
             time_spent: Duration::ZERO,
@@ -95,7 +97,7 @@ impl SandboxRunner {
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
         let mailbox = Arc::new(Mailbox::default());
         let course = Box::pin(course::run(self.pool.clone(), job, mailbox.clone()));
-        self.resume(Paused { course, mailbox, cpu_used: Duration::ZERO, claim: None }, host)
+        self.resume(Paused { course, mailbox, cpu_used: Duration::ZERO, stack_bytes: 0, claim: None }, host)
     }
 
     /// Returns false while the run has to wait for its turn to be large.
@@ -125,8 +127,8 @@ impl SandboxRunner {
 
     fn claim_for(&self, run: &Paused) -> Claim {
         let letters = run.mailbox.lock();
-        let own = if letters.size == Size::MayGrow { 0 } else { letters.grown_bytes + letters.held_bytes };
-        let bytes = PAUSED_RUN_BYTES + own;
+        let own = letters.grown_bytes + letters.held_bytes + run.stack_bytes;
+        let bytes = PAUSED_RUN_BYTES + if letters.size == Size::MayGrow { 0 } else { own };
         self.paused_bytes.fetch_add(bytes, Relaxed);
         Claim { total: self.paused_bytes.clone(), bytes }
     }
@@ -179,6 +181,12 @@ impl Runner for SandboxRunner {
         run.cpu_used += cpu_took.min(MAX_CHARGE_PER_SLICE);
         if run.cpu_used > Duration::from_millis(RUN_CPU_MS) {
             return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
+        }
+        // A cheap run has had no time to touch many new pages.
+        if !self.is_cheap_to_repeat(&run) {
+            let native = run.mailbox.lock().fiber_stack.grown_bytes();
+            // The guest's own stack grows with it, and seldom faster.
+            run.stack_bytes = native + native.min(abi::STACK_BYTES);
         }
         run.claim = Some(self.claim_for(&run));
         pause(run)

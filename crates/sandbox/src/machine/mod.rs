@@ -2,6 +2,7 @@
 //! checks, and a reset restores both, however the last call ended.
 
 mod cards;
+mod fiber;
 mod pool;
 
 use std::sync::Arc;
@@ -18,14 +19,13 @@ use wasmtime::{
 };
 
 pub use cards::Snapshot;
+pub use fiber::FiberStack;
 pub use pool::Pool;
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::mailbox::{self, Mailbox};
 
-/// Enough that the engine's own check, on its C stack, comes first. Untouched pages cost nothing.
-const FIBER_STACK_BYTES: usize = 8 << 20;
 /// To grow by more than this, a run waits for its turn.
 const SMALL_GROWTH_BYTES: usize = 2 << 20;
 const WASM_PAGE: usize = 1 << 16;
@@ -41,7 +41,7 @@ pub struct Blueprint {
 impl Blueprint {
     pub fn new(secret: [u8; 32]) -> anyhow::Result<Self> {
         let mut config = abi::engine_config();
-        config.async_stack_size(FIBER_STACK_BYTES).max_wasm_stack(FIBER_STACK_BYTES - (1 << 20));
+        config.async_stack_size(fiber::BYTES).max_wasm_stack(fiber::GUEST_BYTES);
         let engine = Engine::new(&config)?;
         // SAFETY: these bytes are the output of `precompile_module` in the build script.
         let module = unsafe {
@@ -78,6 +78,8 @@ pub struct Machine {
     secret: [u8; 32],
     /// The most that one reset has had to restore: a measure of the pages that this machine holds.
     touched_bytes: usize,
+    /// What its fiber's stack had grown by when it was last measured.
+    stack_bytes: usize,
     /// The snapshot that is in the memory.
     restored: Option<Arc<Snapshot>>,
 }
@@ -90,6 +92,7 @@ struct State {
     reply: Vec<u8>,
     /// The guest may stand between a write and its mark. See [`cards`].
     may_owe_marks: bool,
+    fiber_stack: FiberStack,
 }
 
 impl Machine {
@@ -115,7 +118,17 @@ impl Machine {
         let exports = [export("compile")?, export("load")?, export("run")?];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
-        Ok(Self { store, memory, stack_pointer, exports, base, secret, touched_bytes: 0, restored: None })
+        Ok(Self {
+            store,
+            memory,
+            stack_pointer,
+            exports,
+            base,
+            secret,
+            touched_bytes: 0,
+            stack_bytes: 0,
+            restored: None,
+        })
     }
 
     pub fn begin(&mut self, job: Job, mailbox: Arc<Mailbox>) {
@@ -195,8 +208,13 @@ async fn answer(
 ) -> wasmtime::Result<u32> {
     let invalid = || format_err!("an invalid call");
     let memory = caller.data().memory.ok_or_else(invalid)?;
-    let (memory, State { run, reply, .. }) = memory.data_and_store_mut(&mut caller);
+    let (memory, State { run, reply, fiber_stack, .. }) = memory.data_and_store_mut(&mut caller);
     let call = Call::from_number(call as usize).ok_or_else(invalid)?;
+    // Each export starts with one of these.
+    if let (Call::Input | Call::Begin, Some(run)) = (call, &run) {
+        *fiber_stack = FiberStack::here();
+        run.mailbox.lock().fiber_stack = *fiber_stack;
+    }
     if call != Call::TakeReply {
         let arguments = memory.get(arguments as usize..).and_then(|rest| rest.get(..length as usize));
         reply.clear();

@@ -2,15 +2,18 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use super::{Machine, system_has_no_memory};
 use crate::Shared;
-use crate::runner::PAUSED_RUN_BYTES;
+use crate::runner::{CHEAP_RUN, PAUSED_RUN_BYTES};
 
 /// Up to this many idle machines may have held larger runs, which are likely to recur.
 const MAX_IDLE_LARGE: usize = 2;
+/// A runner needs about this many without a backlog. The others are spares.
+const USUAL_IDLE: usize = 2;
 const SMALL_TOUCHED_BYTES: usize = 256 << 10;
 /// A memory cannot shrink, and a reset searches the cards of all of it.
 const MAX_MEMORY_BYTES: usize = 8 << 20;
@@ -26,11 +29,26 @@ pub struct Pool {
 pub struct Loan<'a> {
     pool: &'a Pool,
     machine: Option<Box<Machine>>,
+    since: Instant,
 }
 
 impl Pool {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, idle: Mutex::default() }
+    pub fn new(shared: Arc<Shared>) -> Arc<Self> {
+        let pool = Arc::new(Self { shared, idle: Mutex::default() });
+        let mut pools = pool.shared.pools.lock();
+        pools.retain(|other| other.strong_count() > 0);
+        pools.push(Arc::downgrade(&pool));
+        drop(pools);
+        pool
+    }
+
+    pub fn drop_spares(&self) {
+        let mut idle = self.idle.lock();
+        let count = idle.len().saturating_sub(USUAL_IDLE);
+        let spares = Vec::from_iter(idle.drain(..count));
+        // Unmapping them takes long, and the runner must not wait.
+        drop(idle);
+        drop(spares);
     }
 
     pub fn shared(&self) -> &Shared {
@@ -42,10 +60,10 @@ impl Pool {
             Box::new(Machine::new(&self.shared.blueprint).unwrap_or_else(|error| system_has_no_memory(error)))
         };
         let idle = self.idle.lock().pop();
-        Loan { pool: self, machine: Some(idle.unwrap_or_else(new)) }
+        Loan { pool: self, machine: Some(idle.unwrap_or_else(new)), since: Instant::now() }
     }
 
-    fn take_back(&self, mut machine: Box<Machine>) {
+    fn take_back(&self, mut machine: Box<Machine>, lent_since: Instant) {
         let state = machine.store.data_mut();
         if state.may_owe_marks {
             return;
@@ -53,11 +71,14 @@ impl Pool {
         state.run = None;
         state.reply.clear();
         state.reply.shrink_to(MAX_REPLY_BYTES);
+        if lent_since.elapsed() >= CHEAP_RUN {
+            machine.stack_bytes = state.fiber_stack.grown_bytes();
+        }
         if machine.memory.data_size(&machine.store) > MAX_MEMORY_BYTES || machine.reset().is_err() {
             return;
         }
         let mut idle = self.idle.lock();
-        let is_large = |machine: &Machine| machine.touched_bytes > SMALL_TOUCHED_BYTES;
+        let is_large = |machine: &Machine| machine.touched_bytes + machine.stack_bytes > SMALL_TOUCHED_BYTES;
         let fits =
             !is_large(&machine) || idle.iter().filter(|other| is_large(other)).count() < MAX_IDLE_LARGE;
         // Making a machine costs ten runs, so all that the paused runs' memory has room for are kept.
@@ -84,7 +105,7 @@ impl DerefMut for Loan<'_> {
 impl Drop for Loan<'_> {
     fn drop(&mut self) {
         if let Some(machine) = self.machine.take() {
-            self.pool.take_back(machine);
+            self.pool.take_back(machine, self.since);
         }
     }
 }
@@ -152,8 +173,7 @@ mod tests {
         let sandbox = Sandbox::new(Config::new([1; 32], 1)).unwrap();
         let source =
             "export default { derive: { it: () => 'ab'.repeat(100).repeat(100).repeat(200).length } }";
-        let (code, pool) =
-            (Arc::new(sandbox.compile(source).unwrap()), Arc::new(Pool::new(sandbox.0.clone())));
+        let (code, pool) = (Arc::new(sandbox.compile(source).unwrap()), Pool::new(sandbox.0.clone()));
         thread::scope(|scope| {
             let runs = scope.spawn(|| {
                 for micros in (0..1000).step_by(10) {
