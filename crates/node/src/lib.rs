@@ -5,6 +5,7 @@
 //! between their inboxes, the gateway and the transport.
 
 mod allocator;
+mod allowance;
 mod backend;
 mod clock;
 pub mod cores;
@@ -21,6 +22,7 @@ mod stop;
 mod store;
 mod strain;
 mod switchboard;
+mod usage;
 
 pub use allocator::Allocator;
 pub use files::read_secret;

@@ -14,6 +14,7 @@ use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::allowance::Allowance;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::cores::handover::Handover;
@@ -146,6 +147,7 @@ impl Node {
         let open =
             || Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), memory / 4 * 3);
         let disk = open().with_context(|| data.display().to_string())?;
+        Allowance::new(memory, memory, self.options.cores()).enforce(disk.engine.spares_dropper())?;
         let node = self.info.id();
         let volume = rustix::fs::statvfs(data).with_context(|| data.display().to_string())?;
         let space_bytes =
@@ -153,7 +155,7 @@ impl Node {
         let retention = self.options.retention.as_millis() as u64;
         let config = store_host::Config {
             machine: self.info.machine.clone(),
-            replica: tidewell_replica::Config::new(node, self.boot, rand::random()),
+            replica: tidewell_replica::Config::new(node, self.boot, rand::random()).within(memory),
             shard: tidewell_store::Config {
                 space_bytes,
                 ..tidewell_store::Config::new(node, retention, memory / 4)
@@ -165,13 +167,12 @@ impl Node {
 
     fn start_executor(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Arc<ExecutorThreads>> {
         let threads = ExecutorThreads::new(self.boot, self.clock, self.handler_threads());
-        executor::start(
-            &threads,
-            &self.switchboard,
-            stop,
-            sandbox,
-            self.options.memory.as_u64() as usize / 2,
-        )?;
+        let (memory, sandbox) = (self.options.memory.as_u64() as usize, sandbox.clone());
+        executor::start(&threads, &self.switchboard, stop, &sandbox, memory / 2)?;
+        // The rest is for paused runs, which come with a backlog.
+        let caches = memory / 2 + memory / 8;
+        Allowance::new(memory, caches, self.options.cores())
+            .enforce(move || sandbox.drop_spare_machines())?;
         Ok(threads)
     }
 

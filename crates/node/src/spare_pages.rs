@@ -8,7 +8,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::usage::{process_cpu_time, resident_bytes};
 
 const HUGE_PAGE: usize = 2 << 20;
 const MOST_BYTES: usize = 32 << 20;
@@ -59,12 +60,4 @@ fn touch_and_free(bytes: usize) -> io::Result<()> {
         (0..bytes).step_by(HUGE_PAGE).for_each(|at| start.cast::<u8>().add(at).write_volatile(1));
         Ok(munmap(start, bytes).and(advised)?)
     }
-}
-
-fn process_cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-fn resident_bytes() -> Option<usize> {
-    memory_stats::memory_stats().map(|usage| usage.physical_mem)
 }

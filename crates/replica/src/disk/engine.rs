@@ -71,6 +71,11 @@ impl DiskEngine {
         self.write_back.give(Job::Flush(Box::new(done)));
     }
 
+    /// A function with which any thread can free the write buffers that are not in use.
+    pub fn spares_dropper(&self) -> impl Fn() + Send + use<> {
+        self.spares.dropper()
+    }
+
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.buffers[0].clone()));
         let (empty, rest) = self.spares.take(&self.buffers);

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::buffer::Buffer;
 use super::layers::SharedBuffer;
 use super::tuning::Budget;
@@ -12,12 +14,21 @@ use super::tuning::Budget;
 pub struct Spares {
     whole_bytes: usize,
     /// One can be used again if no snapshot holds it by then.
-    retired: Vec<Arc<SharedBuffer>>,
+    retired: Arc<Mutex<Vec<Arc<SharedBuffer>>>>,
 }
 
 impl Spares {
     pub fn new(whole_bytes: usize) -> Self {
-        Self { whole_bytes, retired: Vec::new() }
+        Self { whole_bytes, retired: Arc::default() }
+    }
+
+    /// A function with which any thread can free the buffers that are not in use.
+    pub fn dropper(&self) -> impl Fn() + Send + use<> {
+        let retired = self.retired.clone();
+        move || {
+            let buffers = std::mem::take(&mut *retired.lock());
+            drop(buffers);
+        }
     }
 
     pub fn small_bytes(&self) -> usize {
@@ -28,8 +39,9 @@ impl Spares {
     pub fn take(&mut self, in_use: &[Arc<SharedBuffer>]) -> (Buffer, Option<impl Send + use<>>) {
         let whole_in_use = in_use.iter().filter(|buffer| self.is_whole(buffer)).count();
         let bytes = if whole_in_use < Budget::WHOLE_BUFFERS { self.whole_bytes } else { self.small_bytes() };
-        let at = self.retired.iter().position(|buffer| buffer.read().capacity() == bytes);
-        let spare = at.and_then(|at| Arc::into_inner(self.retired.remove(at)));
+        let mut retired = self.retired.lock();
+        let at = retired.iter().position(|buffer| buffer.read().capacity() == bytes);
+        let spare = at.and_then(|at| Arc::into_inner(retired.remove(at)));
         match spare.map(|spare| spare.into_inner().recycle()) {
             Some((empty, rest)) => (empty, Some(rest)),
             None => (Buffer::with_capacity(bytes), None),
@@ -38,8 +50,9 @@ impl Spares {
 
     /// Drops a second small buffer, which only a flush can have called for.
     pub fn keep(&mut self, buffer: Arc<SharedBuffer>, in_use: &[Arc<SharedBuffer>]) {
-        if self.is_whole(&buffer) || in_use.iter().chain(&self.retired).all(|other| self.is_whole(other)) {
-            self.retired.push(buffer);
+        let mut retired = self.retired.lock();
+        if self.is_whole(&buffer) || in_use.iter().chain(&*retired).all(|other| self.is_whole(other)) {
+            retired.push(buffer);
         }
     }
 
@@ -57,6 +70,17 @@ mod tests {
 
     const WHOLE_BYTES: usize = 8_000;
 
+    #[test]
+    fn a_dropped_spare_is_freed_and_made_anew() {
+        let mut spares = Spares::new(WHOLE_BYTES);
+        let buffer = Arc::new(SharedBuffer::new(spares.take(&[]).0));
+        let spare = Arc::downgrade(&buffer);
+        spares.keep(buffer, &[]);
+        assert_eq!(spare.strong_count(), 1);
+        spares.dropper()();
+        assert_eq!((spare.strong_count(), spares.take(&[]).0.capacity()), (0, WHOLE_BYTES));
+    }
+
     proptest! {
         #[test]
         fn the_budget_holds_and_its_three_buffers_are_made_once(starts in vec(any::<bool>(), 0..100), most in 1..6usize) {
@@ -69,7 +93,7 @@ mod tests {
                 } else if let Some(oldest) = in_use.pop() {
                     spares.keep(oldest, &in_use);
                 }
-                let bytes: usize = in_use.iter().chain(&spares.retired).map(|it| it.read().capacity()).sum();
+                let bytes: usize = in_use.iter().chain(&*spares.retired.lock()).map(|it| it.read().capacity()).sum();
                 let small = most.saturating_sub(Budget::WHOLE_BUFFERS);
                 prop_assert!(bytes <= Budget::WHOLE_BUFFERS * WHOLE_BYTES + small * spares.small_bytes());
             }
