@@ -1,9 +1,13 @@
 //! What the spaces of one thread share.
 
+use std::sync::Arc;
+
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
+use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
-use tidewell_model::{Message, Millis, Name, NodeId};
+use tidewell_model::run::Runner;
+use tidewell_model::{CodeHash, Message, Millis, Name, NodeId};
 
 use crate::cache::Chunk;
 use crate::codes::Codes;
@@ -66,6 +70,11 @@ impl Context {
 
     pub fn reply(&mut self, to: NodeId, id: CallId, result: Result<Response, Refusal>) {
         self.send(to, Message::Reply { id, result });
+    }
+
+    /// Code that needs no load.
+    pub fn code(&mut self, runner: &impl Runner, hash: &CodeHash) -> Option<Arc<Code>> {
+        runner.known_code(hash).or_else(|| self.codes.get(hash))
     }
 
     pub fn bytes_used(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_model::feed::{Feed, Notice};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -68,19 +69,20 @@ impl<R: Runner> Executor<R> {
         }
     }
 
-    /// Takes a `Feed`, a `Reply`, a `Query` or an `Inspect`.
+    /// Takes a `Feed`, a `Notice`, a `Reply`, a `Query` or an `Inspect`.
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         self.cx.now = now.mono;
         match message {
             Message::Feed(feed) => {
-                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
+                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch, Some(&feed)) else { return };
                 if feed.nudge {
                     self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
                 }
                 self.wake(id, |space, cx| space.on_feed(cx, feed));
             }
+            Message::Notice(notice) if notice.holder == self.cx.config.boot => self.on_notice(notice),
             Message::Query { id: call, space, holder, selection } => {
-                let Some(id) = self.leased(&space, holder.boot, holder.epoch) else {
+                let Some(id) = self.leased(&space, holder.boot, holder.epoch, None) else {
                     return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
                 };
                 let query = Query { asker: from, call, min_seq: holder.seq, selection };
@@ -162,8 +164,9 @@ impl<R: Runner> Executor<R> {
 
     /// When a tick next has something to do, if ever.
     pub fn next_tick(&self) -> Option<Millis> {
-        let is_busy = self.cx.caller.in_flight() > 0 || self.short_evictions > 0;
-        if is_busy { Some(self.cx.now) } else { self.timers.first().map(|&(at, _)| at) }
+        let tidies_up = self.short_evictions > 0 || self.has_orphans && self.cx.caller.in_flight() > 0;
+        let timer = self.timers.first().map(|&(at, _)| at);
+        [tidies_up.then_some(self.cx.now), self.cx.caller.next_tick(), timer].into_iter().flatten().min()
     }
 
     /// Whether it holds no space and awaits nothing.
@@ -175,19 +178,38 @@ impl<R: Runner> Executor<R> {
         Stats { spaces: self.slots.len() as u64, cache_bytes: self.cx.bytes_used() as u64, ..self.cx.stats }
     }
 
+    /// A notice may be void, so it never closes a space.
+    fn on_notice(&mut self, notice: Notice) {
+        let (id, has_opened) = match self.ids.get(&notice.space) {
+            Some(id) if self.slots[id].space.epoch() == notice.epoch => (*id, false),
+            None if notice.is_grant => {
+                let start = Start { min_seq: notice.after, changes_lost: false };
+                (self.open(notice.space.clone(), notice.epoch, start), true)
+            }
+            _ => return,
+        };
+        self.wake(id, |space, cx| space.on_notice(cx.now, notice, has_opened));
+    }
+
     /// The space that a message is for, opened if the epoch is new. `None` if the lease is not ours.
-    fn leased(&mut self, name: &Name, holder: BootId, epoch: Epoch) -> Option<SpaceId> {
+    fn leased(&mut self, name: &Name, holder: BootId, epoch: Epoch, feed: Option<&Feed>) -> Option<SpaceId> {
         if holder != self.cx.config.boot {
             return None;
         }
         if let Some(&id) = self.ids.get(name) {
-            let slot = &*self.slots[&id];
+            let slot = &mut **self.slots.get_mut(&id).expect("a space with an id is open");
             prefetch(slot);
             let held = slot.space.epoch();
-            if epoch <= held {
+            if slot.space.is_lease_unconfirmed() {
+                if feed.is_some_and(|feed| slot.space.confirm_lease(feed)) {
+                    return Some(id);
+                }
+                mark!("a lease comes otherwise than its notice said");
+            } else if epoch <= held {
                 return (epoch == held).then_some(id);
+            } else {
+                mark!("a holder is granted its own space anew");
             }
-            mark!("a holder is granted its own space anew");
             self.close(id);
         }
         Some(self.open(name.clone(), epoch, Start::default()))

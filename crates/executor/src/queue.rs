@@ -155,8 +155,10 @@ impl Queue {
         if is_next {
             line.list(&event.program, &mut self.turns);
         }
-        if self.event_bytes < SPACE_BYTES && (is_next || (!arrival.frugal && line.bytes < LINE_BYTES)) {
-            self.event_bytes += line.keep(line.waiting.len() - 1, event);
+        let at = line.waiting.len() - 1;
+        let has_room = !arrival.frugal && line.bytes < LINE_BYTES && line.keeps_all_before(at);
+        if self.event_bytes < SPACE_BYTES && (is_next || has_room) {
+            self.event_bytes += line.keep(at, event);
         }
     }
 
@@ -167,7 +169,8 @@ impl Queue {
         for event in events {
             let Some(line) = self.lines.get_mut(&event.program) else { continue };
             let Ok(at) = line.waiting.binary_search_by_key(&event.seq, |queued| queued.seq) else { continue };
-            let has_room = self.event_bytes < space_bytes && line.bytes < line_bytes;
+            let has_room =
+                self.event_bytes < space_bytes && line.bytes < line_bytes && line.keeps_all_before(at);
             if line.waiting[at].event.is_none() && (event.seq == first || has_room) {
                 if at == 0 {
                     line.list(&event.program, &mut self.turns);
@@ -255,6 +258,11 @@ impl Queue {
 }
 
 impl Line {
+    /// A line keeps only its first events. Any far behind would take the room of a fetched page until their turn.
+    fn keeps_all_before(&self, at: usize) -> bool {
+        at == 0 || self.waiting[at - 1].event.is_some()
+    }
+
     fn list(&mut self, program: &Name, turns: &mut VecDeque<Name>) {
         if self.job.is_none() && !std::mem::replace(&mut self.listed, true) {
             turns.push_back(program.clone());

@@ -41,6 +41,8 @@ const SHEDDING_BUSY: u16 = 300;
 const SATURATED: u32 = 850;
 /// Leases come home to an executor on this machine that costs less. It is far from shedding them again.
 const WELCOMING: u32 = 150;
+/// An executor that is less busy than this has time to spare.
+const NEARLY_IDLE: u32 = 30;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -282,6 +284,10 @@ impl Executors {
         let busy = Some(pressure(beat)).filter(|_| beat.busy_permille >= SHEDDING_BUSY)?;
         let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
         Some(Crowding { excess: (500 * (busy - cost) / busy).into(), is_saturated: busy >= SATURATED })
+    }
+
+    pub(crate) fn is_nearly_idle(&self, node: NodeId) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.beat).is_some_and(|beat| pressure(beat) < NEARLY_IDLE)
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

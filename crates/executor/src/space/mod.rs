@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewell_model::caller::FOREVER;
 use tidewell_model::program::Program;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq};
+use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq, mark};
 
 use crate::Stats;
 use crate::cache::span::SpanSet;
@@ -80,6 +80,7 @@ pub struct Space {
     /// The feed's position: the cache is the store's state at this seq.
     seq: Seq,
     opening: Option<Box<opening::Opening>>,
+    rehearsal: running::rehearsal::Rehearsal,
     lag: feed::Lag,
     ending: Option<Ending>,
     last_active: Millis,
@@ -124,6 +125,7 @@ impl Space {
             epoch,
             seq: start.min_seq,
             opening: None,
+            rehearsal: Default::default(),
             lag: Default::default(),
             ending: None,
             last_active: now,
@@ -166,7 +168,8 @@ impl Space {
     }
 
     pub fn ending(&self) -> Option<Ending> {
-        self.ending
+        // A space that started afresh would take its lease for granted.
+        self.ending.map(|ending| if self.is_lease_unconfirmed() { Ending::LeaseOver } else { ending })
     }
 
     pub fn levels(&self) -> Levels {
@@ -190,7 +193,9 @@ impl Space {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        self.drain_outbox(cx);
+        if !self.is_lease_unconfirmed() {
+            self.drain_outbox(cx);
+        }
         self.send_loads(cx);
     }
 
@@ -225,11 +230,16 @@ impl Space {
             self.contention.next_timer(),
             self.graph.retry_at,
             self.growth.rests_until,
+            self.rehearsal.confirm_by,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
 
     pub fn on_timer(&mut self, cx: &mut Context) {
+        if self.rehearsal.confirm_by.is_some_and(|by| by <= cx.now) {
+            mark!("no feed follows a notice");
+            self.ending = Some(Ending::LeaseOver);
+        }
         self.shrink();
         self.repair_if_due(cx.now);
         self.outbox.on_timer(cx.now);
@@ -293,13 +303,15 @@ impl Space {
     fn release_if_idle(&mut self, cx: &mut Context) {
         let no_work = self.jobs.is_empty() && self.queue.is_empty() && self.outbox.is_empty();
         let no_calls = self.loader.is_empty() && self.waves.is_quiet() && !self.releasing;
-        if no_work && no_calls && !self.has_wave_work(cx) {
+        if no_work && no_calls && !self.is_lease_unconfirmed() && !self.has_wave_work(cx) {
             self.releasing = true;
             self.call(cx, Request::Release { epoch: self.epoch, seen: self.seq }, Purpose::Release);
         }
     }
 
     fn call(&self, cx: &mut Context, request: Request, purpose: Purpose) {
+        let is_load = matches!(purpose, Purpose::Load(_));
+        assert!(is_load || !self.is_lease_unconfirmed(), "a space acts on a lease that may be another's");
         cx.call(self.name.clone(), request, FOREVER, (self.id, purpose));
     }
 }

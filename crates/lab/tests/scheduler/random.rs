@@ -142,6 +142,7 @@ impl Dice {
             max_delay: self.pick(&[1, 3, 12]),
             loss: self.pick(&[0.0, 0.0, 0.01, 0.1]),
             short_pages: self.pick(&[0.0, 0.5]),
+            busy_permille: if seed.is_multiple_of(2) { 0 } else { 100 },
         }
     }
 

@@ -173,6 +173,26 @@ fn a_backlog_is_fetched_by_the_page_even_when_memory_is_short() {
     world.finish();
 }
 
+/// Events from far behind once took the room that a fetched page needs, so that each page gave one event.
+#[test]
+fn a_backlog_is_fetched_by_the_page_while_more_events_arrive() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.nodes.iter_mut().for_each(|node| node.paused_until = 100);
+    let events: Vec<_> = (0..12_000).map(|_| world.post("p", increment("count"))).collect();
+    let fetches = world.record(|message| {
+        let Message::Call { request: Request::Load(batch), .. } = message else { return false };
+        batch.loads.iter().any(|load| matches!(load, Load::Events { .. }))
+    });
+    for (done, event) in events.iter().enumerate().step_by(100).take(60) {
+        assert_eq!(world.result(event), done as u64 + 1);
+        (0..100).for_each(|_| drop(world.post("p", increment("count"))));
+    }
+    world.settle();
+    assert!((1..200).contains(&fetches.borrow().len()), "{} fetches", fetches.borrow().len());
+    world.finish();
+}
+
 #[test]
 fn a_write_finds_its_range_among_thousands() {
     let mut world = World::new(fast());

@@ -38,6 +38,8 @@ pub struct Setup {
     /// The chance that a page, or a batch of answers, is cut short.
     pub short_pages: f64,
     pub space_bytes: u64,
+    /// What the executors' beats say. Only idle ones get notices.
+    pub busy_permille: u16,
 }
 
 impl Default for Setup {
@@ -52,6 +54,7 @@ impl Default for Setup {
             loss: 0.0,
             short_pages: 0.0,
             space_bytes: u64::MAX,
+            busy_permille: 100,
         }
     }
 }
@@ -85,6 +88,8 @@ pub struct World {
     pub answers: BTreeMap<u64, Result<Response, Refusal>>,
     pub calls: u64,
     pub tables: MemoryTables,
+    /// What readers see in their place, while the last writes are taken not to have committed.
+    pub committed: Option<MemoryTables>,
     generation: u64,
     shard: Shard,
     executors: Executors,
@@ -148,6 +153,7 @@ impl World {
             answers: BTreeMap::new(),
             calls: 0,
             tables,
+            committed: None,
             generation: route().generation,
             executors: Executors::new(STORE, "store".into()),
             wire: BTreeMap::new(),
@@ -260,7 +266,8 @@ impl World {
             match entry.remove() {
                 Arrival::Message { from, to, message } => self.deliver(from, to, message),
                 Arrival::Read(job) => {
-                    let mut served = serve(*job, &self.tables, clock(self.now));
+                    let mut served =
+                        serve(*job, self.committed.as_ref().unwrap_or(&self.tables), clock(self.now));
                     self.shorten_pages(&mut served.message);
                     self.send(STORE, served.to, served.message, served.delay);
                 }
@@ -276,7 +283,8 @@ impl World {
                 self.schedule(at, Arrival::Message { from, to, message });
             }
             (Some(node), Message::Probe) => {
-                let beat = Beat { boot: node.boot, busy_permille: 0, queue_wait: 0, draining: node.draining };
+                let busy_permille = self.setup.busy_permille;
+                let beat = Beat { boot: node.boot, busy_permille, queue_wait: 0, draining: node.draining };
                 self.send(to, STORE, Message::Beat(beat), 0);
             }
             (Some(node), message) => node.executor.receive(clock(now), from, message),

@@ -117,6 +117,11 @@ impl<T> Caller<T> {
         self.pending.len()
     }
 
+    /// When a call is next to be sent again or given up.
+    pub fn next_tick(&self) -> Option<Millis> {
+        self.wakes.first().map(|&(at, _)| at)
+    }
+
     /// Calls that wait for a shard's earlier leader go to a new one at the next tick, if they safely can.
     pub fn learn(&mut self, route: &Route) {
         if !self.router.learn(route) {

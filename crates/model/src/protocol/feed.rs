@@ -49,6 +49,20 @@ pub enum FeedItem {
     },
 }
 
+/// Word of an event whose acceptance has yet to commit, and may never. Its holder may load what the event will
+/// need, and nothing else may rest on it. So only a feed makes the lease that it names real.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub space: Name,
+    pub holder: BootId,
+    pub epoch: Epoch,
+    /// The write that accepts the event also grants the lease.
+    pub is_grant: bool,
+    /// The space's seq before that write.
+    pub after: Seq,
+    pub event: Box<Event>,
+}
+
 /// A client's direct write or a deploy. It is stored as a change row, until a wave consumes it,
 /// whenever the space has a lease holder or any derived value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,9 @@ pub struct LoadBatch {
     pub epoch: Epoch,
     /// Answered only from a snapshot at this seq or later.
     pub min_seq: Seq,
+    /// The asker has only had a [`crate::feed::Notice`] of its lease. So a snapshot at `min_seq` in which that
+    /// epoch is the next to be granted may answer too.
+    pub is_early: bool,
     pub loads: Vec<Load>,
 }
 
@@ -56,8 +59,8 @@ pub enum Load {
         after: u64,
         limit: u32,
     },
-    /// A few documents that the first pending event is likely to need. None will do.
-    LikelyReads,
+    /// A few documents that an event of this program, or else the first pending one, is likely to need. None will do.
+    LikelyReads(Option<Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,11 +8,12 @@ use postcard::Error::{DeserializeBadEnum, DeserializeUnexpectedEnd};
 
 use crate::Message;
 use crate::cluster::ClusterMessage;
+use crate::feed::{Feed, Notice};
 use crate::prefetch::prefetch;
 use crate::request::Request;
 
 /// Nodes agree on this when they connect.
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 
 const LENGTH_BYTES: usize = 4;
 const LABEL_BYTES: usize = 3;
@@ -45,10 +46,10 @@ impl Label {
             Message::Call { .. } => Self::Call,
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
-            Message::Feed(feed) => Self::Holder(feed.space.space_hash() as u16),
-            Message::Query { space, .. } | Message::Inspect { space, .. } => {
-                Self::Holder(space.space_hash() as u16)
-            }
+            Message::Feed(Feed { space, .. })
+            | Message::Notice(Notice { space, .. })
+            | Message::Query { space, .. }
+            | Message::Inspect { space, .. } => Self::Holder(space.space_hash() as u16),
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,

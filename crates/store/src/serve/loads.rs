@@ -27,9 +27,12 @@ impl Snapshot<'_> {
     pub(super) fn load_batch(&self, batch: &LoadBatch, notes: &mut Notes) -> Result<Option<Response>> {
         let header = &self.header;
         if header.epoch < batch.epoch {
-            return Ok(None);
-        }
-        if !header.is_leased_at(batch.epoch) {
+            let awaits_grant = header.lease.is_none() && header.epoch + 1 == batch.epoch;
+            if !(batch.is_early && awaits_grant && header.seq == batch.min_seq) {
+                return Ok(None);
+            }
+            mark!("a load is answered before its lease is granted");
+        } else if !header.is_leased_at(batch.epoch) {
             mark!("a load comes from a former holder");
             return Ok(Some(Response::Superseded));
         }
@@ -80,19 +83,20 @@ impl Snapshot<'_> {
             Load::OutboxRows { target, after, limit } => {
                 self.outbox_rows(target, *after, *limit).map(Loaded::OutboxRows)
             }
-            Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
+            Load::LikelyReads(program) => self.likely_reads(program.clone()).map(Loaded::LikelyReads),
         }
     }
 
-    /// What the derived values of the first event's program last read. Its handler mostly works on the same,
+    /// What the derived values of the program last read. Its handler mostly works on the same,
     /// and they will need it next.
-    fn likely_reads(&self) -> Result<Vec<(DocId, Option<Versioned>)>> {
+    fn likely_reads(&self, mut program: Option<Name>) -> Result<Vec<(DocId, Option<Versioned>)>> {
         let (mut docs, mut bytes) = (Vec::new(), 0);
+        if program.is_none() {
+            program = self.events(0, 1)?.items.pop().map(|event| event.program);
+        }
         // A guess must not get round an injected fault.
-        let Some(event) = self.events(0, 1)?.items.pop().filter(|_| !self.header.has_faults) else {
-            return Ok(docs);
-        };
-        let span = Span::under(&IdRange::under(format!("@{}/", event.program)).prefix);
+        let Some(program) = program.filter(|_| !self.header.has_faults) else { return Ok(docs) };
+        let span = Span::under(&IdRange::under(format!("@{program}/")).prefix);
         let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphNode>(row)))?;
         for input in nodes.items.into_iter().flat_map(|node| node.inputs).take(LIKELY_READS) {
             let Input::Doc(id) = input else { continue };

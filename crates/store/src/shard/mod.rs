@@ -11,6 +11,7 @@ mod counts;
 mod feeds;
 mod leases;
 mod meter;
+mod notices;
 mod outbound;
 mod residents;
 mod strain;
@@ -30,6 +31,7 @@ use self::channels::Channels;
 use self::counts::Counts;
 use self::leases::Leases;
 use self::meter::Meter;
+use self::notices::notice_of;
 use self::outbound::Outbound;
 use self::residents::Residents;
 use self::strain::Strain;
@@ -272,6 +274,14 @@ impl Shard {
         edited.writes.apply(context.txn);
         resident.header = edited.header;
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
+            let headers = (&before, &edited.header);
+            context.out.immediate.extend(notice_of(
+                space,
+                headers,
+                &items,
+                self.meter.rate(),
+                context.executors,
+            ));
             resident.feed.push(&mut context.out.held, space, holder, before.seq, items, edited.nudge);
         }
         let cached = resident.cache.bytes();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
-use tidewell_model::feed::{Beat, Feed, FeedItem};
+use tidewell_model::feed::{Beat, Feed, FeedItem, Notice};
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
@@ -105,6 +105,7 @@ pub struct World {
     pub feeds: Vec<(NodeId, Feed)>,
     pub replies: BTreeMap<u64, Answer>,
     pub http: Vec<HttpJob>,
+    pub notices: Vec<Notice>,
     pub pushes: Vec<Push>,
     pub last_delay: Millis,
     pub read_errors: usize,
@@ -143,6 +144,7 @@ impl World {
             feeds: Vec::new(),
             replies: BTreeMap::new(),
             http: Vec::new(),
+            notices: Vec::new(),
             pushes: Vec::new(),
             last_delay: 0,
             read_errors: 0,
@@ -204,6 +206,7 @@ impl World {
                 }
                 self.feeds.push((to, feed));
             }
+            Message::Notice(notice) => self.notices.push(notice),
             Message::Push(push) => self.pushes.push(push),
             other => panic!("a shard does not send {other:?}"),
         }

@@ -63,7 +63,8 @@ impl Space {
         }
         cx.stats.loads += wants.len() as u64;
         let loads = wants.iter().map(|want| self.load_of(want)).collect();
-        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, loads });
+        let is_early = self.is_lease_unconfirmed();
+        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, is_early, loads });
         let batch = Batch {
             wants,
             asked: Asked { seq: self.seq, last_job: self.last_job },
@@ -92,7 +93,7 @@ impl Space {
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
             Want::OutboxSpans { after } => Load::OutboxSpans { after },
             Want::OutboxRows { target, after, limit } => Load::OutboxRows { target, after, limit },
-            Want::LikelyReads => Load::LikelyReads,
+            Want::LikelyReads => Load::LikelyReads(self.rehearsal.program()),
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
         }

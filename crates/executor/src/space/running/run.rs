@@ -222,12 +222,7 @@ impl Space {
     ) -> Option<Arc<Code>> {
         let job = self.jobs.get_mut(&id).expect("the job has not ended");
         let mut loads = Vec::new();
-        job.code = job
-            .code
-            .take()
-            .filter(|code| code.hash == hash)
-            .or_else(|| runner.known_code(&hash))
-            .or_else(|| cx.codes.get(&hash));
+        job.code = job.code.take().filter(|code| code.hash == hash).or_else(|| cx.code(runner, &hash));
         if job.code.is_none() {
             loads.push(Want::Code(hash));
         }

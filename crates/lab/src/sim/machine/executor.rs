@@ -88,7 +88,11 @@ impl Duty for SimExecutor {
             thread.lane.take_in(now, thread.inbox.drain(..));
             thread.lane.work(now, || steps.next().is_some());
             thread.lane.core.flush(now).for_each(|(to, message)| self.port.send(to, message));
-            thread.vitals = Vitals::default().next(now.mono, 0.1, thread.lane.core.stats().queue_wait);
+            thread.vitals = Vitals::default().next(
+                now.mono,
+                world.knobs.executor_busy,
+                thread.lane.core.stats().queue_wait,
+            );
             patience = patience.min(thread.lane.patience(now));
         }
         Ok(world.elapsed() + (patience.as_millis() as Millis).max(1))

@@ -56,6 +56,8 @@ pub struct Knobs {
     pub paused_runs: usize,
     pub preempt_percent: u32,
     pub steps_per_round: usize,
+    /// What an executor's threads report as their busy share. Only nearly idle ones get notices of events.
+    pub executor_busy: f32,
 
     pub placement: Policy,
     /// A broken link is reported as a refused connection, whether or not the process has ended.
@@ -102,6 +104,7 @@ impl Knobs {
                 split_load: one_of(rng, [2, 1_000]),
             },
             refuses_connections: rng.random(),
+            executor_busy: one_of(rng, [0.1, 0.1, 0.25]),
         }
     }
 
