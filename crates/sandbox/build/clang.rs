@@ -8,6 +8,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 
 use crate::abi::{self, Call, Tag};
+use crate::patches;
 
 const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or Ubuntu run: \
     apt-get install clang-19 lld-19 wasi-libc libclang-rt-19-dev-wasm32";
@@ -30,6 +31,7 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
         .context(TOOLS)?;
     let engine = engine_sources(out)?;
     fs::write(out.join("abi.h"), header()?)?;
+    fs::write(out.join("patched_quickjs.c"), patches::apply(fs::read_to_string(engine.join("quickjs.c"))?)?)?;
 
     let compile = |source: PathBuf, flags: &[&str]| {
         let object = out.join(source.with_extension("o").file_name().context("a source has no name")?);

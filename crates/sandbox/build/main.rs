@@ -5,6 +5,7 @@
 mod abi;
 mod barrier;
 mod clang;
+mod patches;
 
 use std::path::PathBuf;
 use std::{env, fs};

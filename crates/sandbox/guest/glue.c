@@ -3,11 +3,13 @@
 
 #include "quickjs.h"
 
+#include "names.h"
+
 // The engine has data properties whose value is made on first use, and no free kind of them. This
 // renames the function of one kind where it is defined, and leaves its name in the table to views.
 static JSValue js_bytecode_autoinit(JSContext *, JSObject *, JSAtom, void *);
 #define js_bytecode_autoinit(...) engine_bytecode_autoinit(__VA_ARGS__)
-#include "quickjs.c"
+#include "patched_quickjs.c"
 #undef js_bytecode_autoinit
 
 #include "abi.h"

@@ -140,3 +140,23 @@ fn a_large_source_compiles() {
     let code = compile(&format!("{functions} export default {{ on: {{ go: () => f8999(1) }} }}"));
     assert_eq!(Space::new().handle(&code).outcome, Ok(json("[2,9000]")));
 }
+
+/// From 64 on, the engine finds a module's names through an index.
+#[test]
+fn each_of_many_top_level_names_means_what_it_would_among_few() {
+    let declare = |n: u32| match n % 4 {
+        0 => format!("export const v{n} = () => {n};"),
+        1 => format!("var v{n} = () => -1; var v{n} = () => {n};"),
+        2 => format!("function v{n}() {{ return {n} }} export {{ v{n} as 'name {n}' }};"),
+        _ => format!("class C{n} {{ static n = {n} }} {{ let v{n} = 0 }} let v{n} = () => C{n}.n;"),
+    };
+    let (names, calls): (String, String) = (0..400).map(|n| (declare(n), format!("v{n}(),"))).unzip();
+    let evaluated: String = (0..100).map(|n| format!("var e{n} = {n};")).collect();
+    let go = format!("[{calls} eval('{evaluated} e99 + v301()'), (0, eval)('{evaluated} e98'), typeof v400]");
+    let code =
+        compile(&format!("{names} export {{ v0 as '0' }}; export default {{ on: {{ go: () => {go} }} }}"));
+    let numbers: String = (0..400).map(|n| format!("{n},")).collect();
+    assert_eq!(Space::new().handle(&code).outcome, Ok(json(&format!("[{numbers}400,98,\"undefined\"]"))));
+    let error = Space::new().error(&format!("(0, eval)('{evaluated} let e70')"));
+    assert!(error.message.contains("redefinition"), "{error:?}");
+}

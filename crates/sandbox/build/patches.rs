@@ -1,0 +1,44 @@
+//! The changes to the engine's source. `guest/names.h` says what they are for.
+
+use anyhow::{Result, ensure};
+
+/// A member of a struct, and the members to put before it.
+const MEMBERS: &[(&str, &str)] = &[
+    ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
+    ("int export_entries_count;", "int indexed_exports;"),
+    ("int exported_names_count;", "int indexed_namespace;"),
+];
+
+/// Text that leads up to a search, and where that search is to start in place of zero.
+const SEARCHES: &[(&str, &str)] = &[
+    ("static int find_var_in_child_scope(", "FIRST_VAR(fd, name)"),
+    ("static JSGlobalVar *find_global_var(", "FIRST_GLOBAL(fd, name)"),
+    ("static int find_closure_var(", "FIRST_IN_CLOSURE(s, var_name)"),
+    ("/* check direct eval scope (in the closure of the eval function", "FIRST_IN_CLOSURE(fd, var_name)"),
+    ("create a property for the variable there */", "FIRST_IN_CLOSURE(s, hf->var_name)"),
+    ("/* check if global variable (XXX: simplify) */", "FIRST_IN_CLOSURE(s, hf->var_name)"),
+    ("static JSExportEntry *find_export_entry(", "FIRST_EXPORT(m, export_name)"),
+    ("static int find_exported_name(", "FIRST_IN_NAMESPACE(s, name)"),
+];
+/// A search that does not follow within this many bytes is not the one that was meant.
+const NEARBY: usize = 300;
+
+pub fn apply(mut source: String) -> Result<String> {
+    for (member, added) in MEMBERS {
+        source.insert_str(only_place(&source, member)?, added);
+    }
+    for (lead, start) in SEARCHES {
+        let from = only_place(&source, lead)?;
+        let distance = source[from..].find(" = 0; ").unwrap_or(NEARBY);
+        ensure!(distance < NEARBY, "no loop follows {lead:?} in the engine's source");
+        let zero = from + distance + " = ".len();
+        source.replace_range(zero..=zero, start);
+    }
+    Ok(source)
+}
+
+fn only_place(source: &str, text: &str) -> Result<usize> {
+    let places = Vec::from_iter(source.match_indices(text).map(|(at, _)| at));
+    ensure!(places.len() == 1, "the engine's source has {text:?} {} times", places.len());
+    Ok(places[0])
+}
