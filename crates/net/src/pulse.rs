@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
-const TICK: Duration = Duration::from_millis(100);
+pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an idle cluster's pauses between messages, so that those serve as the answers.
 const TICKS_TO_ANSWER: u8 = 3;
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::frame::Frames;
 use crate::peer::Peer;
@@ -66,6 +66,13 @@ impl Transport {
     /// nothing but append; it is not called if the queue is full.
     pub fn send(&self, to: PeerId, write: impl FnOnce(&mut Vec<u8>)) {
         self.0.peer(to).send(&self.0, write);
+    }
+
+    /// Ticks ten times a second, at the moments when the connections do. Work that goes by it wakes no thread of its own.
+    pub fn ticks(&self) -> Interval {
+        let mut ticks = tokio::time::interval_at(self.0.started_at, crate::pulse::TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        ticks
     }
 
     /// For a thread that has many messages to send at the end of its round.

@@ -10,9 +10,6 @@ use tidewell_model::time::TICK;
 use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis, NodeId, Now};
 
-/// How long a thread with nothing due sleeps.
-pub const IDLE_PATIENCE: Duration = Duration::from_millis(100);
-
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum LaneInput {
     Message(NodeId, Message),
@@ -54,13 +51,13 @@ impl<R: Runner> Lane<R> {
         }
     }
 
-    /// How long the next round may wait for an input.
-    pub fn patience(&self, now: Now) -> Duration {
+    /// How long the next round may wait for an input, if the thread need not be back before `longest` otherwise.
+    pub fn patience(&self, now: Now, longest: Duration) -> Duration {
         if self.has_work {
             return Duration::ZERO;
         }
         let until = |tick: Millis| Duration::from_millis(tick.saturating_sub(now.mono));
-        self.core.next_tick().map_or(IDLE_PATIENCE, until).clamp(TICK, IDLE_PATIENCE)
+        self.core.next_tick().map_or(longest, until).clamp(TICK, longest)
     }
 }
 

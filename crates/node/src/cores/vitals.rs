@@ -3,9 +3,15 @@
 //! Beats are answered off the handler threads, so long runs cannot cost a lease. Each thread leaves
 //! its vitals several times a second, so a dead loop cannot keep one either.
 
+use std::time::Duration;
+
 use tidewell_model::feed::Beat;
 use tidewell_model::{BootId, Millis};
 
+/// How often a thread leaves its vitals, and how often while they show next to nothing.
+pub const INTERVAL: Duration = Duration::from_millis(100);
+const INTERVAL_AT_REST: Duration = Duration::from_millis(500);
+const RESTING_PERMILLE: u16 = 10;
 const STUCK_AFTER: Millis = 3_000;
 /// Probes come several times a second, so a longer gap means that the whole process stood still.
 const PAUSE: Millis = 1_000;
@@ -23,6 +29,15 @@ impl Vitals {
     pub fn next(self, at: Millis, busy: f32, queue_wait: Millis) -> Self {
         let smoothed = 0.8 * f32::from(self.busy_permille) + 200.0 * busy.min(1.0);
         Self { at, busy_permille: smoothed as u16, queue_wait }
+    }
+
+    /// How long a thread that has just left these may sleep.
+    pub fn good_for(&self) -> Duration {
+        if self.busy_permille < RESTING_PERMILLE && self.queue_wait == 0 {
+            INTERVAL_AT_REST
+        } else {
+            INTERVAL
+        }
     }
 }
 

@@ -13,13 +13,12 @@ use tidewell_sandbox::Sandbox;
 use self::inbox::{ExecutorThreads, Input, Thread};
 use crate::clock::Clock;
 use crate::cores::lanes::{Lane, LaneInput};
+use crate::cores::vitals;
 use crate::stop::Stop;
 use crate::switchboard::{Switchboard, open};
 
 /// How long a thread runs handlers before it sends what they produced and looks at its inbox.
 const WORK_SLICE: Duration = Duration::from_micros(1_000);
-/// How often a thread leaves its vitals.
-const VITALS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn start(
     threads: &Arc<ExecutorThreads>,
@@ -41,8 +40,9 @@ pub(crate) fn start(
 fn drive(core: Executor<impl Runner>, thread: &Thread, switchboard: &Switchboard, clock: Clock) -> ! {
     let (mut lane, mut batch) = (Lane::new(core), Vec::new());
     let (mut measured_since, mut busy) = (Instant::now(), Duration::ZERO);
+    let mut longest_sleep = vitals::INTERVAL;
     loop {
-        thread.inbox.take(&mut batch, lane.patience(clock.now()));
+        thread.inbox.take(&mut batch, lane.patience(clock.now(), longest_sleep));
         let (woke, now) = (Instant::now(), clock.now());
         lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let slice_end = Instant::now() + WORK_SLICE;
@@ -51,11 +51,12 @@ fn drive(core: Executor<impl Runner>, thread: &Thread, switchboard: &Switchboard
 
         busy += woke.elapsed();
         let measured = measured_since.elapsed();
-        if measured >= VITALS_INTERVAL {
+        longest_sleep = vitals::INTERVAL;
+        if measured >= vitals::INTERVAL {
             let stats = lane.core.stats();
             let mut readings = thread.readings.lock();
             let vitals = readings.0.next(clock.now().mono, busy.div_duration_f32(measured), stats.queue_wait);
-            *readings = (vitals, stats);
+            (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
             (measured_since, busy) = (Instant::now(), Duration::ZERO);
         }
     }

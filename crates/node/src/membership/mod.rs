@@ -9,7 +9,6 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use anyhow::Context;
 use atomic_write_file::AtomicWriteFile;
@@ -23,8 +22,6 @@ pub(crate) use self::seeds::find_seeds;
 use crate::clock::Clock;
 use crate::strain::Strain;
 use crate::switchboard::Switchboard;
-
-const TICK: Duration = Duration::from_millis(100);
 
 pub(crate) struct MembershipTask {
     shared: Arc<Membership>,
@@ -61,8 +58,7 @@ impl MembershipTask {
 
     /// Ends when the node has been retired, or must stop.
     pub async fn run(mut self, switchboard: Arc<Switchboard>, clock: Clock) -> anyhow::Result<()> {
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut ticks = switchboard.parts().transport.ticks();
         let mut strain = Strain::default();
         loop {
             for action in self.member.take_actions() {

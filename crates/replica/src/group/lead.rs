@@ -99,6 +99,11 @@ impl<T> Leadership<T> {
         }
     }
 
+    /// Whether it serves, and nothing waits for a commit.
+    pub(super) fn is_done(&self) -> bool {
+        self.serving.is_some() && self.holds.len() == 0 && self.pending.bytes() == 0
+    }
+
     /// A follower's consent to go quiet does not outlive the start that gave it.
     pub(super) fn forget_quiet_round(&mut self) {
         self.quiet_round = None;
@@ -336,9 +341,7 @@ impl<T> Group<T> {
                 follower.keeps_up && self.matched(follower.node) == last && self.is_in_map(context, follower)
             }
         };
-        leadership.serving.is_some()
-            && leadership.holds.len() == 0
-            && leadership.pending.bytes() == 0
+        leadership.is_done()
             && self.record.applied.index.min(self.raft.raft_log.persisted) == last
             && leadership.followers.iter().all(is_done)
     }

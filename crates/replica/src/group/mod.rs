@@ -114,15 +114,17 @@ impl<T> Group<T> {
         })
     }
 
-    /// Whether it can do without a tick until the next heartbeat. A shard's leader has rules with deadlines of
-    /// their own, but nothing that the control group does is in a hurry.
-    pub fn can_rest_until(&self, beat: Millis) -> bool {
+    /// Whether it can do without a tick until the next heartbeat. A shard's leader can once all that it wrote
+    /// has committed and been sent. Nothing that the control group does is in a hurry.
+    pub fn can_rest_until(&self, beat: Millis, has_mail: bool) -> bool {
         match self.phase {
             _ if self.quiet_until.is_some() => true,
             Phase::Dormant => true,
             Phase::Recovering(_) => false,
-            Phase::Active if self.leadership.is_some() => self.id == CONTROL_GROUP,
-            Phase::Active => self.election.campaign_at >= beat,
+            Phase::Active => match &self.leadership {
+                Some(leadership) => self.id == CONTROL_GROUP || leadership.is_done() && !has_mail,
+                None => self.election.campaign_at >= beat,
+            },
         }
     }
 

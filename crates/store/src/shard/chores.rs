@@ -39,9 +39,12 @@ impl Shard {
         self.count_rows(context);
     }
 
-    /// Whether a tick that comes only after `span` would be late for a timer or a waiting client.
+    /// Whether a tick that comes only after `span` would be late for a timer, a waiting client or a space with work.
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
-        self.timers.first_due(now.wall + span).is_some() || self.waiters.any_lapses_by(now.mono + span)
+        self.leases.has_work_to_watch()
+            || self.turns.any_is_taken()
+            || self.timers.first_due(now.wall + span).is_some()
+            || self.waiters.any_lapses_by(now.mono + span)
     }
 
     /// Runs a rule that nobody waits for.

@@ -214,6 +214,10 @@ impl Leases {
         }
     }
 
+    pub fn has_work_to_watch(&self) -> bool {
+        !self.checks.is_empty() || !self.homeless.is_empty()
+    }
+
     pub fn holders_to_check(&mut self, now: Millis) -> Option<Vec<Lessee>> {
         (now >= self.next_holder_check).then(|| {
             self.next_holder_check = now + CHECK_HOLDERS_EVERY;

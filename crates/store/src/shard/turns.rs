@@ -53,6 +53,10 @@ impl Turns {
         self.taken.contains_key(space)
     }
 
+    pub fn any_is_taken(&self) -> bool {
+        !self.taken.is_empty()
+    }
+
     pub fn seq_of(&self, space: &Name) -> Option<Seq> {
         self.taken.get(space).map(|turn| turn.seq)
     }

@@ -8,7 +8,7 @@ use tidewell_gateway::Backend;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::wire::Label;
 use tidewell_model::{Message, Millis};
-use tidewell_node::cores::lanes::{self, Lane, LaneInput, lane_of};
+use tidewell_node::cores::lanes::{Lane, LaneInput, lane_of};
 use tidewell_node::cores::vitals::{Vitals, Watchdog};
 use tidewell_replica::WriteError;
 
@@ -82,7 +82,7 @@ impl Duty for SimExecutor {
 
     fn work(&mut self) -> Result<Millis, WriteError> {
         let (now, world) = (self.port.now(), &self.port.world);
-        let mut patience = lanes::IDLE_PATIENCE;
+        let mut patience = Vitals::default().good_for();
         for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
             let mut steps = 1..world.knobs.steps_per_round;
             thread.lane.take_in(now, thread.inbox.drain(..));
@@ -93,7 +93,7 @@ impl Duty for SimExecutor {
                 world.knobs.executor_busy,
                 thread.lane.core.stats().queue_wait,
             );
-            patience = patience.min(thread.lane.patience(now));
+            patience = patience.min(thread.lane.patience(now, thread.vitals.good_for()));
         }
         Ok(world.elapsed() + (patience.as_millis() as Millis).max(1))
     }

@@ -104,7 +104,7 @@ impl Knobs {
                 split_load: one_of(rng, [2, 1_000]),
             },
             refuses_connections: rng.random(),
-            executor_busy: one_of(rng, [0.1, 0.1, 0.25]),
+            executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
         }
     }
 
