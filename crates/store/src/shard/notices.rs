@@ -5,7 +5,7 @@
 
 use tidewell_model::event::Source;
 use tidewell_model::feed::{FeedItem, Notice};
-use tidewell_model::{Message, Name, mark};
+use tidewell_model::{Message, Name};
 
 use crate::format::Header;
 use crate::{Action, Executors};
@@ -32,9 +32,6 @@ pub(super) fn notice_of(
         && (is_grant || before.epoch == after.epoch)
         && executors.is_nearly_idle(holder.node);
     is_worthwhile.then(|| {
-        if is_grant {
-            mark!("a notice announces a lease");
-        }
         let (space, event) = (space.clone(), Box::new(event.clone()));
         let notice =
             Notice { space, holder: holder.boot, epoch: holder.epoch, is_grant, after: before.seq, event };

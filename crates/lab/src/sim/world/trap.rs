@@ -12,6 +12,8 @@ pub enum Moment {
     SentWave,
     SentEffects,
     SentFate,
+    /// An executor has been told of a lease that has yet to commit.
+    SentNotice,
     /// A post, commit or delivery has been acknowledged.
     Acknowledged,
     /// Entries, votes or chunks have gone to one copy, and perhaps not yet to the next.
@@ -31,7 +33,8 @@ impl Trap {
     pub fn draw(rng: &mut impl Rng) -> Self {
         use Moment::*;
         let marks = Marks(rng.random());
-        let moments = [SentWave, SentEffects, SentFate, Acknowledged, SentToCopy, marks, marks, marks];
+        let moments =
+            [SentWave, SentEffects, SentFate, SentNotice, Acknowledged, SentToCopy, marks, marks, marks];
         let moment = *moments.choose(rng).expect("there are moments");
         Self { moment, spared: rng.random_range(0..if matches!(moment, SentToCopy) { 50 } else { 4 }) }
     }
@@ -45,6 +48,7 @@ impl Trap {
             (Moment::SentFate, Message::Feed(feed)) => {
                 feed.items.iter().any(|item| matches!(item, FeedItem::Wave(_)))
             }
+            (Moment::SentNotice, Message::Notice(notice)) => notice.is_grant,
             (Moment::Acknowledged, Message::Reply { result, .. }) => {
                 matches!(result, Ok(Response::Event(_) | Response::Committed(_) | Response::Delivered(_)))
             }
