@@ -13,6 +13,7 @@ use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 
 use super::buffer::BatchNumber;
 use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
+use super::reclaim::Reclaimer;
 use super::rocks::Rocks;
 use super::spares::Spares;
 use super::tuning::Budget;
@@ -38,6 +39,7 @@ pub struct DiskEngine {
     written: Receiver<Written>,
     failure: Option<WriteError>,
     rocks: Arc<Rocks>,
+    _reclaimer: Reclaimer,
 }
 
 impl DiskEngine {
@@ -62,6 +64,7 @@ impl DiskEngine {
             written,
             failure: None,
             rocks,
+            _reclaimer: Reclaimer::start(folder.state_path())?,
         })
     }
 

@@ -10,11 +10,14 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use raft::eraftpb;
-use raft_engine::{Command, Config, Error, MessageExt, ReadableSize, RecoveryMode};
+use raft_engine::{Command, Config, Error, ReadableSize, RecoveryMode};
 use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
+use super::entries::Entries;
 use super::outline::Outline;
+use super::purge::Purges;
+use super::reclaim::Reclaimer;
 use super::worker::Worker;
 use super::{DataFolder, OpenError, panics};
 use crate::layout::Position;
@@ -29,6 +32,7 @@ const OUTLINE_KEY: &[u8] = b"l";
 /// read from two logs.
 pub struct DiskLog {
     purger: Worker<()>,
+    _reclaimer: Reclaimer,
     files: Arc<Files>,
 }
 
@@ -36,20 +40,10 @@ struct Files {
     engine: raft_engine::Engine,
     failure: OnceLock<WriteError>,
     /// Held while purging copies entries forward, so that their group is not cleared and refilled meanwhile.
-    purging: Mutex<()>,
+    purges: Mutex<Purges>,
     /// Empty between writes, but it keeps its memory.
     record: Mutex<raft_engine::LogBatch>,
     folder: Arc<DataFolder>,
-}
-
-struct Entries;
-
-impl MessageExt for Entries {
-    type Entry = eraftpb::Entry;
-
-    fn index(entry: &eraftpb::Entry) -> u64 {
-        entry.index
-    }
 }
 
 impl DiskLog {
@@ -74,14 +68,15 @@ impl DiskLog {
         let files = Files {
             engine,
             failure: OnceLock::new(),
-            purging: Mutex::new(()),
+            purges: Mutex::default(),
             record: Mutex::default(),
             folder: folder.clone(),
         };
         files.drop_revived_entries().map_err(open_error)?;
         let files = Arc::new(files);
         let purged = files.clone();
-        Ok(DiskLog { purger: Worker::start("log-purge", move |()| purged.purge())?, files })
+        let purger = Worker::start("log-purge", move |()| purged.purge())?;
+        Ok(DiskLog { purger, _reclaimer: Reclaimer::start(path)?, files })
     }
 
     /// Writes the batches and syncs them. Call it from one thread. After an error every later call fails too.
@@ -90,7 +85,7 @@ impl DiskLog {
         let clears = writes().any(|(_, write)| matches!(write, LogWrite::Clear));
         let cuts = writes().any(|(_, write)| matches!(write, LogWrite::CutBefore(_)));
 
-        let _no_purge = clears.then(|| self.files.purging.lock());
+        let _no_purge = clears.then(|| self.files.purges.lock());
         self.files.guard(|| self.files.append(batches))?;
         if (clears || cuts) && !self.purger.has_backlog() {
             self.purger.give(());
@@ -165,11 +160,10 @@ impl Files {
         Outline::decode(&self.engine.get(group, OUTLINE_KEY).unwrap_or_default())
     }
 
-    /// Frees the files that hold only cut entries, and moves idle groups' few entries out of the way.
     fn purge(self: &Arc<Self>) {
-        let _purging = self.purging.lock();
+        let mut purges = self.purges.lock();
         // The next write reports a failure.
-        self.guard(|| self.engine.purge_expired_files().map(drop)).ok();
+        self.guard(|| purges.run_if_due(&self.engine)).ok();
     }
 
     /// Changes the files, unless an earlier change has failed.

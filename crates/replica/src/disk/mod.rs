@@ -7,12 +7,15 @@
 
 mod buffer;
 mod engine;
+mod entries;
 mod folder;
 mod layers;
 mod leisure;
 mod log;
 mod outline;
 mod panics;
+mod purge;
+mod reclaim;
 mod rocks;
 mod spares;
 mod tuning;
