@@ -115,6 +115,8 @@ pub struct Loader {
     next_number: u64,
     /// Sent, and not yet applied.
     pub in_flight: usize,
+    /// Those of them that have failed before.
+    pub retries_in_flight: usize,
 }
 
 impl Loader {
@@ -198,6 +200,16 @@ impl Loader {
         let queues = &mut self.retries[..1 + usize::from(has_room)];
         let due = queues.iter_mut().filter_map(BTreeMap::first_entry).find(|entry| entry.key().0 <= now)?;
         Some(due.remove())
+    }
+
+    pub fn on_sent(&mut self, want: &Want) {
+        self.in_flight += 1;
+        self.retries_in_flight += usize::from(self.pending[want].failures > 0);
+    }
+
+    pub fn on_landed(&mut self, want: &Want) {
+        self.in_flight -= 1;
+        self.retries_in_flight -= usize::from(self.pending[want].failures > 0);
     }
 
     /// Puts back a load that its batch's reply had no room for.

@@ -1,5 +1,6 @@
 //! The load gate: no run sees a value that is still loading, and no waiter is forgotten.
 
+use tidewell_executor::Config;
 use tidewell_model::load::Loaded;
 use tidewell_model::request::{LoadFault, Refusal, Response, Selection};
 use tidewell_model::{ErrorCode, EventErrorCode, Message};
@@ -40,6 +41,20 @@ fn a_parked_event_outlasts_any_number_of_unrelated_wake_ups() {
     assert!(!world.is_done(&parked));
     assert_eq!(world.total(|stats| stats.parked_events), 1);
     assert_eq!(world.result(&parked), 507);
+    world.finish();
+}
+
+#[test]
+fn a_load_that_met_an_outage_is_tried_again_while_others_fill_all_room() {
+    let executor = Config { loads_in_flight: 1, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    world.deploy_plain(&["parked", "greedy"]);
+    world.fault("flaky/", LoadFault::Flaky(100));
+    let parked = world.post("parked", vec![get("flaky/doc")]);
+    world.run_for(50);
+    let greedy = world.post("greedy", vec![Op::Many((0..5_000).map(|n| id(&format!("cold/{n}"))).collect())]);
+    world.result(&parked);
+    assert!(world.now < 500 && !world.is_done(&greedy), "at {} ms", world.now);
     world.finish();
 }
 

@@ -35,17 +35,20 @@ impl Space {
         let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
         let limit = (self.loader.in_flight + free).min(cap / 4).max(LOADS_OF_ANY_SPACE);
         // Retries go apart, since the store holds a batch that has only slow loads, and they may take
-        // only half the room, so that they leave some for loads that will be quick.
+        // only half the room, so that they leave some for loads that will be quick. They go first, or
+        // new loads could take all room as it comes free.
+        while self.send_batch(cx, limit, true) {}
         while self.send_batch(cx, limit, false) {}
-        while self.send_batch(cx, limit / 2, true) {}
     }
 
     fn send_batch(&mut self, cx: &mut Context, limit: usize, retries: bool) -> bool {
         let mut wants = Vec::new();
         while wants.len() < BATCH_LOADS {
             let has_room = self.loader.in_flight < limit;
-            let next =
-                if retries { self.loader.next_retry(cx.now, has_room) } else { self.loader.next(has_room) };
+            let next = match retries {
+                true => self.loader.next_retry(cx.now, has_room && self.loader.retries_in_flight < limit / 2),
+                false => self.loader.next(has_room),
+            };
             let Some(want) = next else { break };
             if self.is_moot(&want) {
                 mark!("a load has lost all its waiters");
@@ -55,7 +58,7 @@ impl Space {
             if matches!(want, Want::Range { .. }) {
                 self.cache.begin_range_load(self.seq);
             }
-            self.loader.in_flight += 1;
+            self.loader.on_sent(&want);
             wants.push(want);
         }
         if wants.is_empty() {
@@ -143,7 +146,7 @@ impl Space {
     }
 
     fn on_landed(&mut self, want: &Want, asked_at: Seq) {
-        self.loader.in_flight -= 1;
+        self.loader.on_landed(want);
         if matches!(want, Want::Range { .. }) {
             self.cache.end_range_load(asked_at);
         }
