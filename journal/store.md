@@ -82,7 +82,7 @@ for longer, so its rows are stamped later by as much.
 
 An answer was redacted with the secrets of its own attempt. A server that stores its reply under the idempotency key
 repeats the first attempt's, which may have been replaced since, and sent by another leader. Our simulated server only
-echoed, so no seed could show that.
+echoed, so no seed could show that. Once it repeated every attempt's secret, 8 of 24 seeds failed.
 
 | Option | |
 |---|---|
