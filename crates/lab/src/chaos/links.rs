@@ -66,7 +66,8 @@ async fn serve(listener: TcpListener, node: SocketAddr, names: Arc<BTreeMap<IpAd
     let mut connections = JoinSet::new();
     loop {
         let (stream, peer) = listener.accept().await.expect("a proxy cannot accept connections");
-        let caller = names.get(&peer.ip()).expect("a node connected from an address that is not its own");
+        // Anything else on this machine may dial the port too.
+        let Some(caller) = names.get(&peer.ip()) else { continue };
         connections.spawn(relay(stream, node, (caller.clone(), names[&node.ip()].clone()), cuts.clone()));
         while connections.try_join_next().is_some() {}
     }
@@ -100,5 +101,21 @@ async fn pump(
             0 => return Ok(to.shutdown().await?),
             length => to.write_all(&buffer[..length]).await?,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_proxy_hangs_up_on_a_stranger_and_goes_on() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let proxy =
+            tokio::spawn(serve(listener, address, Arc::default(), watch::Sender::default().subscribe()));
+        let mut stranger = TcpStream::connect(address).await.unwrap();
+        assert_eq!(stranger.read(&mut [0]).await.unwrap(), 0);
+        assert!(!proxy.is_finished());
     }
 }

@@ -13,6 +13,8 @@ use tokio::net::TcpSocket;
 
 const PORTS: Range<u16> = 10_000..32_000;
 const BLOCK: u16 = 100;
+/// The stores of `cli/tests/stored` dial their former addresses in this block until they learn the new ones.
+const STORED_BLOCK: u16 = 18_600;
 const ATTEMPTS: usize = 1_000;
 
 /// Consecutive ports that no other user of this module gets while it lives.
@@ -36,6 +38,9 @@ impl Ports {
     }
 
     fn claim(ports: Range<u16>) -> Option<Self> {
+        if ports.contains(&STORED_BLOCK) {
+            return None;
+        }
         let firsts = ports.clone().step_by(BLOCK.into());
         let claims: Option<_> =
             firsts.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect();
