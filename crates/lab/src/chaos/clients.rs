@@ -70,21 +70,22 @@ impl Clients {
     }
 
     async fn exchange(&self, request: &Request, effort: Effort) -> Option<Response> {
-        let started = Instant::now();
-        loop {
+        let (started, node_for) = (Instant::now(), self.client.itinerary(request));
+        for attempt in 0.. {
             let patience = FIRST_TIMEOUT + request.wait + started.elapsed() / 4;
-            let attempt = timeout(patience, self.client.send(self.client.next_node(), request));
-            if let Ok(Ok(response)) = attempt.await
+            let answer = timeout(patience, self.client.send(node_for(attempt), request));
+            if let Ok(Ok(response)) = answer.await
                 && !response.is_retryable()
             {
                 self.answers.fetch_add(1, Ordering::Relaxed);
                 return Some(response);
             }
             if effort == Effort::Once || started.elapsed() > RETRY_FOR {
-                return None;
+                break;
             }
             sleep(BACKOFF).await;
         }
+        None
     }
 
     /// Parses an answer. One that does not parse is recorded for the checker to judge.
