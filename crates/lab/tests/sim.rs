@@ -10,9 +10,9 @@ static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
 const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
-    1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810,
+    1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810, 10_052_776, 10_092_444,
 ];
-const ONCE_FAILED_STRAINED: &[u64] = &[22, 30, 31, 54, 69, 74, 79, 82, 113];
+const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
 fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Passed>) -> Summary {
     let threads = std::thread::available_parallelism().unwrap().min(4.try_into().unwrap());

@@ -1,13 +1,14 @@
 //! Waiting for something that a backlog may hold up.
 //!
-//! It has two minutes, like all else. Some simulated spaces are offered more than they can handle, and a wait
-//! for those goes on only while all of this holds:
+//! It has two minutes, like all else. On the slowest simulated links and disks, a space can be left with more runs
+//! than fit into those, and a wait for it goes on only while all of this holds:
 //!
 //! - No line, which is one program's events or the effects for one target, has stood still since the wait began.
 //! - Some space is still working off a backlog so large that it needs this long at [`FLOOR_RATE`].
+//! - That space has committed a run for each [`SLOWEST_RUN`] of the wait, so 1,200 in the two minutes.
 //! - No other space has an event that has been waiting.
 //!
-//! So whatever outlasts the two minutes and passes has had no stall, and no work slower than that rate. It is still
+//! So whatever outlasts the two minutes and passes has had no stall, and no work slower than those rates. It is still
 //! more than a fixed deadline allows, so [`Clients::needed_more_time`] tells of it.
 
 use std::collections::BTreeMap;
@@ -15,11 +16,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Error, Result, bail, ensure};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use serde::Deserialize;
 use tidewell_model::Text;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::dice::ROOMS;
 use super::{Clients, PATIENCE, POLL, until};
 use crate::client::{Client, Limits, Method, Request};
 
@@ -31,7 +33,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(10);
 /// Events and effects of a backlog a second. Each leads to about two runs.
 const FLOOR_RATE: u32 = 4;
-const LONGEST: Duration = Duration::from_secs(900);
+/// A little over one load's round trip on the slowest links and disks. A run waits for several, beside other programs.
+const SLOWEST_RUN: Duration = Duration::from_millis(100);
+const LONGEST: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadline {
@@ -88,6 +92,8 @@ async fn run_out_of_time(client: &Client, spaces: &[Text]) -> Error {
 struct Look {
     space: Text,
     backlog: u64,
+    /// All that have ever committed.
+    runs: u32,
     longest_wait: Duration,
     lines: Vec<Line>,
 }
@@ -112,10 +118,14 @@ async fn look_at(client: &Client, space: &Text) -> Result<Look> {
         targets: Vec<Line>,
     }
     let queue = Request::in_space(Method::GET, space, "queue");
-    let (status, queue): (_, Queue) = try_join(client.status(space), client.call(&queue)).await?;
+    let counts = ROOMS.map(|room| format!("{room}/count"));
+    let counts = counts.each_ref().map(String::as_str);
+    let (status, queue, counts): (_, Queue, _) =
+        try_join3(client.status(space), client.call(&queue), client.read(space, &counts)).await?;
     Ok(Look {
         space: space.clone(),
         backlog: status.pending_events + status.pending_effects,
+        runs: counts.docs.iter().filter_map(|count| u32::deserialize(&count.value).ok()).sum(),
         longest_wait: Duration::from_millis(status.oldest_pending_ms),
         lines: [queue.programs, queue.targets].concat(),
     })
@@ -132,6 +142,7 @@ struct Progress {
     /// In the first two minutes, so that a backlog which keeps growing does not keep buying time.
     largest_backlog: u64,
     had_work_at: Duration,
+    runs_at_first_look: Option<u32>,
 }
 
 impl Account {
@@ -147,8 +158,8 @@ impl Account {
         }
         ensure!(now < LONGEST, "no backlog gets more time");
         let (excused, others): (Vec<_>, Vec<_>) = self.0.values().partition(|space| space.is_excused(now));
-        let backlogs = Vec::from_iter(self.0.values().map(|space| space.largest_backlog));
-        ensure!(!excused.is_empty(), "backlogs of {backlogs:?} need no more time");
+        let work = Vec::from_iter(self.0.values().map(|space| (space.largest_backlog, space.runs())));
+        ensure!(!excused.is_empty(), "backlogs and runs of {work:?} earn no more time");
         for Progress { last: Look { space, longest_wait, .. }, .. } in others {
             ensure!(*longest_wait < STALL, "an event in {space} has waited for {longest_wait:?}");
         }
@@ -169,12 +180,19 @@ impl Progress {
         if look.backlog > 0 {
             self.had_work_at = now;
         }
+        self.runs_at_first_look.get_or_insert(look.runs);
         self.last = look;
         Ok(())
     }
 
+    fn runs(&self) -> u32 {
+        self.runs_at_first_look.map_or(0, |first| self.last.runs.saturating_sub(first))
+    }
+
     fn is_excused(&self, now: Duration) -> bool {
-        now < Duration::from_secs(self.largest_backlog) / FLOOR_RATE && now - self.had_work_at < STALL
+        now <= SLOWEST_RUN * self.runs()
+            && now < Duration::from_secs(self.largest_backlog) / FLOOR_RATE
+            && now - self.had_work_at < STALL
     }
 }
 
@@ -182,17 +200,20 @@ impl Progress {
 mod tests {
     use super::*;
 
-    /// A space whose one program had `events` when the wait began, and has `handled` some.
+    const RUNS_BEFORE: u32 = 5_000;
+
+    /// A space whose one program had `events` when the wait began, and has `handled` some, with two runs for each.
     fn space(name: &str, second: u64, events: u64, handled: u64) -> Look {
         let pending = events.saturating_sub(handled);
         let lines = Vec::from_iter((pending > 0).then(|| events_of("a.0", handled)));
         let longest_wait = Duration::from_secs(if pending > 0 { second } else { 0 });
-        Look { space: name.into(), backlog: pending, longest_wait, lines }
+        let runs = RUNS_BEFORE + 2 * (events - pending) as u32;
+        Look { space: name.into(), backlog: pending, runs, longest_wait, lines }
     }
 
-    /// It needs 400 s, and may take 500 s.
+    /// It needs 200 s, and may take 240 s.
     fn busy(second: u64) -> Look {
-        space("busy", second, 2_000, 5 * second)
+        space("busy", second, 1_200, 6 * second)
     }
 
     fn events_of(program: &str, oldest: u64) -> Line {
@@ -216,11 +237,17 @@ mod tests {
 
     #[test]
     fn a_large_backlog_has_the_time_that_it_needs_at_the_floor_rate_and_only_while_it_lasts() {
-        assert_eq!(given_up_at(|second| vec![busy(second)]), 409);
-        assert_eq!(given_up_at(|second| vec![space("slow", second, 2_000, second)]), 500);
-        assert_eq!(given_up_at(|second| vec![space("small", second, 480, second)]), 120);
-        assert_eq!(given_up_at(|second| vec![space("growing", second, 10 * second, second)]), 268);
-        assert_eq!(given_up_at(|second| vec![space("huge", second, 20_000, second)]), 900);
+        assert_eq!(given_up_at(|second| vec![busy(second)]), 209);
+        assert_eq!(given_up_at(|second| vec![space("small", second, 480 + 6 * second, 6 * second)]), 120);
+        assert_eq!(given_up_at(|second| vec![space("growing", second, 12 * second, 6 * second)]), 179);
+        assert_eq!(given_up_at(|second| vec![space("huge", second, 20_000, 6 * second)]), 300);
+    }
+
+    #[test]
+    fn slow_work_earns_no_time_however_large_its_backlog() {
+        assert_eq!(given_up_at(|second| vec![space("slow", second, 2_000, 49 * second / 10)]), 120);
+        let slows_down = |second: u64| 5 * second.min(130) + second;
+        assert_eq!(given_up_at(|second| vec![space("tired", second, 2_000, slows_down(second))]), 163);
     }
 
     #[test]
@@ -239,6 +266,6 @@ mod tests {
         assert_eq!(given_up_at(|second| vec![with_line(busy(second), events_of("a.1", 7))]), 120);
         let outbox = |delivered| Line::Outbox { space: "target".into(), delivered };
         assert_eq!(given_up_at(|second| vec![with_line(busy(second), outbox(7))]), 120);
-        assert_eq!(given_up_at(|second| vec![with_line(busy(second), outbox(second))]), 409);
+        assert_eq!(given_up_at(|second| vec![with_line(busy(second), outbox(second))]), 209);
     }
 }
