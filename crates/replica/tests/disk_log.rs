@@ -109,11 +109,45 @@ fn outgrow_the_files(log: &DiskLog, first: u64) {
         write(log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 8 << 20)))]);
     }
     write(log, vec![(3, LogWrite::CutBefore(first + 69))]);
+    wait_until_purged(log);
+}
+
+fn wait_until_purged(log: &DiskLog) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while log.size_bytes() > 256 << 20 {
         assert!(Instant::now() < deadline, "the log did not shrink");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+/// The log had been too small to purge at its last cut, and then grew until the next.
+#[test]
+fn files_that_an_earlier_cut_has_freed_are_used_again_when_the_log_grows_large() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    for index in 1..70 {
+        write(&log, vec![(3, LogWrite::Append(entries(index..index + 1, 1, 8 << 20)))]);
+        if index == 56 {
+            write(&log, vec![(3, LogWrite::CutBefore(index))]);
+        }
+    }
+    wait_until_purged(&log);
+    assert_eq!(log.entries(3, 56, 57, usize::MAX).unwrap(), entries(56..57, 1, 8 << 20));
+}
+
+#[test]
+fn a_start_frees_the_files_that_were_waiting_at_a_crash() {
+    let (folder, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let log = open(folder.path());
+    outgrow_the_files(&log, 1);
+    // Only an orderly end marks them as free.
+    drop(open(crashed.path()));
+    std::fs::remove_dir_all(crashed.path().join("log")).unwrap();
+    std::fs::create_dir(crashed.path().join("log")).unwrap();
+    for file in std::fs::read_dir(folder.path().join("log")).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), crashed.path().join("log").join(file.file_name())).unwrap();
+    }
+    wait_until_purged(&open(crashed.path()));
 }
 
 /// They came back once the file with the cut was deleted, and the next append then left a gap, which panicked.

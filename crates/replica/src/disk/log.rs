@@ -25,6 +25,9 @@ use crate::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 /// A record of this size takes no further batch. raft-engine refuses one of 2 GiB.
 const FULL_RECORD_BYTES: usize = 64 << 20;
+const FILE_BYTES: u64 = 32 << 20;
+/// Once the files take more than this, those that hold only cut entries are used again.
+const PURGE_BYTES: u64 = 512 << 20;
 const STATE_KEY: &[u8] = b"s";
 const OUTLINE_KEY: &[u8] = b"l";
 
@@ -59,8 +62,8 @@ impl DiskLog {
             recovery_threads: 1,
             // Entries live for seconds, and the disk has more bandwidth to spare than the CPU.
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize::mb(32),
-            purge_threshold: ReadableSize::mb(512),
+            target_file_size: ReadableSize(FILE_BYTES),
+            purge_threshold: ReadableSize(PURGE_BYTES),
             ..Config::default()
         };
         let engine = panics::catch_from_any_thread(|| raft_engine::Engine::open(config));
@@ -76,6 +79,8 @@ impl DiskLog {
         let files = Arc::new(files);
         let purged = files.clone();
         let purger = Worker::start("log-purge", move |()| purged.purge())?;
+        // After a crash, the files that were waiting to be used again count as part of the log.
+        purger.give(());
         Ok(DiskLog { purger, _reclaimer: Reclaimer::start(path)?, files })
     }
 
@@ -86,8 +91,11 @@ impl DiskLog {
         let cuts = writes().any(|(_, write)| matches!(write, LogWrite::CutBefore(_)));
 
         let _no_purge = clears.then(|| self.files.purges.lock());
+        let was_large = self.is_large();
         self.files.guard(|| self.files.append(batches))?;
-        if (clears || cuts) && !self.purger.has_backlog() {
+        // A purge does nothing to a small log, so the files that earlier cuts have freed are still there.
+        let has_become_large = !was_large && self.is_large();
+        if (clears || cuts || has_become_large) && !self.purger.has_backlog() {
             self.purger.give(());
         }
         Ok(())
@@ -95,6 +103,11 @@ impl DiskLog {
 
     pub fn size_bytes(&self) -> u64 {
         self.files.engine.get_used_size() as u64
+    }
+
+    /// One more file holds the entries that purges have moved.
+    fn is_large(&self) -> bool {
+        self.size_bytes() > PURGE_BYTES + FILE_BYTES
     }
 }
 
