@@ -159,6 +159,19 @@ async fn an_idle_connection_and_a_trickle_of_headers_are_closed() {
     assert!((100..105).contains(&trickle(&mut rig.open("GET /healthz HTTP/1.1\r\nX-Slow: ").await).await));
 }
 
+/// A client that took the connection for open would send a request that nobody answers.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_kept_connection_answers_for_as_long_as_it_looks_open() {
+    let rig = Rig::new();
+    for rest in (98..104).map(|seconds| seconds * SECOND + SECOND / 2) {
+        let mut client = rig.open(HEALTH).await;
+        if timeout(rest, client.read_to_end(&mut Vec::new())).await.is_err() {
+            client.write_all(HEALTH.as_bytes()).await.unwrap();
+            assert_eq!(status(&mut client).await, 200);
+        }
+    }
+}
+
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_trickle_of_a_body_is_refused() {
     let rig = Rig::new();
