@@ -138,8 +138,8 @@ impl Client {
         for (name, value) in &request.headers {
             headers.insert(*name, HeaderValue::from_str(value).map_err(TransportError::unsent)?);
         }
-        let patience = request.patience.unwrap_or(self.limits.attempt_timeout + request.wait);
-        let outcome = pool.exchange(message, Instant::now() + patience).await;
+        let deadline = Instant::now() + self.limits.attempt_timeout + request.wait;
+        let outcome = pool.exchange(message, deadline, request.patience).await;
         if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
             homes.shun(node);
         }
@@ -172,9 +172,59 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
+    use hyper::body::{Bytes, Incoming};
+    use hyper::server::conn::http1;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
     use tokio::net::{TcpSocket, TcpStream};
+    use tokio::time::sleep;
 
     use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// A client of a node that answers `/N` after N seconds, and the count of its connections.
+    fn client_of_a_slow_node() -> (Client, Arc<AtomicUsize>) {
+        let answer = |request: hyper::Request<Incoming>| async move {
+            sleep(SECOND * request.uri().path()[1..].parse().unwrap()).await;
+            hyper::Response::builder().body(Full::new(Bytes::new()))
+        };
+        let connections = Arc::new(AtomicUsize::new(0));
+        let count = connections.clone();
+        let connect = move || {
+            count.fetch_add(1, Ordering::Relaxed);
+            let (near, far) = tokio::io::duplex(1024);
+            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service_fn(answer)));
+            Ok(near)
+        };
+        (Client::through(vec![Arc::new(connect)], "token").unwrap(), connections)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_is_given_up_when_it_is_silent_and_not_while_it_answers_others() {
+        let (client, _) = client_of_a_slow_node();
+        let slow = Request { patience: Some(2 * SECOND), ..Request::get("/6") };
+        for (others, is_answered, seconds) in [(0, false, 2), (3, false, 5), (5, true, 6)] {
+            let began = Instant::now();
+            let first = async { (client.send(0, &slow).await.is_ok(), began.elapsed().as_secs()) };
+            let rest = async {
+                for _ in 0..others {
+                    client.send(0, &Request::get("/1")).await.unwrap();
+                }
+            };
+            assert_eq!(tokio::join!(first, rest).0, (is_answered, seconds));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_not_used_again_after_a_long_rest() {
+        let (client, connections) = client_of_a_slow_node();
+        for (rest, expected) in [(0, 1), (80, 1), (80, 1), (95, 2)] {
+            sleep(rest * SECOND).await;
+            client.send(0, &Request::get("/0")).await.unwrap();
+            assert_eq!(connections.load(Ordering::Relaxed), expected);
+        }
+    }
 
     /// A listener whose queue is full ignores new connections, as a destroyed machine does.
     #[tokio::test]

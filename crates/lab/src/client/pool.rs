@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Uri;
@@ -15,9 +15,12 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{Limits, Response, TransportError};
+
+/// As in common clients. A node closes an idle connection a little later, and a request must not meet that.
+const IDLE_LIMIT: Duration = Duration::from_secs(90);
 
 type Connection = SendRequest<Full<Bytes>>;
 
@@ -34,8 +37,9 @@ pub(super) struct Pool {
     machine_timeout: Duration,
     /// One for each connection in use. A new one is opened only when none is idle.
     permits: Semaphore,
-    /// The most recently used is last, and is taken first.
-    idle: Mutex<Vec<Connection>>,
+    /// Each with the time of its last answer. The most recent is last, and is taken first.
+    idle: Mutex<Vec<(Instant, Connection)>>,
+    answered_at: Mutex<Option<Instant>>,
 }
 
 impl Pool {
@@ -51,6 +55,7 @@ impl Pool {
             machine_timeout: Limits::default().machine_timeout,
             permits: Semaphore::new(Limits::default().connections_per_node),
             idle: Mutex::default(),
+            answered_at: Mutex::default(),
         })
     }
 
@@ -63,6 +68,7 @@ impl Pool {
             machine_timeout: limits.machine_timeout,
             permits: Semaphore::new(limits.connections_per_node),
             idle: Mutex::default(),
+            answered_at: Mutex::default(),
         }
     }
 
@@ -78,6 +84,7 @@ impl Pool {
         &self,
         request: hyper::Request<Full<Bytes>>,
         deadline: Instant,
+        patience: Option<Duration>,
     ) -> Result<Response, TransportError> {
         let mut may_have_been_sent = false;
         let attempt = async {
@@ -90,8 +97,16 @@ impl Pool {
             })?;
             let (head, body) = response.into_parts();
             let body = body.collect().await?.to_bytes();
-            self.idle.lock().push(connection);
+            self.idle.lock().push((Instant::now(), connection));
+            *self.answered_at.lock() = Some(Instant::now());
             anyhow::Ok(Response { status: head.status.as_u16(), headers: head.headers, body })
+        };
+        let attempt = async {
+            tokio::select! {
+                biased;
+                outcome = attempt => outcome,
+                () = self.falls_silent(patience) => bail!("the node has fallen silent"),
+            }
         };
         let problem = match timeout_at(deadline, attempt).await {
             Ok(Ok(response)) => return Ok(response),
@@ -101,10 +116,20 @@ impl Pool {
         Err(TransportError { may_have_been_sent, message: format!("{}: {problem}", self.address) })
     }
 
+    /// Giving up on a node that is only slow would cost it a new connection and a repeat on top.
+    async fn falls_silent(&self, patience: Option<Duration>) {
+        let Some(patience) = patience else { return std::future::pending().await };
+        let mut since = Some(Instant::now());
+        while let Some(heard) = since {
+            sleep_until(heard + patience).await;
+            since = self.answered_at.lock().filter(|&at| at > heard);
+        }
+    }
+
     async fn connection(&self) -> anyhow::Result<Connection> {
         loop {
-            let Some(mut connection) = self.idle.lock().pop() else { break };
-            if connection.ready().await.is_ok() {
+            let Some((since, mut connection)) = self.idle.lock().pop() else { break };
+            if since.elapsed() < IDLE_LIMIT && connection.ready().await.is_ok() {
                 return Ok(connection);
             }
         }

@@ -21,7 +21,7 @@ pub struct Request {
     pub body: Bytes,
     /// How long the node may hold the request on purpose; sent as `wait=SECONDS`.
     pub wait: Duration,
-    /// Replaces the client's time limit for one attempt, `wait` included.
+    /// Ends the attempt early, once the node has answered none of this client's requests for so long.
     pub patience: Option<Duration>,
 }
 
