@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
 use tokio::task::JoinSet;
@@ -255,10 +256,11 @@ impl Load {
         Trial::start(client, load, Recorder::in_memory()).await.map(Some)
     }
 
+    /// No stage waits for the last answers of the one before it, or one slow machine would pause the load of all.
     /// A generator that is late loses its warm-up first, so that all stages still end together.
     async fn offer(&self, run: &Arc<Run>, share: &mut Share) -> Result<()> {
         let schedule = &self.conduct.schedule;
-        for (stage, &rate) in schedule.rates.iter().enumerate() {
+        let stage = async |(stage, &rate): (usize, &u32)| {
             let (from, to) = schedule.window(self.start, stage);
             sleep(time_until(from).saturating_sub(schedule.warm_up)).await;
             let warm_up = time_until(from);
@@ -271,7 +273,11 @@ impl Load {
                 patience: Some(self.conduct.patience),
                 ..Plan::default()
             };
-            share.add_stage(run.stage(plan).await?);
+            run.stage(plan).await
+        };
+        let mut stages = FuturesOrdered::from_iter(schedule.rates.iter().enumerate().map(stage));
+        while let Some(stage) = stages.try_next().await? {
+            share.add_stage(stage);
         }
         Ok(())
     }

@@ -156,7 +156,7 @@ impl Report {
         if let Some(list) = list(self.shares.values().filter(is_late).map(|share| share.index)) {
             row(f, "LATE", format_args!("generators {list}"))?;
         }
-        let verdict = if stage.is_within_limits() { "within" } else { "OUTSIDE" };
+        let verdict = if stage.completed > 0 && stage.is_within_limits() { "within" } else { "OUTSIDE" };
         row(f, "completed", format_args!("{:.0} events/s, {verdict} the limits", stage.throughput()))?;
         row(f, "backlog", format_args!("{:+.0} events/s", stage.backlog_growth()))?;
         write_latencies(f, stage)?;
