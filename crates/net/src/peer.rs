@@ -67,11 +67,6 @@ impl Peer {
         self.state.lock().address = Some(address.to_owned());
     }
 
-    /// Makes a task that still dials fail, drop the queue and end.
-    pub fn forget_address(&self) {
-        self.state.lock().address = None;
-    }
-
     pub fn send(self: &Arc<Self>, shared: &Arc<Shared>, write: impl FnOnce(&mut Vec<u8>)) {
         let is_first = self.enqueue(shared, 1, |queue| shared.encode(self.id, queue, write));
         if is_first && let Some(carrier) = self.carrier() {

@@ -85,12 +85,6 @@ impl Transport {
         self.0.peer(peer).set_address(address);
     }
 
-    /// Frees what is kept about a peer that has left the cluster.
-    pub fn forget(&self, peer: PeerId) {
-        let forgotten = self.0.peers.write().remove(&peer);
-        forgotten.inspect(|peer| peer.forget_address());
-    }
-
     /// Finds out which node listens at `address`, and which start of it. It can be sent to afterwards.
     pub async fn identify(&self, address: &str) -> Result<(PeerId, u64), Error> {
         let session = dial::dial(&self.0, address, None).await?;

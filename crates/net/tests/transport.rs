@@ -307,15 +307,6 @@ async fn an_idle_connection_closes_unreported_and_reopens_on_demand() {
 }
 
 #[tokio::test]
-async fn a_forgotten_peer_is_not_dialled_for_ever() {
-    let (one, _two) = pair();
-    one.send(2, &[1]);
-    one.net.forget(2);
-    until(|| one.net.counters().messages_dropped.get() == 1).await;
-    assert_eq!(one.net.counters().connections_made.get(), 0);
-}
-
-#[tokio::test]
 async fn an_address_that_changed_hands_is_refused() {
     let (one, two) = pair();
     one.net.set_address(3, &two.address());
