@@ -8,7 +8,7 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash};
 
 use super::Plan;
 use super::fleet::{Fleet, Scale};
-use super::handicaps::is_worse_off;
+use super::handicaps::{is_strained, is_worse_off};
 use super::policy::Policy;
 use super::teams::{Census, Team, Teams};
 use crate::protocol::{Order, ShardReport, divides};
@@ -301,9 +301,16 @@ impl<'a> Subject<'a> {
     }
 
     fn better_leader(&self, fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
-        let (from, to) = (self.route.leader?, lightest_leader(fleet, among)?);
-        let evens_out = fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to]);
-        (evens_out && !is_worse_off(fleet.strain(to), fleet.strain(from))).then_some(to)
+        let from = self.route.leader?;
+        let is_better = |&to: &NodeId| {
+            fleet.is_open(to)
+                && fleet.would_even_out(Scale::Leads, self.weight(Scale::Leads), &[from], &[to])
+                && !is_worse_off(fleet.strain(to), fleet.strain(from))
+        };
+        let rank = |&to: &NodeId| {
+            (Some(fleet.strain(to)).filter(|&it| is_strained(it)), fleet.burden(Scale::Leads, to))
+        };
+        among.iter().copied().filter(is_better).min_by_key(rank)
     }
 }
 

@@ -12,6 +12,8 @@ use super::fleet::{Fleet, NO_HANDICAP};
 /// In the units of [`crate::Activity::strain`]. Below this, a machine has room whatever the others do.
 const STRAINED: u64 = 900;
 const CALM: u64 = 450;
+/// From here on a machine is hardly ever idle, and its spaces wait.
+const SATURATED: u64 = 1_700;
 const FULL: u64 = 2_000;
 /// How far from the mean a machine's strain must be to change anything.
 const MARGIN: u64 = 150;
@@ -19,19 +21,29 @@ const MARGIN: u64 = 150;
 const MAX_HANDICAP: u64 = 6_000;
 /// A move costs cold caches, so a burst is sat out. Each move begins this wait anew.
 const PATIENCE: Millis = 20_000;
+/// Time at saturation counts this many times.
+const URGENCY: u64 = 4;
+/// A break in the strain takes back this many times its length. It does not undo the wait, since a machine near
+/// the threshold dips below it every few seconds.
+const RECOVERY: u64 = 2;
 const RISE_PER_S: u64 = 500;
 const FALL_PER_S: u64 = 10;
 const STEP: Millis = 1_000;
 
 /// Whether a machine should be spared what it might take from another.
 pub(super) fn is_worse_off(strain: u64, other: u64) -> bool {
-    strain > STRAINED.max(other + MARGIN / 2)
+    is_strained(strain) && strain > other + MARGIN / 2
+}
+
+/// Whether the machine has so little room that who takes its work matters more than an even count.
+pub(super) fn is_strained(strain: u64) -> bool {
+    strain > STRAINED
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Case {
     handicap: u64,
-    /// How long it has been strained without a break, while its machine led so many shards.
+    /// How much of the patience it has used up, while its machine led so many shards.
     strained_for: Millis,
     leads: u64,
 }
@@ -64,8 +76,13 @@ impl Handicaps {
             // Extra leaderships explain some strain. Passing those on would only strain the next machine.
             let explained =
                 fleet.excess_of_machine(node, mean_leads) * mean.min(FULL.saturating_sub(mean)) / 2_000;
-            let is_strained = strain > STRAINED.max(mean + explained + MARGIN) && leads >= case.leads;
-            let strained_for = if is_strained { case.strained_for + STEP } else { 0 };
+            let stands_out = is_strained(strain) && strain > mean + explained + MARGIN;
+            let strained_for = match stands_out {
+                _ if leads < case.leads => 0,
+                true if strain >= SATURATED => case.strained_for + URGENCY * STEP,
+                true => case.strained_for + STEP,
+                false => case.strained_for.min(PATIENCE).saturating_sub(RECOVERY * STEP),
+            };
             // One store of a machine sheds at a time, since that may be enough.
             let handicap = if strained_for > PATIENCE && fleet.leads_most_on_machine(node) {
                 MAX_HANDICAP.min(case.handicap + RISE_PER_S)

@@ -117,7 +117,8 @@ impl Planner {
         };
         let (report, (inherited, since)) = (&group.report, &group.inherited);
         let is_new = group.heard_at < since + FIRST_BEATS;
-        let is_sound = |node: &&NodeId| report.caught_up.contains(node) || is_new && inherited.contains(node);
+        let was_sound = |node: &NodeId| is_new && inherited.contains(node) && !report.learners.contains(node);
+        let is_sound = |node: &&NodeId| report.caught_up.contains(node) || was_sound(node);
         report.route.replicas.iter().filter(is_sound).filter(|&&node| roll.is_up(now, node)).count()
     }
 

@@ -119,12 +119,53 @@ fn a_slow_machine_gives_up_leaderships_until_it_keeps_pace_and_gets_them_back_wh
 fn bursts_of_strain_move_nothing_however_many_there_are() {
     let mut cluster = grown_to(12);
     let (before, nodes) = (moves(&cluster), Vec::from_iter(cluster.members.keys().copied()));
-    for burst in 0..30 {
-        cluster.strains = nodes.iter().map(|&node| (node, 1_000)).collect();
-        cluster.strains.insert(nodes[burst % 2], 1_900);
-        cluster.run(15_000);
+    for (strain, length, turns) in [(1_600, 15_000, 2), (1_900, 4_000, 4)] {
+        for burst in 0..32 {
+            cluster.strains = nodes.iter().map(|&node| (node, 1_000)).collect();
+            cluster.strains.insert(nodes[turns + burst % turns], strain);
+            cluster.run(length);
+        }
     }
     assert_eq!(moves(&cluster), before);
+}
+
+/// The seconds until a store has shed a leadership, while its strain goes through these values, one each second.
+fn seconds_until_relief(strains: &[u16]) -> Option<usize> {
+    let mut cluster = grown_to(12);
+    let slow = store(5).id();
+    let led = led_by(&cluster, slow);
+    strains.iter().cycle().take(120).position(|&strain| {
+        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
+        cluster.strains.insert(slow, strain);
+        cluster.run(1_000);
+        led_by(&cluster, slow) < led
+    })
+}
+
+#[test]
+fn a_saturated_machine_is_relieved_soon_and_a_short_break_does_not_put_that_off() {
+    assert!(matches!(seconds_until_relief(&[1_900]), Some(5..=10)));
+    assert!(matches!(seconds_until_relief(&[1_500]), Some(20..=25)));
+    let with_breaks = [[1_500; 9].as_slice(), &[1_000]].concat();
+    assert!(matches!(seconds_until_relief(&with_breaks), Some(25..=40)));
+}
+
+#[test]
+fn a_strained_machine_hands_over_to_the_copy_that_has_room() {
+    for spared in 0..2 {
+        let mut cluster = grown_to(12);
+        let slow = store(5).id();
+        let mut mates = cluster.shards().find(|it| it.leader == Some(slow)).unwrap().replicas.clone();
+        mates.retain(|&node| node != slow);
+        let (busy, led) = (mates[spared], led_by(&cluster, slow));
+        let led_by_busy = led_by(&cluster, busy);
+        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
+        cluster.strains.extend([(slow, 1_900), (busy, 1_200)]);
+        while led_by(&cluster, slow) == led {
+            cluster.run(200);
+        }
+        assert_eq!(led_by(&cluster, busy), led_by_busy);
+    }
 }
 
 #[test]
