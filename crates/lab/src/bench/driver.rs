@@ -19,7 +19,6 @@ use super::workload::{Draw, Kind, Op};
 use super::{Latency, Run, Second, Stage};
 use crate::local::Node;
 
-/// An operation that is due while this many are under way is a miss, and is never sent.
 const UNDER_WAY: u32 = 200_000;
 /// At most one effect is timed in each such interval.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -41,10 +40,18 @@ pub struct Plan {
     pub probe_interval: Duration,
     /// How soon a silent node is given up, so that the operation is a miss and goes to another.
     pub patience: Option<Duration>,
+    /// An operation that is due while this many are under way is a miss, and is never sent.
+    pub most_under_way: Option<u32>,
     /// Ends the stage early.
     pub stop: Arc<AtomicBool>,
     /// The processes whose CPU time and memory are measured.
     pub nodes: Vec<Node>,
+}
+
+impl Plan {
+    fn slots(&self) -> u32 {
+        self.most_under_way.unwrap_or(UNDER_WAY)
+    }
 }
 
 /// What the tasks of one stage share.
@@ -79,7 +86,7 @@ impl Run {
         let start = Instant::now();
         let flight = Arc::new(Flight {
             window_start: start + plan.warm_up,
-            slots: Arc::new(Semaphore::new(UNDER_WAY as usize)),
+            slots: Arc::new(Semaphore::new(plan.slots() as usize)),
             tally: Mutex::default(),
             plan,
         });
@@ -91,7 +98,8 @@ impl Run {
 
         let refused = std::mem::take(&mut flight.tally.lock().refused);
         let any_refused = !refused.is_empty();
-        self.for_each(refused, REFUSED_AT_ONCE, |run, op| async move { run.resolve(&op).await }).await?;
+        let at_once = REFUSED_AT_ONCE.min(flight.plan.slots().div_ceil(4) as usize);
+        self.for_each(refused, at_once, |run, op| async move { run.resolve(&op).await }).await?;
         progress.finish();
 
         let mut tally = std::mem::take(&mut *flight.tally.lock());
@@ -186,7 +194,7 @@ impl Flight {
                 (stage.seconds, stage.generator_cores, stage.nodes) =
                     (seconds, generator_seconds / seconds, nodes);
             }
-            drop(self.slots.acquire_many(UNDER_WAY).await?);
+            drop(self.slots.acquire_many(self.plan.slots()).await?);
             self.tick();
             Ok(())
         };

@@ -247,6 +247,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn what_is_due_beyond_the_bound_is_a_miss_and_is_never_sent() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&[format!("http://{}", listener.local_addr().unwrap())], "token").unwrap();
+        let run = Run::new(Arc::new(Cold::new(&Shape::scaled(0.001))), client, 1);
+        let duration = Duration::from_millis(250);
+        let plan = Plan { rate: 80.0, duration, even: true, most_under_way: Some(5), ..Plan::default() };
+        // The node answers only once the pacer has let go of the draw.
+        let serve = async {
+            while run.draw.try_lock().is_none_or(|draw| draw.clock < duration) {
+                tokio::time::sleep(duration / 10).await;
+            }
+            tokio::spawn(refuse_once(listener, 200));
+        };
+        let stage = tokio::join!(run.stage(plan), serve).0.unwrap();
+        assert_eq!((stage.commit.misses, run.records[0].lock().len()), (15, 5));
+    }
+
+    #[tokio::test]
     async fn a_refusal_is_a_miss_and_is_resolved_under_its_key() {
         for (status, repeated_at_once) in [(429, 0), (503, 20)] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -75,6 +75,9 @@ pub struct Conduct {
     /// How soon a client gives up on a silent node
     #[arg(long, default_value = "2s", value_parser = parse_duration)]
     pub patience: Duration,
+    /// The most requests under way for each server machine. One that is due beyond it is a miss
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    pub under_way: u32,
 }
 
 #[derive(Debug, clap::Args)]
@@ -271,6 +274,9 @@ impl Load {
                 duration: time_until(to).saturating_sub(warm_up),
                 probe_interval: PROBE_INTERVAL.div_f64(self.generator.weight()),
                 patience: Some(self.conduct.patience),
+                most_under_way: Some(
+                    (f64::from(self.conduct.under_way) * self.generator.weight()).ceil() as u32
+                ),
                 ..Plan::default()
             };
             run.stage(plan).await
