@@ -101,3 +101,75 @@ fn copies_that_disagree_on_a_former_leader_do_not_hurry_the_retries() {
     }
     assert!((10..40).contains(&attempts), "{attempts}");
 }
+
+fn post(caller: &mut Caller<()>, now: Millis) {
+    let name = || "a".parse().unwrap();
+    let (user, key) = ("u".into(), Some("k".into()));
+    let post = Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 0 };
+    caller.call(now, Call::Space(name(), post), FOREVER, ());
+}
+
+/// Posts each millisecond. Nodes answer as `answer` says, or not at all. Returns the longest wait.
+fn longest_wait(
+    mut caller: Caller<()>,
+    answer: impl Fn(Millis, u64) -> Option<Result<Response, Refusal>>,
+) -> Millis {
+    let mut longest = 0;
+    for now in 0..1_000 {
+        post(&mut caller, now);
+        caller.tick(now);
+        for (node, id) in sent(&mut caller) {
+            answer(now, node).into_iter().for_each(|result| caller.on_reply(now, id, result));
+        }
+        longest = longest.max(caller.in_flight() as Millis);
+    }
+    longest
+}
+
+fn after_link_broke(node: u64) -> Caller<()> {
+    let mut caller = Caller::new(7, 0);
+    caller.learn(&route(1, 1));
+    caller.on_unreachable(0, NodeId(node));
+    caller
+}
+
+fn redirect(route: Route) -> Option<Result<Response, Refusal>> {
+    Some(Err(Refusal::Elsewhere(Some(route))))
+}
+
+#[test]
+fn calls_learn_of_an_election_at_once_although_copies_still_name_the_dead_leader() {
+    let wait = longest_wait(after_link_broke(1), |now, node| match (now, node) {
+        (_, 1) => None,
+        (..100, _) => redirect(route(1, 1)),
+        (_, 2) => redirect(route(2, 3)),
+        _ => Some(Ok(Response::Done)),
+    });
+    assert!(wait < 110, "{wait} ms");
+}
+
+#[test]
+fn calls_do_not_wait_at_a_dead_copy_while_the_lead_is_handed_over() {
+    let wait = longest_wait(after_link_broke(2), |now, node| match (now, node) {
+        (_, 2) => None,
+        (..20, _) => redirect(Route { leader: None, ..route(1, 1) }),
+        (_, 1) => redirect(route(2, 3)),
+        _ => Some(Ok(Response::Done)),
+    });
+    assert!(wait < 30, "{wait} ms");
+}
+
+#[test]
+fn a_leader_whose_link_only_broke_gets_all_calls_once_it_has_answered_one() {
+    let answer = |_, node| if node == 1 { Some(Ok(Response::Done)) } else { redirect(route(1, 1)) };
+    assert_eq!(longest_wait(after_link_broke(1), answer), 0);
+}
+
+#[test]
+fn a_copy_whose_link_once_broke_is_found_if_it_alone_knows_that_it_leads() {
+    let wait = longest_wait(after_link_broke(2), |_, node| match node {
+        2 => Some(Ok(Response::Done)),
+        _ => redirect(Route { leader: None, ..route(1, 1) }),
+    });
+    assert!(wait < 600, "{wait} ms");
+}

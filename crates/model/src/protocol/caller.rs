@@ -17,6 +17,11 @@ use crate::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, SpaceHas
 const ATTEMPT_TIMEOUT: Millis = 700;
 const MAX_TIMEOUTS_COUNTED: u32 = 4;
 const MAX_BACKOFF: Millis = 100;
+/// What goes to a node whose link is down waits in vain, and brings no news of an election. So until that node
+/// answers, it gets one call in this time, and the others ask the shard's other copies.
+const SCOUT_EVERY: Millis = 50;
+/// A copy that is not even said to lead is scouted only by a call that has made this many attempts.
+const ATTEMPTS_BEFORE_A_GUESS: u32 = 12;
 /// The low bits of an id's number count a call's attempts, and the rest count the calls.
 const ATTEMPT_BITS: u32 = 16;
 
@@ -90,6 +95,8 @@ pub struct Caller<T> {
     lane: u16,
     next_number: u64,
     router: Router,
+    /// The nodes that have not answered since their link broke, and when each may next be tried.
+    scout_at: BTreeMap<NodeId, Millis>,
     /// Boxed, because a tree moves its values about.
     pending: BTreeMap<u64, Box<Pending<T>>>,
     wakes: BTreeSet<(Millis, u64)>,
@@ -106,6 +113,7 @@ impl<T> Caller<T> {
             lane,
             next_number: 0,
             router: Router::default(),
+            scout_at: BTreeMap::new(),
             pending: BTreeMap::new(),
             wakes: BTreeSet::new(),
             outgoing: Vec::new(),
@@ -127,6 +135,7 @@ impl<T> Caller<T> {
         if !self.router.learn(route) {
             return;
         }
+        route.leader.inspect(|leader| self.note_reachable(*leader));
         let is_astray = |pending: &Pending<T>| {
             pending.call.hash().is_some_and(|hash| route.range.contains(hash))
                 && pending.sent_to != route.leader
@@ -170,6 +179,7 @@ impl<T> Caller<T> {
             return;
         }
         let Some(pending) = self.take(number) else { return };
+        pending.sent_to.filter(|_| is_awaited(&pending)).inspect(|&node| self.note_reachable(node));
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
@@ -187,6 +197,7 @@ impl<T> Caller<T> {
 
     /// The link to a node broke, so what was sent there need not wait for its timeout.
     pub fn on_unreachable(&mut self, now: Millis, node: NodeId) {
+        self.scout_at.entry(node).or_insert(now);
         for number in self.numbers_where(|pending| pending.sent_to == Some(node)) {
             let pending = self.take(number).expect("it was just listed");
             self.avoid_last_target(&pending);
@@ -209,8 +220,10 @@ impl<T> Caller<T> {
 
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
         let (target, wait) = match &pending.call {
-            Call::Space(space, request) => (self.router.target(space.space_hash()), request.wait()),
-            Call::ClearFaults(hash) => (self.router.target(*hash), 0),
+            Call::Space(space, request) => {
+                (self.target(now, space.space_hash(), pending.attempts), request.wait())
+            }
+            Call::ClearFaults(hash) => (self.target(now, *hash, pending.attempts), 0),
             Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
         };
         let Some(target) = target else {
@@ -225,6 +238,29 @@ impl<T> Caller<T> {
         let id = CallId { boot: self.boot, lane: self.lane, number: pending.attempt_number() };
         self.outgoing.push((target, pending.call.message(id)));
         self.put(pending);
+    }
+
+    fn target(&mut self, now: Millis, hash: SpaceHash, attempts: u32) -> Option<NodeId> {
+        let Route { replicas, leader, .. } = self.router.route(hash)?;
+        let is_worth_a_try = |copy: &&NodeId| {
+            (*leader == Some(**copy) || attempts >= ATTEMPTS_BEFORE_A_GUESS)
+                && self.scout_at.get(copy).is_some_and(|&at| at <= now)
+        };
+        if let Some(&copy) = replicas.iter().find(is_worth_a_try) {
+            self.scout_at.insert(copy, now + SCOUT_EVERY);
+            return Some(copy);
+        }
+        for _ in 0..replicas.len() {
+            let Some(down) = self.router.target(hash).filter(|it| self.scout_at.contains_key(it)) else {
+                break;
+            };
+            self.router.avoid(hash, down);
+        }
+        self.router.target(hash)
+    }
+
+    fn note_reachable(&mut self, node: NodeId) {
+        self.scout_at.remove(&node);
     }
 
     fn fate_unknown(&mut self, now: Millis, pending: Pending<T>) {
