@@ -42,8 +42,19 @@ pub(crate) enum ToMember {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToController {
-    Report { info: NodeInfo, boot: BootId, map_version: u64, relay_is_silent: bool, activity: Activity },
-    Ask { number: u64, question: Question },
+    Report {
+        info: NodeInfo,
+        boot: BootId,
+        /// This start has yet to learn which version is current.
+        is_first: bool,
+        map_version: u64,
+        relay_is_silent: bool,
+        activity: Activity,
+    },
+    Ask {
+        number: u64,
+        question: Question,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 //!
 //! The map is replicated. Who is up and what is planned are not, and a new leader works them out from
 //! the next reports. The driver holds each message until the writes before it have committed, so no node
-//! ever sees a version of the map that could be taken back.
+//! ever sees a version of the map that could be taken back. An answer that tells a node nothing new goes at
+//! once, so that the group of an idle cluster can go quiet.
 
 mod retire;
 
@@ -21,6 +22,8 @@ use crate::roll::Roll;
 
 /// A term's versions begin at the term shifted by this.
 const TERM_SHIFT: u32 = 24;
+/// An answer is held at least this often, so that a leader finds out if it has been deposed.
+const CONFIRM_EVERY: Millis = 5_000;
 
 /// What a store that does not lead the control group answers to a message for the controller.
 pub fn redirect(leader: Option<NodeId>) -> Message {
@@ -36,6 +39,7 @@ pub struct Controller {
     planner: Planner,
     plan_at: Millis,
     send_at: Millis,
+    confirm_at: Millis,
     outgoing: Vec<(NodeId, Message)>,
 }
 
@@ -65,6 +69,7 @@ impl Controller {
             planner: Planner::new(policy),
             plan_at: now,
             send_at: now,
+            confirm_at: now,
             outgoing: Vec::new(),
         };
         if controller.atlas.version() == 0 {
@@ -86,33 +91,39 @@ impl Controller {
             return Vec::new();
         }
         self.send_at = now + gap_between_answers(self.atlas.node_count());
+        self.confirm_at = now + CONFIRM_EVERY;
         std::mem::take(&mut self.outgoing)
     }
 
-    pub fn receive(&mut self, now: Millis, txn: &mut dyn Txn, from: NodeId, bytes: &[u8]) {
-        let Ok(message) = postcard::from_bytes(bytes) else { return };
-        let answer = match message {
+    /// Returns the answer if it need not be held.
+    pub fn receive(&mut self, now: Millis, txn: &mut dyn Txn, from: NodeId, bytes: &[u8]) -> Option<Message> {
+        let answer = match postcard::from_bytes(bytes).ok()? {
             ToController::Ask { number, question } => {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
                     // The node that is asked sees to this itself.
-                    Question::Recover { .. } => return,
+                    Question::Recover { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
                 };
                 ToMember::Answer { number, answer }
             }
-            ToController::Report { info, boot, map_version, relay_is_silent, activity } => {
+            ToController::Report { info, boot, is_first, map_version, relay_is_silent, activity } => {
                 self.next_version = self.next_version.max(map_version.saturating_add(1));
                 match self.objection_to(&info) {
                     Some(reason) => ToMember::Denied(reason),
                     None => {
                         self.hear(now, txn, info, activity);
-                        self.acknowledge(now, from, boot, map_version, relay_is_silent)
+                        let answer = self.acknowledge(now, from, boot, map_version, relay_is_silent);
+                        if !is_first && map_version == self.atlas.version() && now < self.confirm_at {
+                            return Some(answer.into());
+                        }
+                        answer
                     }
                 }
             }
         };
         self.outgoing.push((from, answer.into()));
+        None
     }
 
     pub fn is_due(&self, now: Millis) -> bool {

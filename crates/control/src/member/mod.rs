@@ -267,7 +267,11 @@ impl Member {
         let Some(controller) = self.controller else { return };
         let (info, boot, map_version) = (self.info.clone(), self.boot, self.atlas.version());
         let relay_is_silent = self.unanswered_fetches >= SILENT_FETCHES;
-        self.send(controller, ToController::Report { info, boot, map_version, relay_is_silent, activity });
+        let is_first = self.current_version.is_none();
+        self.send(
+            controller,
+            ToController::Report { info, boot, is_first, map_version, relay_is_silent, activity },
+        );
     }
 
     fn next_controller(&self) -> Option<NodeId> {

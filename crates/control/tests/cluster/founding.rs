@@ -1,5 +1,7 @@
 use std::collections::BTreeSet;
 
+use tidewell_control::{Atlas, Member};
+
 use crate::model::{Cluster, info};
 
 #[test]
@@ -74,4 +76,24 @@ fn a_node_gets_the_map_from_whoever_contacts_it_while_the_seeds_are_down() {
     cluster.members.get_mut(&executor.id()).unwrap().contacted_by(cluster.now, store.id());
     cluster.run(200);
     assert_eq!(cluster.members[&executor.id()].atlas(), cluster.members[&store.id()].atlas());
+}
+
+/// What a start first hears vouches for its map, which a deposed controller must not do.
+#[test]
+fn the_control_group_confirms_few_answers_in_an_idle_cluster_but_always_a_starts_first() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    cluster.settle();
+    let batches = cluster.batches;
+    cluster.run(20_000);
+    assert!((3..=4).contains(&(cluster.batches - batches)), "{}", cluster.batches - batches);
+
+    let batches = cluster.batches;
+    while cluster.batches == batches {
+        cluster.run(100);
+    }
+    let store = info("store-1", "b");
+    let saved = Atlas::from_bytes(&cluster.members[&store.id()].atlas().to_bytes()).unwrap();
+    cluster.members.insert(store.id(), Member::new(store, 3, saved, 7));
+    cluster.run(2_000);
+    assert_eq!(cluster.batches, batches + 2);
 }

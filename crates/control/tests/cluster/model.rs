@@ -272,7 +272,11 @@ impl Cluster {
                 drop(self.foremen.get_mut(&to).unwrap().receive(self.now, &bytes, Vec::new))
             }
             ClusterMessage::ToController(bytes) if self.controller() == Some(to) => {
-                self.with_controller(|controller, now, tables| controller.receive(now, tables, from, &bytes));
+                let mut answer = None;
+                self.with_controller(|controller, now, tables| {
+                    answer = controller.receive(now, tables, from, &bytes)
+                });
+                answer.into_iter().for_each(|answer| self.send(to, from, answer));
             }
             ClusterMessage::ToController(_) => {
                 self.send(to, from, tidewell_control::redirect(self.controller()))

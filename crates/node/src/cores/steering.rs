@@ -87,10 +87,14 @@ impl Steering {
         from: NodeId,
         bytes: &[u8],
     ) {
-        if !self.with_controller(groups, now, |controller, txn| controller.receive(now, txn, from, bytes)) {
+        let mut answer = None;
+        if !self.with_controller(groups, now, |controller, txn| {
+            answer = controller.receive(now, txn, from, bytes)
+        }) {
             let leader = groups.route(CONTROL_GROUP).and_then(|route| route.leader);
-            self.outgoing.push((from, tidewell_control::redirect(leader)));
+            answer = Some(tidewell_control::redirect(leader));
         }
+        self.outgoing.extend(answer.map(|answer| (from, answer)));
     }
 
     pub fn pass_to_foreman<E: Engine>(
