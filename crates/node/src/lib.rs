@@ -27,5 +27,5 @@ mod usage;
 pub use allocator::Allocator;
 pub use files::read_secret;
 pub use https::install_cryptography;
-pub use options::Options;
+pub use options::{Options, role_parser};
 pub use run::run;

@@ -17,8 +17,7 @@ use crate::store::AllowedHost;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// A store keeps data; an executor runs programs
-    #[arg(long, value_parser = PossibleValuesParser::new(["store", "executor"])
-        .map(|role| if role == "store" { Role::Store } else { Role::Executor }))]
+    #[arg(long, value_parser = role_parser())]
     pub role: Role,
     /// This node's name, unique in the cluster and the same at every start
     #[arg(long)]
@@ -79,6 +78,11 @@ pub struct Options {
     /// Lets the admin token inject faults through /v1/faults
     #[arg(long)]
     pub allow_faults: bool,
+}
+
+pub fn role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["store", "executor"])
+        .map(|role| if role == "store" { Role::Store } else { Role::Executor })
 }
 
 /// A node would try a malformed address for ever, as if it were down.

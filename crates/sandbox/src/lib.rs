@@ -14,6 +14,7 @@ mod abi;
 mod calls;
 mod compile;
 mod course;
+mod fiber;
 mod machine;
 mod mailbox;
 mod runner;

@@ -14,7 +14,7 @@ use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Json};
 
-use crate::machine::FiberStack;
+use crate::fiber::FiberStack;
 
 pub enum Question {
     Get(DocId),

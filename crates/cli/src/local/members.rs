@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewell_model::cluster::Role;
 
 use super::cluster_file::{ClusterFile, Node};
@@ -17,8 +16,7 @@ use crate::output;
 #[command(after_help = "To grow a real cluster, run `tidewell node` with a --seed of it on the new machine.")]
 pub struct Add {
     /// A store keeps data; an executor runs programs
-    #[arg(long, value_parser = PossibleValuesParser::new(["store", "executor"])
-        .map(|role| if role == "store" { Role::Store } else { Role::Executor }))]
+    #[arg(long, value_parser = tidewell_node::role_parser())]
     role: Role,
     /// The folder of the running cluster
     #[arg(long, default_value = DEFAULT_DIR)]

@@ -114,10 +114,6 @@ impl Response {
         matches!(self.status, 429 | 503)
     }
 
-    pub fn header(&self, name: &str) -> Option<&str> {
-        self.headers.get(name)?.to_str().ok()
-    }
-
     /// The body, whatever the status.
     pub fn json<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         serde_json::from_slice(&self.body).with_context(|| format!("unexpected answer: {self}"))

@@ -2,7 +2,6 @@
 //! checks, and a reset restores both, however the last call ended.
 
 mod cards;
-mod fiber;
 mod pool;
 
 use std::sync::Arc;
@@ -19,11 +18,11 @@ use wasmtime::{
 };
 
 pub use cards::Snapshot;
-pub use fiber::FiberStack;
 pub use pool::Pool;
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
+use crate::fiber::{self, FiberStack};
 use crate::mailbox::{self, Mailbox};
 
 /// To grow by more than this, a run waits for its turn.

@@ -8,6 +8,7 @@ mod calls;
 mod channels;
 mod chores;
 mod counts;
+mod editing;
 mod feeds;
 mod leases;
 mod meter;
@@ -21,7 +22,6 @@ mod waiters;
 
 use std::collections::BTreeSet;
 
-use tidewell_model::era::Era;
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
 use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
@@ -31,7 +31,6 @@ use self::channels::Channels;
 use self::counts::Counts;
 use self::leases::Leases;
 use self::meter::Meter;
-use self::notices::notice_of;
 use self::outbound::Outbound;
 use self::residents::Residents;
 use self::strain::Strain;
@@ -39,9 +38,9 @@ use self::turns::Turns;
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
 use crate::context::Asker;
-use crate::format::{Header, Reader, decode, space_of_header_key};
+use crate::format::{Header, decode, space_of_header_key};
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Setting, Sweep};
+use crate::rules::Sweep;
 use crate::{Action, Config, Context, Stats};
 
 #[derive(Debug)]
@@ -222,107 +221,6 @@ impl Shard {
         let header = self.residents.load(context.txn, space)?.header;
         self.residents.evict();
         Ok(header)
-    }
-
-    /// Runs a rule on a space. If it succeeds, its writes, feed and replies to waiters all follow.
-    fn edit<T>(
-        &mut self,
-        context: &mut Context<'_>,
-        space: &Name,
-        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
-    ) -> Result<T> {
-        let setting = Setting {
-            now: context.now,
-            age: self.age(context.now),
-            era: Era::of_generation(context.route.generation),
-            retention: self.config.retention,
-            cache_bytes: self.config.cache_bytes / 2,
-            room: self.strain.room(space, self.totals.pending_events),
-            seniority: &self.strain.seniority,
-            wave_bytes: self.config.wave_bytes,
-            space_bytes: self.config.space_bytes,
-            executors: context.executors,
-            is_watched: self.channels.is_watched(space),
-        };
-        let resident = self.residents.load(context.txn, space)?;
-        let (before, cached_before) = (resident.header, resident.cache.bytes());
-        let stored = Reader { view: context.txn, space, prefix: &resident.prefix };
-        let mut edit = Edit::new(setting, stored, before, &mut resident.cache, self.totals.counters);
-        let result = edit.apply(rule);
-        if edit.needs_count {
-            self.counts.ask_for(space);
-        }
-        let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
-        let (value, edited) = match result {
-            Ok(value) => (value, edit.finish()),
-            Err(problem) => {
-                edit.abort(&problem);
-                let cached = resident.cache.bytes();
-                self.residents.resize(cached_before, cached);
-                if let Some(ticket) = applicant {
-                    self.strain.seniority.on_refusal(ticket, context.now.mono);
-                }
-                return Err(problem);
-            }
-        };
-        if let Some(ticket) = applicant {
-            self.strain.seniority.on_success(ticket);
-        }
-        if runs.events > 0 {
-            self.strain.on_commit(space, runs, self.totals.pending_events, context.now.mono);
-        }
-        edited.writes.apply(context.txn);
-        resident.header = edited.header;
-        if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
-            let headers = (&before, &edited.header);
-            context.out.immediate.extend(notice_of(
-                space,
-                headers,
-                &items,
-                self.meter.rate(),
-                context.executors,
-            ));
-            resident.feed.push(&mut context.out.held, space, holder, before.seq, items, edited.nudge);
-        }
-        let cached = resident.cache.bytes();
-        self.residents.resize(cached_before, cached);
-        self.totals.counters = edited.counters;
-        self.track(space, &before, &edited.header, context.now.mono);
-        if is_watched {
-            self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
-        }
-        for status in edited.finished {
-            self.waiters.finish(space, status, &mut context.out.held);
-        }
-        Ok(value)
-    }
-
-    /// Keeps all that is known across spaces in step with one space's header.
-    fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
-        let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
-        adjust(&mut self.totals.spaces, |header| u64::from(*header != Header::default()));
-        adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
-        adjust(&mut self.totals.pending_events, |header| header.pending_events);
-        adjust(&mut self.totals.pending_effects, Header::pending_effects);
-        self.age_recorded = self.age_recorded.max(new.age);
-        self.leases.track(space, old, new, now);
-        if (old.lease, old.epoch) != (new.lease, new.epoch) {
-            self.strain.on_lease_change(space, new.lease.is_some());
-        }
-        if old.next_timer != new.next_timer {
-            self.timers.set(space, new.next_timer);
-        }
-        if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
-            self.outbound.agenda.set(space, (new.requests > 0).then_some(0));
-        }
-        if old.oldest_stamp != new.oldest_stamp {
-            self.sweeps.set(space, new.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention)));
-        }
-        match (old.has_faults, new.has_faults) {
-            (false, true) => drop(self.with_faults.insert(space.clone())),
-            (true, false) => drop(self.with_faults.remove(space)),
-            _ => {}
-        }
     }
 }
 

@@ -164,7 +164,12 @@ impl Space {
         id
     }
 
-    pub(super) fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
+    /// For a job that has been interrupted.
+    pub(super) fn line_up_first(&mut self, id: JobId) {
+        self.line_up(id, self.jobs[&id].is_writer(), true);
+    }
+
+    fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
         let ready = if is_writer { &mut self.ready_writers } else { &mut self.ready_readers };
         if first { ready.push_front(id) } else { ready.push_back(id) }
     }

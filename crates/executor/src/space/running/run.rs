@@ -104,7 +104,7 @@ impl Space {
         let verified = if let Task::Derive(cell) = job.task { job.verifying.then_some(cell) } else { None };
         if verified.is_some_and(|cell| self.status_of(cell) == Status::Dirty) {
             self.spoil(id);
-            self.line_up(id, false, true);
+            self.line_up_first(id);
             return false;
         }
         if !job.needs.is_empty() {
@@ -153,8 +153,7 @@ impl Space {
         let has_room = engine.make_room();
         if !has_room && self.jobs[&id].slices > 0 {
             mark!("there is no room to start a run");
-            let is_writer = self.job(id).is_writer();
-            self.line_up(id, is_writer, true);
+            self.line_up_first(id);
             // Only the end of a preempted run makes room now, and it may be one of this space's.
             return self.resume_preempted(cx, engine);
         }
@@ -187,10 +186,8 @@ impl Space {
             Step::Finished(_) => return self.after_run(cx, engine, id, step, lacks),
             Step::Blocked(_) => self.on_blocked(cx, id, lacks),
             Step::Preempted(_) => {
-                let job = self.job(id);
-                job.slices += 1;
-                let is_writer = job.is_writer();
-                self.line_up(id, is_writer, true);
+                self.job(id).slices += 1;
+                self.line_up_first(id);
             }
         }
         Progress::Preempted
@@ -273,8 +270,7 @@ impl Space {
                 let job = self.job(id);
                 job.paused = Some(engine.keep_preempted(paused));
                 job.slices += 1;
-                let is_writer = job.is_writer();
-                self.line_up(id, is_writer, true);
+                self.line_up_first(id);
                 self.preempted.push_back(id);
                 return Progress::Preempted;
             }

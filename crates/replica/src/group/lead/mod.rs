@@ -1,4 +1,6 @@
-//! Leading a group: proposing writes, releasing holds, heartbeats, and going quiet.
+//! Leading a group: proposing writes, and releasing what was held for them.
+
+mod beats;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
@@ -6,12 +8,12 @@ use raft::{Progress, StateRole};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, mark};
 
-use super::slow_disk::{DiskWatch, Indexes};
+use super::slow_disk::DiskWatch;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
 use crate::holds::Holds;
 use crate::layout::{Layout, MAX_MEMBERS, raft_id};
-use crate::pace::{BRAKE_AT_PERCENT, Brake};
+use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
@@ -274,99 +276,5 @@ impl<T> Group<T> {
 
     pub(super) fn matched(&self, node: NodeId) -> u64 {
         self.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched)
-    }
-
-    pub(super) fn beat(&mut self, context: &mut Context<T>) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
-        let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);
-        leadership
-            .disk
-            .on_beat(context.now, Indexes { last: self.raft.raft_log.last_index(), synced, committed });
-        if leadership.disk.is_slow() {
-            context.slow_until = context.now + context.config.quiet_ms;
-        }
-        let moved_at = leadership.disk.moved_at;
-        if context.now - heard.min(moved_at) > 2 * context.config.election_ms {
-            let why = if heard < moved_at { "no quorum answers" } else { "the disk is stuck" };
-            tracing::warn!(group = self.id, why, "stepping down");
-            mark!("a leader steps down for want of a quorum");
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-            return self.collect(context);
-        }
-        let due = std::mem::replace(&mut leadership.commit_at_last_beat, committed);
-        for follower in &mut leadership.followers {
-            let matched = self.raft.prs().get(raft_id(follower.node)).map_or(0, |progress| progress.matched);
-            follower.keeps_up = follower.round > 0
-                && matched >= due
-                && context.now - follower.heard < context.config.election_ms;
-            if follower.keeps_up {
-                follower.kept_up_at = context.now;
-            }
-        }
-        leadership.brake.is_on = self.retention.needed_percent >= BRAKE_AT_PERCENT
-            && leadership.brake.is_copy_asking(&context.config, context.now)
-            && leadership.followers.iter().any(|follower| !follower.keeps_up);
-        self.steer(context);
-        self.beat_or_go_quiet(context);
-    }
-
-    /// The leader goes quiet after its followers, so none of them is left waiting for a heartbeat.
-    fn beat_or_go_quiet(&mut self, context: &mut Context<T>) {
-        let is_idle = self.is_idle(context);
-        let Some(leadership) = &mut self.leadership else { return };
-        if !is_idle {
-            leadership.quiet_round = None;
-            return self.send_heartbeats(context, Beat::Periodic);
-        }
-        let quiet_round = *leadership.quiet_round.get_or_insert(leadership.round + 1);
-        let mut reachable =
-            leadership.followers.iter().filter(|follower| !context.peers.is_silent(follower.node));
-        if reachable.all(|follower| follower.round >= quiet_round) {
-            mark!("a group goes quiet");
-            self.quiet_until = Some(context.now + context.jittered(context.config.quiet_ms));
-        } else {
-            self.send_heartbeats(context, Beat::Quiet);
-        }
-    }
-
-    /// A silent learner does not keep a group awake. A silent voter does, until it is demoted, and so does
-    /// a learner that waits for the map.
-    fn is_idle(&self, context: &Context<T>) -> bool {
-        let Some(leadership) = &self.leadership else { return false };
-        let last = self.log().last().index;
-        let is_done = |follower: &Follower| match context.peers.is_silent(follower.node) {
-            true => !self.record.layout.is_voter(follower.node),
-            false => {
-                follower.keeps_up && self.matched(follower.node) == last && self.is_in_map(context, follower)
-            }
-        };
-        leadership.is_done()
-            && self.record.applied.index.min(self.raft.raft_log.persisted) == last
-            && leadership.followers.iter().all(is_done)
-    }
-
-    fn send_heartbeats(&mut self, context: &mut Context<T>, beat: Beat) {
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.round += 1;
-        if beat != Beat::Quiet {
-            leadership.quiet_round = None;
-        }
-        let (round, oldest) = (leadership.round, self.log().oldest());
-        for node in self.record.layout.nodes() {
-            let is_wanted =
-                node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
-            let Some(progress) = self.raft.prs().get(raft_id(node)).filter(|_| is_wanted) else { continue };
-            let commit = progress.matched.min(self.raft.raft_log.committed);
-            self.send_to_follower(
-                context,
-                node,
-                self.raft.term,
-                RaftMessage::Heartbeat { commit, round, beat },
-            );
-            if beat == Beat::Periodic && progress.next_idx <= oldest.index {
-                self.send_raft(context, node, RaftMessage::Oldest(oldest));
-            }
-        }
     }
 }
