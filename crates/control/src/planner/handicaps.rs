@@ -2,8 +2,8 @@
 //!
 //! Requests say nothing of what they cost a machine, so the machines' own strain corrects the weights. A
 //! handicap rises once a machine has long been far more strained than the others, until work moves off it. It
-//! falls only once the machine is clearly better off than they are, and slowly, so that the work does not come
-//! straight back. Machines that are all equally strained, as on one host, keep the handicaps they have.
+//! falls only once the machine is clearly better off than they are, and unless by far, slowly, so that the work
+//! does not come straight back. Machines that are all equally strained, as on one host, keep the handicaps they have.
 
 use tidewell_model::{HashMap, Millis, NodeId};
 
@@ -28,6 +28,9 @@ const URGENCY: u64 = 4;
 const RECOVERY: u64 = 2;
 const RISE_PER_S: u64 = 500;
 const FALL_PER_S: u64 = 10;
+/// A machine that is this far below the mean has room for a leadership, however slow it is.
+const AMPLE_MARGIN: u64 = 3 * MARGIN;
+const AMPLE_FALL_PER_S: u64 = 250;
 const STEP: Millis = 1_000;
 
 /// Whether a machine should be spared what it might take from another.
@@ -86,6 +89,8 @@ impl Handicaps {
             // One store of a machine sheds at a time, since that may be enough.
             let handicap = if strained_for > PATIENCE && fleet.leads_most_on_machine(node) {
                 MAX_HANDICAP.min(case.handicap + RISE_PER_S)
+            } else if strain + AMPLE_MARGIN < mean {
+                NO_HANDICAP.max(case.handicap - AMPLE_FALL_PER_S)
             } else if strain < CALM || strain + MARGIN < mean {
                 NO_HANDICAP.max(case.handicap - FALL_PER_S)
             } else {

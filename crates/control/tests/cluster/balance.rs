@@ -151,6 +151,19 @@ fn a_saturated_machine_is_relieved_soon_and_a_short_break_does_not_put_that_off(
 }
 
 #[test]
+fn a_machine_that_has_recovered_soon_takes_work_from_the_busy_ones() {
+    let mut cluster = grown_to(12);
+    let slow = store(5).id();
+    cluster.strains = cluster.members.keys().map(|&node| (node, 1_400)).collect();
+    cluster.strains.insert(slow, 2_000);
+    cluster.run(60_000);
+    assert_eq!(led_by(&cluster, slow), 0);
+    cluster.strains.insert(slow, 700);
+    cluster.run(30_000);
+    assert!(led_by(&cluster, slow) > 0);
+}
+
+#[test]
 fn a_strained_machine_hands_over_to_the_copy_that_has_room() {
     for spared in 0..2 {
         let mut cluster = grown_to(12);
