@@ -142,6 +142,7 @@ impl Client {
         let outcome = pool.exchange(message, deadline, request.patience).await;
         if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
             homes.shun(node);
+            pool.drop_idle_connections();
         }
         outcome
     }
@@ -224,6 +225,17 @@ mod tests {
             client.send(0, &Request::get("/0")).await.unwrap();
             assert_eq!(connections.load(Ordering::Relaxed), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_other_connections_to_a_node_that_is_shunned_are_not_used_again() {
+        let (client, connections) = client_of_a_slow_node();
+        let client = client.with_homes(Arc::new(Homes::new(vec![0])));
+        let (quick, slow) =
+            (Request::get("/1"), Request { patience: Some(2 * SECOND), ..Request::get("/9") });
+        assert!(tokio::join!(client.send(0, &quick), client.send(0, &slow)).1.is_err());
+        client.send(0, &quick).await.unwrap();
+        assert_eq!(connections.load(Ordering::Relaxed), 3);
     }
 
     /// A listener whose queue is full ignores new connections, as a destroyed machine does.

@@ -76,6 +76,11 @@ impl Pool {
         Self { connector: Some(connector), ..self }
     }
 
+    /// After a loss of power they all look open, and each would cost a request.
+    pub(super) fn drop_idle_connections(&self) {
+        self.idle.lock().clear();
+    }
+
     pub(super) fn host(&self) -> &HeaderValue {
         &self.host
     }
