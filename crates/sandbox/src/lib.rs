@@ -20,6 +20,7 @@ mod mailbox;
 mod runner;
 mod stack;
 mod ticker;
+mod trial;
 mod value;
 
 use std::sync::{Arc, Weak};

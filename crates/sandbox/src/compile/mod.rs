@@ -1,6 +1,7 @@
 //! From a user's source to `Code`.
 
 mod origin;
+mod stateless;
 mod strip;
 mod worker;
 
