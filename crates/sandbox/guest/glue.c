@@ -253,19 +253,3 @@ EXPORT(run) {
     if (has_promises) result = call_hook(HookFinish, 1, &result);
     checked(call_host(ctx, JS_UNDEFINED, 1, vc(&result), CallReturn));
 }
-
-// The same for an instance that is kept, whose `ctx` must be new each time.
-EXPORT(run_and_stay) {
-    static const uintptr_t calls[] = {CallSpace, CallProgram, CallConfig, CallEvent};
-    static const char *names[] = {"space", "program", "config", "event"};
-    static JSAtom atoms[4];
-    JSValue shared = hooks[HookContext];
-    hooks[HookContext] = JS_NewObjectProto(ctx, shared);
-    for (int i = 0; i < 4; i++) {
-        if (!atoms[i]) atoms[i] = JS_NewAtom(ctx, names[i]);
-        JS_DefineAutoInitProperty(ctx, hooks[HookContext], atoms[i], JS_AUTOINIT_ID_BYTECODE,
-                                  (void *)(calls[i] | CALL_BIT), JS_PROP_CONFIGURABLE | JS_PROP_ENUMERABLE);
-    }
-    run();
-    hooks[HookContext] = shared;
-}

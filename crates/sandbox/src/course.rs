@@ -14,7 +14,6 @@ use tidewell_model::{CodeHash, EventError};
 use crate::calls::{Ending, Job, Task};
 use crate::machine::{Export, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
-use crate::trial::{RUNS_BETWEEN_RESETS, STATELESS, STRATEGY, Strategy};
 
 /// The sources that were used lately, ready to run.
 pub struct Modules {
@@ -71,22 +70,6 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    if *STRATEGY == Strategy::Keep
-        && job.code.javascript.ends_with(STATELESS)
-        && !matches!(job.task, Task::Describe)
-    {
-        let hash = job.code.hash;
-        let mut machine = pool.lend_kept(hash);
-        machine.begin(job, mailbox);
-        // A run that does not end well leaves the engine in any state.
-        let runs = machine.kept_for.take().map_or(0, |(_, runs)| runs);
-        if runs == 0 {
-            load(&mut machine, &pool.shared().modules).await?;
-        }
-        machine.call(Export::RunAndStay).await?;
-        machine.kept_for = (runs < RUNS_BETWEEN_RESETS).then_some((hash, runs + 1));
-        return machine.run().take_ending();
-    }
     let mut machine = pool.lend();
     machine.begin(job, mailbox);
     load(&mut machine, &pool.shared().modules).await?;

@@ -20,7 +20,6 @@ mod mailbox;
 mod runner;
 mod stack;
 mod ticker;
-mod trial;
 mod value;
 
 use std::sync::{Arc, Weak};

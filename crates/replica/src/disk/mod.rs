@@ -16,7 +16,6 @@ mod outline;
 mod panics;
 mod purge;
 mod reclaim;
-#[cfg_attr(feature = "fjall", path = "fjall.rs")]
 mod rocks;
 mod spares;
 mod tuning;

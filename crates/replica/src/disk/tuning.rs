@@ -9,7 +9,7 @@ const MIB: usize = 1 << 20;
 pub struct Budget {
     /// For each whole write buffer.
     pub buffer_bytes: usize,
-    pub cache_bytes: usize,
+    cache_bytes: usize,
 }
 
 impl Budget {

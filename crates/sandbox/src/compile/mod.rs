@@ -1,7 +1,6 @@
 //! From a user's source to `Code`.
 
 mod origin;
-mod stateless;
 mod strip;
 mod worker;
 

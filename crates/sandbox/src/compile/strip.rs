@@ -70,11 +70,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
     };
     let output = Codegen::new().with_options(options).build(&program);
     let map = output.map.expect("a source map was asked for");
-    let verdict = match super::stateless::obstacle(&output.code) {
-        None => crate::trial::STATELESS.to_owned(),
-        Some(obstacle) => format!("\n// may keep state: {obstacle:?}"),
-    };
-    Ok(Stripped { source_map: origin.extend(map), javascript: output.code.clone() + &verdict })
+    Ok(Stripped { source_map: origin.extend(map), javascript: output.code })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

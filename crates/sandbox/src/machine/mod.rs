@@ -24,7 +24,6 @@ use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
 use crate::fiber::{self, FiberStack};
 use crate::mailbox::{self, Mailbox};
-use crate::trial::{STRATEGY, Strategy};
 
 /// To grow by more than this, a run waits for its turn.
 const SMALL_GROWTH_BYTES: usize = 2 << 20;
@@ -42,12 +41,6 @@ impl Blueprint {
     pub fn new(secret: [u8; 32]) -> anyhow::Result<Self> {
         let mut config = abi::engine_config();
         config.async_stack_size(fiber::BYTES).max_wasm_stack(fiber::GUEST_BYTES);
-        if *STRATEGY == Strategy::Pooled {
-            let mut pool = wasmtime::PoolingAllocationConfig::new();
-            pool.total_memories(1_000).total_stacks(1_000).table_keep_resident(1 << 20);
-            pool.linear_memory_keep_resident(1 << 20).pagemap_scan(wasmtime::Enabled::Yes);
-            config.allocation_strategy(pool);
-        }
         let engine = Engine::new(&config)?;
         // SAFETY: these bytes are the output of `precompile_module` in the build script.
         let module = unsafe {
@@ -73,16 +66,13 @@ pub enum Export {
     Compile,
     Load,
     Run,
-    RunAndStay,
 }
 
 pub struct Machine {
     store: Store<State>,
     memory: Memory,
     stack_pointer: Global,
-    exports: [TypedFunc<(), ()>; 4],
-    /// The code that it is kept for, and how often that has run.
-    pub kept_for: Option<(tidewell_model::CodeHash, u32)>,
+    exports: [TypedFunc<(), ()>; 3],
     base: Arc<[u8]>,
     secret: [u8; 32],
     /// The most that one reset has had to restore: a measure of the pages that this machine holds.
@@ -124,7 +114,7 @@ impl Machine {
         let memory = instance.get_memory(&mut store, "memory").context("no memory")?;
         let stack_pointer = instance.get_global(&mut store, "__stack_pointer").context("no stack pointer")?;
         let mut export = |name| instance.get_typed_func(&mut store, name);
-        let exports = [export("compile")?, export("load")?, export("run")?, export("run_and_stay")?];
+        let exports = [export("compile")?, export("load")?, export("run")?];
         store.data_mut().memory = Some(memory);
         let (base, secret) = (blueprint.base.clone(), blueprint.secret);
         Ok(Self {
@@ -137,7 +127,6 @@ impl Machine {
             touched_bytes: 0,
             stack_bytes: 0,
             restored: None,
-            kept_for: None,
         })
     }
 

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use super::{Machine, system_has_no_memory};
 use crate::Shared;
 use crate::runner::{CHEAP_RUN, PAUSED_RUN_BYTES};
-use crate::trial::{KEPT_MACHINES, STRATEGY, Strategy};
 
 /// Up to this many idle machines may have held larger runs, which are likely to recur.
 const MAX_IDLE_LARGE: usize = 2;
@@ -24,15 +23,6 @@ pub struct Pool {
     shared: Arc<Shared>,
     #[expect(clippy::vec_box, reason = "a machine moves in and out for every run")]
     idle: Mutex<Vec<Box<Machine>>>,
-    kept: Mutex<Kept>,
-}
-
-#[derive(Default)]
-struct Kept {
-    machines: tidewell_model::HashMap<tidewell_model::CodeHash, (u64, Box<Machine>)>,
-    by_last_use: std::collections::BTreeMap<u64, tidewell_model::CodeHash>,
-    uses: u64,
-    misses: u64,
 }
 
 /// A machine that goes back to its pool when its run ends or is dropped.
@@ -44,7 +34,7 @@ pub struct Loan<'a> {
 
 impl Pool {
     pub fn new(shared: Arc<Shared>) -> Arc<Self> {
-        let pool = Arc::new(Self { shared, idle: Mutex::default(), kept: Mutex::default() });
+        let pool = Arc::new(Self { shared, idle: Mutex::default() });
         let mut pools = pool.shared.pools.lock();
         pools.retain(|other| other.strong_count() > 0);
         pools.push(Arc::downgrade(&pool));
@@ -65,33 +55,6 @@ impl Pool {
         &self.shared
     }
 
-    pub fn lend_kept(&self, code: tidewell_model::CodeHash) -> Loan<'_> {
-        let mut kept = self.kept.lock();
-        let Some((used, machine)) = kept.machines.remove(&code) else {
-            kept.misses += 1;
-            drop(kept);
-            return self.lend();
-        };
-        kept.by_last_use.remove(&used);
-        Loan { pool: self, machine: Some(machine), since: Instant::now() }
-    }
-
-    /// Gives back the machine that has to make room.
-    fn keep(&self, code: tidewell_model::CodeHash, machine: Box<Machine>) -> Option<Box<Machine>> {
-        let kept = &mut *self.kept.lock();
-        kept.uses += 1;
-        if kept.uses % 20_000 == 0 {
-            eprintln!("kept: {} of 20,000 runs found no instance", std::mem::take(&mut kept.misses));
-        }
-        kept.by_last_use.insert(kept.uses, code);
-        if let Some((used, double)) = kept.machines.insert(code, (kept.uses, machine)) {
-            kept.by_last_use.remove(&used);
-            return Some(double);
-        }
-        let (_, oldest) = (kept.machines.len() > *KEPT_MACHINES).then(|| kept.by_last_use.pop_first())??;
-        kept.machines.remove(&oldest).map(|(_, machine)| machine)
-    }
-
     pub fn lend(&self) -> Loan<'_> {
         let new = || {
             Box::new(Machine::new(&self.shared.blueprint).unwrap_or_else(|error| system_has_no_memory(error)))
@@ -108,16 +71,8 @@ impl Pool {
         state.run = None;
         state.reply.clear();
         state.reply.shrink_to(MAX_REPLY_BYTES);
-        if *STRATEGY == Strategy::Pooled {
-            return;
-        }
-        if let Some((code, _)) = machine.kept_for {
-            let Some(evicted) = self.keep(code, machine) else { return };
-            machine = evicted;
-            machine.kept_for = None;
-        }
         if lent_since.elapsed() >= CHEAP_RUN {
-            machine.stack_bytes = machine.store.data().fiber_stack.grown_bytes();
+            machine.stack_bytes = state.fiber_stack.grown_bytes();
         }
         if machine.memory.data_size(&machine.store) > MAX_MEMORY_BYTES || machine.reset().is_err() {
             return;
