@@ -173,3 +173,24 @@ fn a_copy_whose_link_once_broke_is_found_if_it_alone_knows_that_it_leads() {
     });
     assert!(wait < 600, "{wait} ms");
 }
+
+#[test]
+fn a_lone_call_that_has_waited_long_still_reaches_the_new_leader() {
+    let (mut caller, mut tried) = (after_link_broke(1), Vec::new());
+    post(&mut caller, 0);
+    for now in 0..60_000 {
+        if now == 1_000 {
+            caller.learn(&route(2, 3));
+        }
+        caller.tick(now);
+        for (node, id) in sent(&mut caller) {
+            tried.extend((now >= 1_000).then_some(node));
+            match node {
+                1 => caller.on_unreachable(now, NodeId(1)),
+                _ if now < 1_000 => caller.on_reply(now, id, Err(Refusal::Elsewhere(None))),
+                _ => caller.on_reply(now, id, Ok(Response::Done)),
+            }
+        }
+    }
+    assert!(tried.len() <= 2 && caller.in_flight() == 0, "{} tries", tried.len());
+}

@@ -80,6 +80,8 @@ struct Pending<T> {
     wake_at: Millis,
     attempts: u32,
     timeouts: u32,
+    /// Its last attempt went to a node whose link was down, so its next goes elsewhere.
+    has_scouted: bool,
 }
 
 impl<T> Pending<T> {
@@ -153,7 +155,17 @@ impl<T> Caller<T> {
         let number = self.next_number;
         self.send(
             now,
-            Pending { number, call, token, deadline, sent_to: None, wake_at: now, attempts: 0, timeouts: 0 },
+            Pending {
+                number,
+                call,
+                token,
+                deadline,
+                sent_to: None,
+                wake_at: now,
+                attempts: 0,
+                timeouts: 0,
+                has_scouted: false,
+            },
         );
     }
 
@@ -220,10 +232,8 @@ impl<T> Caller<T> {
 
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
         let (target, wait) = match &pending.call {
-            Call::Space(space, request) => {
-                (self.target(now, space.space_hash(), pending.attempts), request.wait())
-            }
-            Call::ClearFaults(hash) => (self.target(now, *hash, pending.attempts), 0),
+            Call::Space(space, request) => (self.target(now, space.space_hash(), &pending), request.wait()),
+            Call::ClearFaults(hash) => (self.target(now, *hash, &pending), 0),
             Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
         };
         let Some(target) = target else {
@@ -234,19 +244,21 @@ impl<T> Caller<T> {
         let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
         pending.wake_at = if only_chance { pending.deadline } else { now + wait + timeout };
         pending.sent_to = Some(target);
+        pending.has_scouted = self.scout_at.contains_key(&target);
         pending.attempts += 1;
         let id = CallId { boot: self.boot, lane: self.lane, number: pending.attempt_number() };
         self.outgoing.push((target, pending.call.message(id)));
         self.put(pending);
     }
 
-    fn target(&mut self, now: Millis, hash: SpaceHash, attempts: u32) -> Option<NodeId> {
+    fn target(&mut self, now: Millis, hash: SpaceHash, pending: &Pending<T>) -> Option<NodeId> {
         let Route { replicas, leader, .. } = self.router.route(hash)?;
         let is_worth_a_try = |copy: &&NodeId| {
-            (*leader == Some(**copy) || attempts >= ATTEMPTS_BEFORE_A_GUESS)
+            !pending.has_scouted
+                && (*leader == Some(**copy) || pending.attempts >= ATTEMPTS_BEFORE_A_GUESS)
                 && self.scout_at.get(copy).is_some_and(|&at| at <= now)
         };
-        if let Some(&copy) = replicas.iter().find(is_worth_a_try) {
+        if let Some(&copy) = replicas.iter().filter(is_worth_a_try).min_by_key(|copy| self.scout_at[copy]) {
             self.scout_at.insert(copy, now + SCOUT_EVERY);
             return Some(copy);
         }
