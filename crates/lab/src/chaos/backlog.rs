@@ -1,11 +1,11 @@
 //! Waiting for something that a backlog may hold up.
 //!
-//! It has two minutes, like all else. On the slowest simulated links and disks, a space can be left with more runs
+//! It has two minutes, like all else. On slow simulated links and disks, a space can be left with more runs
 //! than fit into those, and a wait for it goes on only while all of this holds:
 //!
 //! - No line, which is one program's events or the effects for one target, has stood still since the wait began.
 //! - Some space is still working off a backlog so large that it needs this long at [`FLOOR_RATE`].
-//! - That space has committed a run for each [`SLOWEST_RUN`] of the wait, so 1,200 in the two minutes.
+//! - That space has committed runs as fast as the seed's links and disks lead one to expect.
 //! - No other space has an event that has been waiting.
 //!
 //! So whatever outlasts the two minutes and passes has had no stall, and no work slower than those rates. It is still
@@ -33,15 +33,15 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(10);
 /// Events and effects of a backlog a second. Each leads to about two runs.
 const FLOOR_RATE: u32 = 4;
-/// A little over one load's round trip on the slowest links and disks. A run waits for several, beside other programs.
-const SLOWEST_RUN: Duration = Duration::from_millis(100);
 const LONGEST: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deadline {
     Fixed,
-    /// It is put off by steady work on a large backlog.
-    Extensible,
+    /// It is put off by steady work on a large backlog, with a run for each `pace` of the wait.
+    Extensible {
+        pace: Duration,
+    },
 }
 
 /// Waits for a condition that depends on the work in these spaces.
@@ -52,9 +52,7 @@ pub async fn until_worked_off(
     what: &str,
     mut holds: impl AsyncFnMut() -> Result<bool>,
 ) -> Result<()> {
-    if deadline == Deadline::Fixed {
-        return until(what, holds).await;
-    }
+    let Deadline::Extensible { pace } = deadline else { return until(what, holds).await };
     let began = Instant::now();
     let wait = async {
         while !holds().await? {
@@ -66,11 +64,11 @@ pub async fn until_worked_off(
     tokio::select! {
         biased;
         outcome = wait => outcome,
-        reason = run_out_of_time(&clients.client, spaces) => bail!("waited {:?} for {what}, and {reason}", began.elapsed()),
+        reason = run_out_of_time(&clients.client, spaces, pace) => bail!("waited {:?} for {what}, and {reason}", began.elapsed()),
     }
 }
 
-async fn run_out_of_time(client: &Client, spaces: &[Text]) -> Error {
+async fn run_out_of_time(client: &Client, spaces: &[Text], pace: Duration) -> Error {
     let client = client.limited(Limits { attempt_timeout: ATTEMPT_TIMEOUT, ..Limits::default() });
     let (began, mut account) = (Instant::now(), Account::default());
     let stall = loop {
@@ -80,7 +78,7 @@ async fn run_out_of_time(client: &Client, spaces: &[Text]) -> Error {
         if let Err(stall) = account.add(began.elapsed(), looks) {
             break stall;
         }
-        if let Err(overdue) = account.excuse(began.elapsed()) {
+        if let Err(overdue) = account.excuse(began.elapsed(), pace) {
             return overdue;
         }
     };
@@ -152,14 +150,15 @@ impl Account {
     }
 
     /// Fails if the wait may not go on.
-    fn excuse(&self, now: Duration) -> Result<()> {
+    fn excuse(&self, now: Duration, pace: Duration) -> Result<()> {
         if now < PATIENCE {
             return Ok(());
         }
         ensure!(now < LONGEST, "no backlog gets more time");
-        let (excused, others): (Vec<_>, Vec<_>) = self.0.values().partition(|space| space.is_excused(now));
+        let (excused, others): (Vec<_>, Vec<_>) =
+            self.0.values().partition(|space| space.is_excused(now, pace));
         let work = Vec::from_iter(self.0.values().map(|space| (space.largest_backlog, space.runs())));
-        ensure!(!excused.is_empty(), "backlogs and runs of {work:?} earn no more time");
+        ensure!(!excused.is_empty(), "backlogs and runs of {work:?} earn no more time at {pace:?} a run");
         for Progress { last: Look { space, longest_wait, .. }, .. } in others {
             ensure!(*longest_wait < STALL, "an event in {space} has waited for {longest_wait:?}");
         }
@@ -189,8 +188,8 @@ impl Progress {
         self.runs_at_first_look.map_or(0, |first| self.last.runs.saturating_sub(first))
     }
 
-    fn is_excused(&self, now: Duration) -> bool {
-        now <= SLOWEST_RUN * self.runs()
+    fn is_excused(&self, now: Duration, pace: Duration) -> bool {
+        now <= pace * self.runs()
             && now < Duration::from_secs(self.largest_backlog) / FLOOR_RATE
             && now - self.had_work_at < STALL
     }
@@ -200,6 +199,7 @@ impl Progress {
 mod tests {
     use super::*;
 
+    const PACE: Duration = Duration::from_millis(100);
     const RUNS_BEFORE: u32 = 5_000;
 
     /// A space whose one program had `events` when the wait began, and has `handled` some, with two runs for each.
@@ -230,7 +230,7 @@ mod tests {
         let mut account = Account::default();
         let ends = |&second: &u64| {
             let now = Duration::from_secs(second);
-            account.add(now, looks_at(second)).and_then(|()| account.excuse(now)).is_err()
+            account.add(now, looks_at(second)).and_then(|()| account.excuse(now, PACE)).is_err()
         };
         (0..).find(ends).unwrap().max(PATIENCE.as_secs())
     }

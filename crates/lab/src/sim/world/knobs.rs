@@ -1,6 +1,8 @@
 //! What a seed decides before its run starts. Small limits make rare paths common: a tiny cache
 //! evicts, a tiny log is cut and forces snapshots, a short idle time releases leases.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_control::Policy;
@@ -15,8 +17,6 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const TINY_WAVE: usize = 4 * KIB;
 const TINY_CACHE: usize = 16 * KIB;
-const SLOWEST_LINK: Millis = 40;
-const SLOWEST_READ: Millis = 100;
 
 #[derive(Clone, Debug)]
 pub struct Knobs {
@@ -77,9 +77,9 @@ impl Knobs {
             faults_at_founding: one_of(rng, [0, 0, 0, 2_000]),
             fault_gap_percent: one_of(rng, [30, 60, 100]),
             faults: Kind::ALL.iter().copied().filter(|_| rng.random_ratio(3, 5)).collect(),
-            max_link_delay: one_of(rng, [1, 3, 10, SLOWEST_LINK]),
+            max_link_delay: one_of(rng, [1, 3, 10, 40]),
             max_sync_delay: one_of(rng, [1, 5, 30, 100]),
-            max_read_delay: one_of(rng, [0, 3, 20, SLOWEST_READ]),
+            max_read_delay: one_of(rng, [0, 3, 20, 100]),
             max_drift_percent: one_of(rng, [0, 0, 5, 30]),
             flush_bytes: one_of(rng, [2 * KIB, 32 * KIB, 256 * MIB]),
             chunk_bytes: one_of(rng, [4 * KIB, 256 * KIB]),
@@ -118,9 +118,9 @@ impl Knobs {
             rate: 50,
             length: 20_000,
             faults: [&drawn.faults[..], &[(Kind::Outage, 2)]].concat(),
-            max_link_delay: SLOWEST_LINK,
+            max_link_delay: 40,
             max_sync_delay: 100,
-            max_read_delay: SLOWEST_READ,
+            max_read_delay: 100,
             wave_bytes: TINY_WAVE,
             executor_memory: TINY_CACHE,
             ..drawn
@@ -154,13 +154,15 @@ impl Knobs {
         }
     }
 
-    /// Only a space that gets many requests, that tiny waves or a tiny cache hold back, and whose loads are the
-    /// slowest, may fall minutes behind. Half of the spaces are awake at a time.
+    /// Only a space that gets many requests, and that tiny waves or a tiny cache hold back, may fall minutes behind.
+    /// Half of the spaces are awake at a time.
     pub fn deadline(&self) -> Deadline {
         let is_busy = self.rate as usize >= BUSY_SPACE_RATE * self.spaces.div_ceil(2);
         let is_held_back = self.wave_bytes == TINY_WAVE || self.executor_memory == TINY_CACHE;
-        let loads_slowly = self.max_link_delay == SLOWEST_LINK && self.max_read_delay == SLOWEST_READ;
-        if is_busy && is_held_back && loads_slowly { Deadline::Extensible } else { Deadline::Fixed }
+        // About one round trip to a disk. A run of a long drain has taken up to nine tenths of it.
+        let disk_delay = self.max_read_delay.max(self.max_sync_delay);
+        let pace = Duration::from_micros(1_500 * self.max_link_delay + 400 * disk_delay);
+        if is_busy && is_held_back { Deadline::Extensible { pace } } else { Deadline::Fixed }
     }
 
     pub fn has(&self, fault: Kind) -> bool {
