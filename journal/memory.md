@@ -2,7 +2,7 @@
 
 In the [full-size run](full-size.md) executors reached 2.0 GB with `--memory` 1 GiB, and [under overload](failover.md#memory) all nodes
 still grew after their caches were full. There were two causes. **Executors kept room that they did not count, which is fixed.
-In stores, glibc kept what RocksDB had freed, which is fixed too.** No leak was found. Stores still [rise in steps under faults](#under-faults).
+In stores, glibc kept what RocksDB had freed, which is fixed too.** No leak was found. Stores still [rose in steps under faults](#under-faults), until they got [an allowance](#the-allowance).
 
 ## Method
 
@@ -111,6 +111,47 @@ We take that for the peaks of single faults, during which queues and connections
 The first 8.5 minutes of that seed, run again with `MIMALLOC_ALLOW_THP=0`, support this. The first step came at the same sample, from 213 to 287, and five samples
 later the store was back at 224. With huge pages it had gone from 330 to 380 and stayed. So huge pages seem to keep each peak, and cost about 115 MiB before it too.
 That run was too short to show a level, and ended on its peak. Huge pages [stay on](cold-start.md) for speed.
+
+## The allowance
+
+An [hour of faults](checker.md#the-runs) had ended with two stores' memory and two logs judged as still growing. Its command was run again, with each node's
+resident size, huge pages, open files and log read once a second. The machine was shared and busy. `--memory` is 256 MiB, and sizes are in MiB.
+
+No leak showed. A store lives for about 40 s between kills, and its peak is the sum of four things that seldom come together. So a new record was always to be had.
+
+| Cause | Seen as |
+|---|---|
+| Caches and buffers that are still filling | About 250 after 15 s, and 350 after a minute. |
+| An outage's connections | The generator opens up to 3,200 to each node. One outage took a store from 358 to 453, which is 40 KiB for each with its request. |
+| Huge pages keep that | Two minutes later the connections had closed, and the store was at 497. With the same faults and pieces of 64 KiB given back, it was at 385. |
+| The replay at a start | All entries since the last flush are read into memory: up to 256, whatever `--memory` was. Stores had about 400 within 30 s of a start. |
+
+| Option | Outcome |
+|---|---|
+| No huge pages | 70 to 100 less at all times, but peaks as uneven, and [slower](cold-start.md). |
+| Always give back small pieces (`MIMALLOC_ALLOW_THP=1`) | Without restarts, peaks of 411 to 447 in ten minutes, against 482 to 511. It splits a busy node's huge pages too. |
+| Give back when the node is calm | Reasoned about. It lowers the level between peaks, and not the peaks. |
+| Free the buffers of idle connections | Reasoned about. It would help after an outage, and not during it. |
+| Give back small pieces beyond 1.5 times `--memory` | Held stores at 384, until an outage took them to 415. Executors never got there, and peaked between 200 and 291. |
+| **That, and free the spare write buffers and idle machines. A calm executor's allowance leaves out its share for paused runs** | Below. |
+
+Beyond the allowance the process also turns its huge pages off, or the kernel would fill the gaps again. A node with 1 GiB under full load has had up to about 1,200, so
+it should not get there. The cost to a node that stays beyond its allowance was not measured. A store now also flushes after a quarter of `--memory`.
+
+**The log** was not levelling off because its folder keeps its largest size, up to 768. raft-engine frees nothing below 512 and then keeps the freed files for
+reuse, and we asked it only after a cut. So the folder went past 512 by whatever a flush held, and by another flush whenever a copy needed the log. After a kill, the files that were waiting counted
+as log again. It had 866 after nine minutes. Now a purge also runs as the log passes 512, and at a start. A lower threshold was reasoned about: it would reuse fewer
+files at full load. With 1 GiB, two flushes can be 512 by themselves, so there the folder can still be larger.
+
+RESULTS
+
+## Paused runs' stacks
+
+A machine's native stack keeps the pages of its deepest call, and was not counted. With a budget of 128, runs that had been 1,500 calls deep held 394 while paused, and
+machines that had parsed 1,400 brackets held 166 while idle. The first is now 96, and such machines are dropped.
+
+The depth at a pause says nothing, since the call may have returned. Our first guess was that the marks of the guest's own stack would show a deep run. But
+the JSON parser writes nothing there. So `mincore` is asked, after runs of 100 µs or more.
 
 ## Not explained
 

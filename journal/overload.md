@@ -89,6 +89,12 @@ In the first row that backlog reached into the measured time, and a few events w
 spare, and used under 3 of its 8 cores. While nothing is refused, the deep queues make large batches, and a second can complete over a third more than the steady rate.
 So a short stage overstates the peak.
 
+The 3 s stay. Refusing sooner would refuse the bursts and failovers that must get through, and the limit on connections bounds what those seconds hold.
+
+**A limit could outlive its pace.** It is lifted as futile when throughput is under half of what it was at its start. In a model of a flood, a cluster that slowed to 30% got
+that verdict, refused nothing for a minute, and had waits of 10 s. A limit that has once kept waits short at its pace is now lifted only until the sign of overload returns,
+which measures the pace anew. Starting a new limit at once was reasoned about: after a stall it would begin with almost no seats.
+
 ## Who gets in
 
 A strained space refused posts while its oldest event was old. So it let in every client that asked before that event had aged, and then nobody for
