@@ -143,7 +143,18 @@ reuse, and we asked it only after a cut. So the folder went past 512 by whatever
 as log again. It had 866 after nine minutes. Now a purge also runs as the log passes 512, and at a start. A lower threshold was reasoned about: it would reuse fewer
 files at full load. With 1 GiB, two flushes can be 512 by themselves, so there the folder can still be larger.
 
-RESULTS
+These are the highest peaks in each sixth of a run with all faults, as `chaos` samples them between faults. Its rule was not changed. It judged every node's memory and log
+as level, no promise was broken, and every answer of the benchmark was right.
+
+| Seed, minutes | A store's memory | An executor's | A store's log |
+|---|---|---|---|
+| 2869509600, 40 | 379, 380, 389, 375, 382, 381 | 238, 194, 227, 238, 208, 212 | 546, 547, 546, 557, 551, 546 |
+
+Another run of that build was stopped after 18 minutes, for room on the disk, with peaks of 392 and 238.
+
+**The rule can still fail by chance.** Read once a second, a store was above 400 for 11 s in those 40 minutes, and reached 445: after an outage of 38 s it had all its connections
+and full write buffers at once. That memory was in use. And an executor reaches its allowance only in a long outage, so if its first comes in the last third, that is a new peak.
+No run was made with 1 GiB.
 
 ## Paused runs' stacks
 
