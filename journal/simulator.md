@@ -214,7 +214,8 @@ The floor is about the slowest rate seen, 10 runs a second, divided by the two r
 
 A review found that this floor was granted to 44% of the seeds, also to those with full-size waves and caches, which have no such excuse,
 and that the limit of 15 minutes had been lost. Only busy seeds with 4 KiB waves or a 16 KiB cache now get it, the limit is back, and the
-summary names each seed that needed more than two minutes. The stalls below were planted before that narrowing.
+summary names each seed that needed more than two minutes. The stalls below were planted before that narrowing, and the rule has
+[since gained a least pace](#why-two-seeds-needed-more-than-two-minutes).
 
 Stalls of 130 s were planted at the start of a drain of two strained spaces, with and without a backlog of about 3,980 events in the
 first, and all three rules watched each run. Seeds 1 and 3 gave these verdicts. Seed 2 refused most of the backlog, and the rules agreed in it.
@@ -293,3 +294,44 @@ Two others, 10,052,776 and 10,092,444, needed the longer time for a backlog, so 
 In seed 10,086,810 a leader had proposed a copy's demotion, which took 1.2 s to commit. Its status meanwhile showed three sound voters, so an outage began, just as only
 two were left. An operator who waits for that status would be misled in the same way. A copy now counts as unsound from the proposal on
 (`a_copy_whose_demotion_is_under_way_is_not_reported_as_sound`). The hundred thousand have not run again since.
+
+## Why two seeds needed more than two minutes
+
+Both had one space, links of up to 40 ms and reads of up to 100 ms. Hundreds of clients came back at once after a fault and left
+about 900 events, which led to about 2,000 runs. We had guessed that tiny waves held them back. Counting their messages showed that it was loads:
+each run waited for about four, at 90 ms each, and only six programs run side by side. That gives 13 or 14 runs a second, and drains of 135 and 143 s.
+
+| Seen in the messages | Verdict |
+|---|---|
+| 10092444 fetched a page of 350 events for each one that it ran, in some programs. Events far down a line had taken the line's room. | **A bug**, also with default settings: on real nodes, 20,000 queued events drained in 2 to 4 s, and with 4,000 more posts meanwhile in 28 to 30 s. Fixed. |
+| With that fixed, a program stood still for 10 s. A load that had failed was due again after 20 ms and left after 5.9 s, since new loads took all room. | **A bug.** Fixed. |
+| In 10052776 the queued events pushed every document out of a cache of 256 KiB. | Holding them to a quarter of it gave 110 s, and little in 60 strained seeds. Not kept. |
+
+The work still does not always fit into two minutes, so the first rule is wrong for such seeds.
+
+| Option | Verdict |
+|---|---|
+| Two minutes for all | About one seed in 20,000 would fail while it works as fast as its delays allow. |
+| More time only with the slowest links and reads, at 10 runs a second | Built, and too narrow: 5004144 and 5005030 had slow syncs and tiny waves instead, and failed at a steady 16 and 22 runs a second. |
+| **All former conditions, and a run for each round trip of the seed's own delays** | Chosen. The limit falls from 15 minutes to five. |
+
+The former floor let a backlog of 481 crawl at 4 items a second on the fastest links. Now a wait passes two minutes only if its space has
+committed at least 1,200 runs in them, and 6,000 where the pace is 20 ms. Any other wait is judged as by the first rule. **What is
+still looser:** the pace is fitted to what the system does today, and long drains took 45 to 90% of it for a run. So in those few waits a slowdown within that margin passes.
+
+Of 40,000 seeds from 40,000,000, the 1,612 that are busy, held back and slow were run. None failed, and two needed more time, the longer one 185 s.
+
+Two of 150 strained seeds failed meanwhile because the probe of an outage was not accepted in two minutes.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 2 | All clients shared one counter of nodes, so the probe drew the paused node repeatedly and was away for 35 s. A refused request keeps its standing for only 30. | The test was wrong. A request now tries the nodes in order, the one that is out included. |
+| 111 | The space had 680 events when the outage began, and let nobody in while it worked them off. | None. That is right, but the rule stays strict, so such a seed can fail again. None of the next 400 did. |
+
+**The harness wastes no time worth saving.** 800 seeds took 19.5 s on 16 idle cores, 0.37 s of CPU each, and 25.2 s as 16 processes. No function but copying (5%) is above 3%.
+
+## A call that only tried a dead node
+
+Calls were changed to keep away from a node whose link is down, except for one scout in 50 ms. A call that had waited long backed off for more than that, so when it was alone,
+each of its attempts was the scout. The change's own tests posted every millisecond. Reading found it, and then 13 of about 5,450 seeds from 5,000,000 failed during an outage.
+A call now never scouts twice in a row (`a_lone_call_that_has_waited_long_still_reaches_the_new_leader`), and none of the first 5,400 of those seeds fails that way.
