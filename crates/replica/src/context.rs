@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::{Millis, NodeId, ShardId};
 
+use crate::jobs::Job;
 use crate::layout::{Layout, Rumour};
 use crate::pace::Pace;
 use crate::peers::Peers;
@@ -46,6 +47,7 @@ pub(crate) struct Context<T> {
     /// When that last changed.
     pub engine_changed_at: Millis,
     pub pace: Pace,
+    pub jobs: Vec<Job>,
     pub events: Vec<Event<T>>,
     /// The groups with work for the next flush.
     pub dirty: Vec<ShardId>,
@@ -70,6 +72,7 @@ impl<T> Context<T> {
             engine_is_full: false,
             engine_changed_at: 0,
             pace: Pace::default(),
+            jobs: Vec::new(),
             events: Vec::new(),
             dirty: Vec::new(),
             offspring: Vec::new(),

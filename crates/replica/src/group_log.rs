@@ -28,6 +28,28 @@ pub(crate) struct LogState {
     pub lost: bool,
 }
 
+/// Consecutive entries, and the position before them.
+pub(crate) struct Run {
+    pub prev: Position,
+    pub entries: Vec<Entry>,
+}
+
+/// Entries that have left memory, for any thread to read.
+pub(crate) struct StoredEntries {
+    /// The log as it was, without its cache.
+    log: GroupLog,
+    after: u64,
+    max_bytes: usize,
+}
+
+impl StoredEntries {
+    pub fn read(&self) -> Result<Run, ReadError> {
+        let Self { log, after, max_bytes } = self;
+        let prev = log.read(*after, after + 1, 0)?[0].position();
+        Ok(Run { prev, entries: log.read(after + 1, log.before_cache.index + 1, *max_bytes)? })
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct GroupLog {
     group: ShardId,
@@ -138,6 +160,23 @@ impl GroupLog {
             self.unreadable.set(self.before_cache);
         };
         entries.inspect_err(give_up).ok()
+    }
+
+    pub fn run_after(&self, after: u64, max_bytes: usize) -> Option<Run> {
+        let prev = self.position(after)?;
+        Some(Run { prev, entries: self.entries(after + 1, self.last().index + 1, max_bytes)? })
+    }
+
+    /// `None` unless [`GroupLog::run_after`] would find all that it needs on the disk.
+    pub fn stored_after(&self, after: u64, max_bytes: usize) -> Option<StoredEntries> {
+        let is_stored = self.oldest().index < after && after < self.before_cache.index;
+        let log = || Self { before_cache: self.before_cache, ..self.emptied(self.base) };
+        is_stored.then(|| StoredEntries { log: log(), after, max_bytes })
+    }
+
+    /// Whether the log has been neither cut nor begun anew since, so that nothing can have replaced them.
+    pub fn still_holds(&self, stored: &StoredEntries) -> bool {
+        self.base == stored.log.base && self.before_cache >= stored.log.before_cache
     }
 
     fn read(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {

@@ -12,6 +12,7 @@ mod engine;
 mod group;
 mod group_log;
 mod holds;
+mod jobs;
 mod key;
 mod layout;
 mod leader;
@@ -28,8 +29,8 @@ mod writes;
 
 pub use api::{Config, CopyStatus, Event, GroupStatus, Output, Refused, Role};
 pub use engine::{Engine, EngineWrite};
+pub use jobs::{ChunkRead, SnapshotJob};
 pub use leader::Leader;
 pub use log::{Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 pub use replicas::Replicas;
-pub use sources::{ChunkRead, SnapshotJob};
 pub use wire::is_sign_of_life;

@@ -27,7 +27,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn tick(&mut self, config: &Config, elapsed: Millis) {
-        let (least, most) = (config.snapshot_bytes_per_s as u64 / 4, config.snapshot_bytes_per_s as u64 * 2);
+        let (least, most) = (config.snapshot_bytes_per_s as u64 / 2, config.snapshot_bytes_per_s as u64 * 2);
         self.hurries_for = self.hurries_for.saturating_sub(elapsed);
         let busy = if self.hurries_for > 0 { 0 } else { self.busy_permille };
         let slack = UNDER_STRAIN - u64::from(busy).clamp(AT_LEISURE, UNDER_STRAIN);

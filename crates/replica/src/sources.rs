@@ -30,28 +30,27 @@ struct Recipient {
     nonce: u64,
 }
 
-/// Work that takes milliseconds, or waits for the disk.
-pub struct SnapshotJob {
+pub(crate) struct RowsJob {
     state: Arc<State>,
     /// Without it, the job only lets go of the state, which may be the last to hold the engine's old buffers.
     read: Option<(Recipient, Pull, usize)>,
 }
 
-impl SnapshotJob {
-    pub fn run(self) -> Option<ChunkRead> {
+impl RowsJob {
+    pub fn run(self) -> Option<RowsRead> {
         let (to, pull, max_bytes) = self.read?;
         let chunk = read_chunk(&*self.state.view, to.group, &self.state.record, pull, max_bytes);
-        Some(ChunkRead { to, chunk: chunk.map(|(chunk, bytes)| (Box::new(chunk), bytes)) })
+        Some(RowsRead { to, chunk: chunk.map(|(chunk, bytes)| (Box::new(chunk), bytes)) })
     }
 }
 
-impl fmt::Debug for SnapshotJob {
+impl fmt::Debug for RowsJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("SnapshotJob").field(&self.read).finish()
+        f.debug_tuple("RowsJob").field(&self.read).finish()
     }
 }
 
-pub struct ChunkRead {
+pub(crate) struct RowsRead {
     to: Recipient,
     /// With the bytes that were read for it.
     chunk: Result<(Box<Chunk>, usize), ReadError>,
@@ -75,7 +74,7 @@ pub(crate) struct Sources {
     chunks_sent: u64,
     /// One chunk is read at a time.
     is_reading: bool,
-    pub jobs: Vec<SnapshotJob>,
+    pub jobs: Vec<RowsJob>,
 }
 
 impl Sources {
@@ -96,7 +95,7 @@ impl Sources {
 
     fn end_where(&mut self, is_over: impl Fn(&Transfer) -> bool) {
         let states = self.transfers.extract_if(.., |transfer| is_over(transfer)).filter_map(|it| it.state);
-        self.jobs.extend(states.map(|state| SnapshotJob { state, read: None }));
+        self.jobs.extend(states.map(|state| RowsJob { state, read: None }));
     }
 
     pub fn tick<T>(&mut self, context: &Context<T>, elapsed: Millis) {
@@ -127,11 +126,11 @@ impl Sources {
         let Some(state) = state.clone() else { return self.give_up(context, to) };
         self.chunks_sent += 1;
         (*turn, self.is_reading) = (self.chunks_sent, true);
-        self.jobs.push(SnapshotJob { state, read: Some((to, pull, context.config.chunk_bytes)) });
+        self.jobs.push(RowsJob { state, read: Some((to, pull, context.config.chunk_bytes)) });
     }
 
     /// The error names a group whose rows cannot be read.
-    pub fn on_read<T>(&mut self, context: &mut Context<T>, read: ChunkRead) -> Result<(), ShardId> {
+    pub fn on_read<T>(&mut self, context: &mut Context<T>, read: RowsRead) -> Result<(), ShardId> {
         self.is_reading = false;
         let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.to == read.to) else {
             return Ok(());

@@ -30,6 +30,7 @@ use self::recover::Recovery;
 use crate::Role;
 use crate::context::Context;
 use crate::group_log::GroupLog;
+use crate::jobs::Fetch;
 use crate::layout::{Contents, Record, Standing, node_id};
 use crate::peers::PeerChange;
 use crate::wire::Message;
@@ -63,6 +64,8 @@ pub(crate) struct Group<T> {
     retention: retention::Retention,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
+    /// Another thread reads entries for one copy at a time.
+    is_reading_entries: bool,
     dirty: bool,
 }
 
@@ -142,7 +145,9 @@ impl<T> Group<T> {
             Message::Raft { .. } => self.ask_too(context, from),
             Message::Probe(probe) => self.on_probe(context, from, probe),
             Message::Answer(answer) => self.on_answer(context, from, *answer),
-            Message::Fetch { nonce, after } => self.on_fetch(context, from, nonce, after),
+            Message::Fetch { nonce, after } => {
+                self.on_fetch(context, Fetch { from, group: self.id, nonce, after })
+            }
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
             Message::KeepLog => self.on_copying(context, from, 0),

@@ -1,10 +1,12 @@
 //! Helping another copy to recover. A copy does this in any phase, from whatever it has.
 
-use tidewell_model::NodeId;
+use tidewell_model::{NodeId, mark};
 
 use super::Group;
 use super::birth::is_founding;
 use crate::context::Context;
+use crate::group_log::{Run, StoredEntries};
+use crate::jobs::{Fetch, Job};
 use crate::layout::Layout;
 use crate::wire::{Answer, Append, Fetched, Message, Probe};
 
@@ -53,13 +55,42 @@ impl<T> Group<T> {
         self.send(context, to, Message::Answer(Box::new(self.own_answer(context, nonce))));
     }
 
-    pub(super) fn on_fetch(&mut self, context: &mut Context<T>, from: NodeId, nonce: u64, after: u64) {
-        self.on_copying(context, from, after);
+    /// The disk is read in whole batches, which hold all groups' entries, so that is left to another thread.
+    pub(super) fn on_fetch(&mut self, context: &mut Context<T>, fetch: Fetch) {
+        self.on_copying(context, fetch.from, fetch.after);
+        let stored = self.log().stored_after(fetch.after, context.config.chunk_bytes);
+        match stored.filter(|_| !self.is_reading_entries) {
+            Some(stored) => {
+                self.is_reading_entries = true;
+                context.jobs.push(Job::Entries(fetch, stored));
+            }
+            None => self.answer_fetch(context, fetch, None),
+        }
+    }
+
+    pub fn on_entries_read(
+        &mut self,
+        context: &mut Context<T>,
+        fetch: Fetch,
+        stored: &StoredEntries,
+        read: Option<Run>,
+    ) {
+        self.is_reading_entries = false;
+        let read = read.filter(|_| self.log().still_holds(stored));
+        if read.is_some() {
+            mark!("a fetch is read on another thread");
+        }
+        self.answer_fetch(context, fetch, read);
+    }
+
+    fn answer_fetch(&self, context: &mut Context<T>, fetch: Fetch, read: Option<Run>) {
         let (log, commit) = (self.log(), self.raft.raft_log.committed);
-        let reply = log.position(after).and_then(|prev| {
-            let entries = log.entries(after + 1, log.last().index + 1, context.config.chunk_bytes)?;
-            Some(Fetched { term: self.raft.term, last: log.last(), append: Append { prev, commit, entries } })
+        let run = read.or_else(|| log.run_after(fetch.after, context.config.chunk_bytes));
+        let reply = run.map(|Run { prev, entries }| Fetched {
+            term: self.raft.term,
+            last: log.last(),
+            append: Append { prev, commit, entries },
         });
-        self.send(context, from, Message::Fetched { nonce, reply });
+        self.send(context, fetch.from, Message::Fetched { nonce: fetch.nonce, reply });
     }
 }

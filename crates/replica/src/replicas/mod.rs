@@ -13,9 +13,10 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use crate::context::{Context, Offspring};
 use crate::group::Group;
+use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
 use crate::layout::{Layout, Record, Standing, decode_stored};
 use crate::peers::PeerChange;
-use crate::sources::{ChunkRead, Sources, State};
+use crate::sources::{Sources, State};
 use crate::wire::{self, Answer, Message};
 use crate::{Config, Engine, Log, Output, WriteError};
 
@@ -189,9 +190,17 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Takes the result of one of [`Output::snapshot_jobs`].
     pub fn chunk_read(&mut self, read: ChunkRead) {
-        if let Err(unreadable) = self.sources.on_read(&mut self.context, read) {
-            mark!("a snapshot's source cannot read a row");
-            self.report_corrupt(unreadable);
+        match read.0 {
+            Read::Rows(read) => {
+                if let Err(unreadable) = self.sources.on_read(&mut self.context, read) {
+                    mark!("a snapshot's source cannot read a row");
+                    self.report_corrupt(unreadable);
+                }
+            }
+            Read::Entries(fetch, stored, run) => {
+                let (group, context) = self.group_or_blank(fetch.group);
+                group.on_entries_read(context, fetch, &stored, run);
+            }
         }
     }
 
@@ -209,9 +218,10 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn needs_flush(&self) -> bool {
-        let Context { dirty, events, peers, now, .. } = &self.context;
+        let Context { dirty, events, jobs, peers, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
+            || !jobs.is_empty()
             || peers.has_envelopes(*now)
             || self.sources.has_work()
             || self.is_engine_flush_due()
@@ -244,11 +254,12 @@ impl<E: Engine, T> Replicas<E, T> {
             self.groups.values_mut().for_each(|group| group.on_flush_begun());
         }
         self.begin_chunk();
+        self.context.jobs.extend(self.sources.jobs.drain(..).map(Job::Rows));
         Ok(Output {
             messages: self.context.peers.take_envelopes(self.context.now),
             log: self.context.log.take_batch(),
             flush_engine,
-            snapshot_jobs: std::mem::take(&mut self.sources.jobs),
+            snapshot_jobs: self.context.jobs.drain(..).map(SnapshotJob).collect(),
             events: std::mem::take(&mut self.context.events),
         })
     }

@@ -26,21 +26,21 @@ fn add_fourth_copy(cluster: &mut Cluster, busy_permille: u16) {
 }
 
 #[test]
-fn a_busy_store_takes_a_new_copy_at_a_quarter_of_the_speed_and_a_voters_at_all_of_it() {
+fn a_busy_store_takes_a_new_copy_at_half_the_speed_and_a_voters_at_all_of_it() {
     let [idle, busy] = [0, 1_000].map(|busy_permille| {
         let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
         fill(&mut cluster);
         add_fourth_copy(&mut cluster, busy_permille);
         cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state))
     });
-    assert!((3 * idle..5 * idle).contains(&busy), "{idle} and {busy} ms");
+    assert!((3 * idle / 2..5 * idle / 2).contains(&busy), "{idle} and {busy} ms");
 
     let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
     fill(&mut cluster);
     cluster.restart_with(2, Disk::default());
     cluster.core(2).set_busy(1_000);
     let voter = cluster.await_that("the copy", |cluster| cluster.status(2, 1).is_some_and(|it| it.has_state));
-    assert!(voter < 2 * idle, "{idle} and {voter} ms");
+    assert!(voter < 3 * idle / 2, "{idle} and {voter} ms");
 }
 
 /// The leader's appends would bring all that was written during the snapshot in one burst.
