@@ -143,16 +143,19 @@ reuse, and we asked it only after a cut. So the folder went past 512 by whatever
 as log again. It had 866 after nine minutes. Now a purge also runs as the log passes 512, and at a start. A lower threshold was reasoned about: it would reuse fewer
 files at full load. With 1 GiB, two flushes can be 512 by themselves, so there the folder can still be larger.
 
-These are the highest peaks in each sixth of a run with all faults, as `chaos` samples them between faults. Its rule was not changed. It judged every node's memory and log
-as level, no promise was broken, and every answer of the benchmark was right.
+These are the highest peaks in each sixth of a run with all faults, as `chaos` samples them between faults. Its rule was not changed. No promise was broken,
+and every answer of the benchmark was right. It judged all logs as level, and all memory in the first run. **In the second it judged one store as still growing.**
 
 | Seed, minutes | A store's memory | An executor's | A store's log |
 |---|---|---|---|
 | 2869509600, 40 | 379, 380, 389, 375, 382, 381 | 238, 194, 227, 238, 208, 212 | 546, 547, 546, 557, 551, 546 |
+| 3882594686, 30, at 00e813a | 379, 380, 384, 382, 380, **421** | 234, 264, 174, 178, 218, 212 | 512, 556, 556, 555, 546, 546 |
 
-Another run of that build was stopped after 18 minutes, for room on the disk, with peaks of 392 and 238.
+Another run of the first build was stopped after 18 minutes, for room on the disk, with peaks of 392 and 238.
 
-**The rule can still fail by chance.** Read once a second, a store was above 400 for 11 s in those 40 minutes, and reached 445: after an outage of 38 s it had all its connections
+**The allowance does not bound memory that is in use, so one short peak can still fail the rule.** The 421 is the only reading above 400 of that run, of one a second for each store. The store had just
+come out of a pause and a cut, rose from 340 within a second, and was killed in the next. We guess at the messages that had waited for it, since an inbox may hold 128 whatever
+`--memory` is, but did not trace it. In the first run a store was above 400 for 11 s between two of the rule's samples, and reached 445: after an outage of 38 s it had all its connections
 and full write buffers at once. That memory was in use. And an executor reaches its allowance only in a long outage, so if its first comes in the last third, that is a new peak.
 No run was made with 1 GiB.
 
