@@ -207,4 +207,3 @@ give it. None of the following is built, and the savings are estimates.
 | Keys and outcomes in files by age, dropped whole | Up to a third of the rows that compaction merges, about 20 µs | A new stored format. |
 | A wave's reply that does not repeat its feed | A sixth of the messages, perhaps 15 µs | |
 | Two `store` threads on a node | The first thread to fill, which turns each burst into a queue | Smaller batches. |
-| Pacing the deletion of compacted files | [The remaining bad seconds](write-back.md), on disks that discard | RocksDB can, but its Rust binding does not offer it. |

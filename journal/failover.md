@@ -271,9 +271,9 @@ revived entries looked only for too many, not for too few.
 
 ## A death at 20,000 a second
 
-Three runs at `72532b2` on an idle machine, with one control; [the manual](../docs/performance.md#faults) has the figures. The failover itself is over in
+Three runs at `72532b2` on an idle machine had worst seconds of 79, 141 and 167 ms, and a control 46. The failover itself is over in
 under 5 s. The p99 then stays at its earlier level until 17 to 33 s after the death, and from there rises and falls between about 35 and 170 ms. So what
 still misses is the repair, and not the failover. At this load the pace is a poor trade: the p99 is not normal, and three copies were not back after 90 s.
 
 We have not told the copying from the compaction that it causes, or from three stores each applying every write in place of three quarters of them. If it is the
-last, no pace can help, and a machine to spare must mean more than one store in four.
+last, no pace can help, and a machine to spare must mean more than one store in four. [It was none of the three.](repair-under-load.md)

@@ -90,10 +90,10 @@ its CPU, which is 0.8 µs an event on each copy.
 Another run of the same build, of 60 s, missed an eighth of its events with most of its cores idle. The shared disk is suspected, but was not watched.
 
 Deleting one file of 64 MiB stalls syncs for about 15 ms, and a pause between files did not shorten that. RocksDB's own pacing cuts no finer through its C interface.
+Stores now [shorten deleted files themselves](repair-under-load.md#deleting-gigabytes-at-once).
 
 ## Reasoned about, and not built
 
-- **Shortening deleted files a few MiB at a time**, through handles kept open. It should end the remaining stalls. A disk that is not mounted with `discard` should have none.
 - **A file writer that keeps its pages.** RocksDB has the switch only in C++. It would spare the read and about a fifth of write-back.
 - **Keeping hot rows back from a flush.** RocksDB would no longer hold a prefix of the log, which recovery from a damaged log relies on.
 - **Reclaiming dead rows in a buffer.** It would hold nearly twice the events, but the extra copy costs about what compaction would save.
