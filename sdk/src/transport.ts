@@ -41,8 +41,8 @@ interface Answer {
 
 /** A node gives up by itself after about 5 s. Each attempt that times out doubles this. */
 const FIRST_ATTEMPT_MS = 7000;
-/** Refusals that rest on what the space holds, and so come after a look at the key. */
-const AFTER_KEY_CHECK = ["version_mismatch", "key_reused", "not_found"];
+/** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
+const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
 
 export class Transport {
   constructor(
@@ -60,7 +60,7 @@ export class Transport {
     } catch (error) {
       if (signal?.aborted && !trail.unanswered) throw error;
       if (isTimeout(error)) throw new UnavailableError(request.key, trail.failure ?? error);
-      const isFinal = error instanceof RequestError && AFTER_KEY_CHECK.includes(error.code);
+      const isFinal = error instanceof RequestError && SETTLED_BY_KEY.includes(error.code);
       if (isFinal || !trail.unanswered || request.key === undefined) throw error;
       throw new UnavailableError(request.key, error);
     }

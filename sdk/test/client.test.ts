@@ -115,6 +115,16 @@ test("an unknown outcome is never reported as a refusal, and can be repeated und
   assert.equal(await sample.get("double"), 2);
 });
 
+test("a missing program is no final refusal while an earlier attempt may still arrive", async () => {
+  let attempts = 0;
+  const { client } = await open({ fetch: lossy(() => ++attempts === 1) });
+  const post = () => client.program("later").call("add", null);
+  const error = await post().catch((error) => error);
+  assert.ok(error instanceof UnavailableError);
+  assert.equal(error.cause.code, "not_found");
+  await assert.rejects(post(), { name: "RequestError", code: "not_found" });
+});
+
 test("time running out and aborting say what is known", async () => {
   const { client, sample, space } = await open();
   const cut = await open({ fetch: lossy((url) => url.includes("/events/")) }, space);
