@@ -12,5 +12,5 @@ trial; [Performance](../docs/performance.md) has today's. The losing options are
 | A shard's rules | [Store](store.md), [leases](leases.md), [outbox](outbox.md) |
 | Copies and disks | [Replication](replication.md), [recovery](recovery.md), [former members](former-members.md), [state engine](state-engine.md), [write-back](write-back.md) |
 | The cluster | [Transport](transport.md), [placement](placement.md), [failover](failover.md), [a repair under load](repair-under-load.md), [overload](overload.md), [fleet runs](fleet-runs.md) |
-| Speed and size | [An event's budget](event-budget.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md) |
+| Speed and size | [An event's budget](event-budget.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [an idle cluster](idle.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md) |
 | Finding bugs | [Checker](checker.md), [simulator](simulator.md) |

@@ -18,8 +18,7 @@ Commit 838bb2b has all of these behind `TIDEWELL_CLEAN_STATE`. All but `cards` w
 | `keep` | One instance for each source, never reset. | No |
 | `cards` | The build adds a store after every store, marking its 256-byte card. Copy back the marked cards. | Yes |
 
-`keep` is only a bound on what code proved stateless could gain. We did not build the proof: any
-`object[key] = value` may reach a prototype, so few real programs would pass.
+Here `keep` is only a bound on what code proved stateless could gain. The proof was [built later](#pooled-and-kept-instances).
 
 ## Figures
 
@@ -88,4 +87,24 @@ executor on `cards` and the other on the rival. Leases moved away from the slowe
 | Copying back all 3 MiB, with the barrier still in | 138; 579 | 23% |
 | A new instance and fiber for each run, without wasmtime's pool | 142; it fell behind | 1% |
 
-The pooled instances and `keep` were not run on it.
+## Pooled and kept instances
+
+Commit 9e288a2 has the other two rivals on the later code, behind `TIDEWELL_CLEAN_STATE`. Both still pay for the barrier, about 6% of the guest's time.
+
+- `pooled` is `fresh-resident`.
+- `keep` has the proof. It shows, from the syntax, that no object which outlives a run ever becomes a value: no computed key, no `this`, no top-level object, and
+  built-ins only where they are called. Such code keeps up to 1,024 instances on each thread, and gets a new `ctx` for each run. A run frees little, so an instance is reset after 33.
+
+We had guessed that few programs would pass. Twelve of the 13 in the examples and benchmarks do, `tidewell`'s among them.
+
+`tidewell --doc-scale 0.01` at 10,000 a second on twelve cores of a shared machine, in turn. Every answer was right.
+
+| | Handlers, µs an event | An executor's peak, MiB | Runs that found their instance |
+|---|---|---|---|
+| `cards` | 193, 202, 188 | 520–590 | |
+| `pooled` | 295, 305, 352 | 510–610 | |
+| `keep` | 247, 260, 299 | 2,830–2,850 | 60% |
+| With a tenth of the spaces and 500 sources: `cards` | 192, 200, 210 | 160–220 | |
+| `keep` | 252, 246, 263 | 1,110–1,150 | 96% |
+
+So `keep` loses even where all sources fit, presumably because each instance has left the processor's caches by its next run. It would also not hold against a subverted engine.

@@ -203,7 +203,7 @@ give it. None of the following is built, and the savings are estimates.
 
 | Change | Acts on | Price |
 |---|---|---|
-| Feed an event before its acceptance commits, and commit both in one entry where they meet | One of two commits on each event's path: latency most of all, on [slow networks](fleet-runs.md) too | An executor must discard what a deposed leader showed it, and let nothing that rests on it out. |
+| Feed an event before its acceptance commits, and commit both in one entry where they meet. A quiet cluster now [loads for it](idle.md) meanwhile. | One of two commits on each event's path: latency most of all, on [slow networks](fleet-runs.md) too | An executor must discard what a deposed leader showed it, and let nothing that rests on it out. |
 | Keys and outcomes in files by age, dropped whole | Up to a third of the rows that compaction merges, about 20 µs | A new stored format. |
 | A wave's reply that does not repeat its feed | A sixth of the messages, perhaps 15 µs | |
 | Two `store` threads on a node | The first thread to fill, which turns each burst into a queue | Smaller batches. |

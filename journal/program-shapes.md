@@ -40,10 +40,7 @@ Medians in ms, from `bench shapes --each 300ms` at a load of 116. The CPU time o
 
 ## What remains
 
-- **Compiling a module with thousands of top-level names grows faster than its size**: 20 to 24 times for ten times
-  the functions. Most of the time is inside the guest engine, once at the deploy and once on each executor. A profile
-  puts it in the functions that search a module's variables and exports one by one; mending that means patching the engine. 10,000 exported functions took 1.3 s for
-  the two together, so not many more would meet the limit of a run.
+- Thousands of variables in one function still compile in [more than linear time](#many-names).
 - A direct listing of everything grew 10, 16 and 17 times in three runs, and its CPU time 10, 18 and 12 times. One page costs about the same
   at either size. We did not look further.
 - A derived value that lists a prefix runs again in full for each write under it, at about 4 µs a document. That is the
@@ -53,6 +50,24 @@ Medians in ms, from `bench shapes --each 300ms` at a load of 116. The CPU time o
 
 A later run, after `getMany` and `list` came to [share one tape](cold-start.md#a-second-attempt), had twelve cores of its own. Of 27 operations, 25 grew 9 times or less.
 A handler's listing took 8.8 and 122 ms (14 times, and 9 in CPU time), and a direct listing of everything grew 9 times. The source with many functions took 37 and 525 ms (14 times).
+
+## Many names
+
+The engine searched a module's variables and exports one by one, in eight places, once at the deploy and once on each executor. Dropping a source's named
+exports would have removed three of them (reasoned). The build now patches the engine, so that each search starts at the first entry that can match. The loops
+are otherwise as they were, and a list of under 64 names is not indexed.
+
+The deploy alone, through HTTP: medians of five, in ms, on a busy machine.
+
+| Names | Before: 500; 5,000 | After: 500; 5,000 |
+|---|---|---|
+| Exported functions | 23; 165 | 15; 65 |
+| Functions that each call the one before | 14; 114 | 11; 46 |
+| Functions that one handler calls | 16; 217 | 13; 75 |
+| Classes | 18; 433 | 16; 161 |
+| Constants inside one function | 16; 144 | 12; 159 |
+
+The last row is not helped, and classes only in part: their variables are found along chains of scopes, which a start index cannot skip.
 
 ## The hot and the cold space
 

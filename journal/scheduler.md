@@ -90,6 +90,7 @@ that a space whose change rows failed at every look would reopen without end. A 
 Loading a window of the space's queue (*reasoned*) lets one parked program fill the window. A queue for each
 program in the store (*reasoned*) costs an index row for every event. The executor keeps 24 bytes for each
 pending event, and the events themselves up to 1 MiB a program. A test parks 30,000 in under 3 MiB.
+Only a line's first events are kept. At first new arrivals took that room, and each fetched page then gave one event.
 
 ## Cost
 

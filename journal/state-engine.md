@@ -80,6 +80,25 @@ Reasoned about, not built:
 
 The last two were built later, once the whole cluster had been profiled: see [the budget of one event](event-budget.md).
 
+## fjall on the main workload
+
+Commit 9e288a2 puts fjall 3.1.13 behind the later buffers, with `--features tidewell-replica/fjall`. Like RocksDB it ingests each buffer as one file, with blocks of 8 KiB, and
+compacts at 16 files. It has none of RocksDB's pacing, and looks up each deleted queue row where RocksDB's side walks an iterator.
+
+`tidewell --doc-scale 0.01` on twelve cores of a busy machine: the second of two stages of 20 s, just after loading. Each row is one run, and every answer was right. With default
+memory fjall never began to compact in that time, so the other runs have `--memory 256MiB`, which also starves the caches. CPU time is in µs for each event offered, on all three copies.
+
+| Memory; offered | Engine | Completed | Commit p99, ms | Write-back | Compaction | A store's peak, MiB | Its state, MiB |
+|---|---|---|---|---|---|---|---|
+| 1 GiB; 15,000 | RocksDB | 14,970 | 377 | 28 | 31 | 1,080 | 1,760 |
+| | fjall | 15,006 | 70 | 45 | 0 | 1,150 | 2,810 |
+| 256 MiB; 12,000 | RocksDB | 11,999; 11,402 | 239; missed | 46; 53 | 63; 49 | 390; 400 | 1,950; 1,470 |
+| | fjall | 8,054; 9,548 | missed; missed | 177; 169 | 20; 17 | 620; 600 | 1,980; 1,950 |
+
+**RocksDB stays, and this is no clear verdict on speed.** Until it has to compact, fjall does as well. With many files it fell behind, and shards changed leader, which they never did on RocksDB.
+But a profile puts much of its write-back in those look-ups, so an iterator might close much of the gap. That was not tried, nor was a long run. What decides is still that fjall can neither
+delete a range nor size one.
+
 ## What reading raft-engine 0.4.2 turned up
 
 - **Replaced entries can come back.** Purging moves an idle group's entries to a second queue of files. If
