@@ -296,3 +296,35 @@ are the highest peaks of any node in each sixth, in MiB:
 Without restarts the executors and the log were level, and the stores after one step. In the hour the executors were level, but **`chaos` judged
 the memory of two stores and the logs of two as still growing**. The memory was 7 to 8% above its earlier peak. The logs' peaks came and went, below the
 bound for a member that lags, and the highest was cut again to about 400 MiB. So the hour does not show that the stores' memory levels off.
+
+## A fourth review
+
+The promises in the README and the manual were listed anew. The recorded clients use only posts, `commit`, reads and WebSocket watches, and
+dismiss what is undeliverable. So a second, throw-away client with its own record ran beside `chaos`, and sent three in ten of its requests over the WebSocket.
+
+| Promise that `chaos` does not draw | Checked under faults, in three runs |
+|---|---|
+| `If-Match`, `If-None-Match` and `ETag`; key order and big integers in documents of up to 160 KB | 6,288 conditional writes formed one chain |
+| A repeated `PUT` or `DELETE` gets its first answer and changes nothing | 2,037 and 1,241 |
+| An outcome stays as it was; keys belong to one user; each committed run logs once | 10,793 events, and the last 1,000 lines of each run |
+| `onChange` on a derived value | 5,395 changes, each beginning where the last ended |
+| Server-sent events never go back, also from node to node, and end on the last state | 20,702 updates |
+| An effect that `acceptFrom` refuses is listed, and runs once when two operators retry it | 7,337 effects, 10,784 retries |
+| Likewise an event whose program is removed and installed again | 16,469 events, 1,512 retries |
+| A later run replaces or cancels a delayed send | 1,399 fired, none early or twice, and 2,233 did not |
+
+None was broken. The runs were at `4ee73bd`, `ac8e5a1` and `6b4357e`, with 75, 375 and 255 s of this client. **`chaos` itself failed in the first**, after its faults had ended: it had drawn the
+ports that the stored-format test's nodes dial, and its proxies panicked at the strangers. They now hang up, and those ports are not drawn. Its own clients' record passed in the other two.
+
+**One promise was overstated.** The npm package took a post's 404 to mean that nothing had changed. But a key does not keep that answer. With one attempt held in a paused node,
+a second got 404, and the first ran once the program had been deployed. The package now reports an unknown outcome.
+
+| Change | Verdict |
+|---|---|
+| A copy is unsound from the proposal of its demotion (`e7756cc`), and its test syncs the copy first (`4ee73bd`) | Right, and stricter: the test fails without the fix. **Not whole**, by reading: for a second or more after an election, `underReplicated` still goes by the former leader's last report, even for a copy that is now a learner. |
+| The rule for backlogs | [Stricter](simulator.md#why-two-seeds-needed-more-than-two-minutes), and the search for its cause found two bugs in the executor. The reviewer made this change, and the one to the order in which clients try nodes. |
+| The outside server repeats the secrets of all attempts | Stricter. |
+| Traps also wait for notices, and executors report different loads | New. Each other moment is drawn a ninth less often. |
+| A leader may rest once its writes have committed; a busy repair runs at half speed | The tests follow deliberate changes. The bound for a voter is tighter. |
+| Calls keep away from a node whose link is down | **[A lone call tried only that node](simulator.md#a-call-that-only-tried-a-dead-node).** Fixed. |
+| Notices, the quiet control group, later purges, gradual freeing of files, and fetches on another thread | Read, and no way to a wrong answer found. |
