@@ -1,7 +1,8 @@
 # Journal
 
 Each entry gives a problem, the options with their numbers, and the choice. Its figures are from the day of the
-trial; [Performance](../docs/performance.md) has today's. The losing options are no longer in the code.
+trial; [Performance](../docs/performance.md) has today's. The losing options are no longer in the code. The reviews that
+entries mention were made by models.
 
 | Topic | Entries |
 |---|---|

@@ -75,7 +75,7 @@ before all have half. Eviction now looks at 2,000 cells between two rounds, not 
 
 **The generator was part of the tail.** The burst and the other spaces' posts shared its threads and connections, and the others were sent up to 50 ms late. They are now apart.
 
-**New memory.** The stalls of about 9 ms are the host's: this machine reports free pages to it after two seconds. A small program timed the first touch of 200 huge pages
+**New memory.** The stalls of about 9 ms are the host's: the test VM reports free pages to it after two seconds. A small program timed the first touch of 200 huge pages
 at 9 ms each (median; 21 at p90) after a pause of 6 s, and at 0.1 ms just after they had been freed. So a thread need not guess where the allocator goes next. It can touch
 any pages and free them, since the kernel hands those out first. That is the `spare-pages` thread.
 

@@ -186,7 +186,7 @@ The guest was a fifth of the profile. One instruction was 8%: mimalloc reading t
 | The epoch's ticker stays awake while runs keep starting, so that no runner has to wake it | Kept. Not measured alone. |
 
 No function is now above 5% of the thread, and small ones that touch no cold data are slow too. We take that for misses on code and on page tables,
-which prefetching data cannot reach; this machine has no counters to confirm it. [Profile-guided builds](build-flags.md) gained little. Fetching the cells and programs of a whole
+which prefetching data cannot reach; the test VM has no counters to confirm it. [Profile-guided builds](build-flags.md) gained little. Fetching the cells and programs of a whole
 round together was reasoned about and not built: a round holds two or three events.
 
 ## Wrong guesses

@@ -18,7 +18,7 @@ Commit 4ee73bd has that layout.
 The simulator became a `world`, its `machine`s and their `faults`, which import in one direction. Six fields of a Raft
 group became `Retention`, which decides how much log is kept.
 
-After each step, seeds 7000 to 7039 gave the same `tidewell-lab sim --json` as before, byte for byte.
+After each step, 40 or 60 seeds from 7000 on gave the same `tidewell-lab sim --json` as before, byte for byte.
 
 ## What stays
 

@@ -73,7 +73,7 @@ The sort compares three words, copies no key, and rows are fetched 64 at a time.
 
 In two earlier pairs, applying took 6.6 against 7.0 and 7.8 against 7.4, so its gain is in the page faults that the old engine took when
 write-back was late. A first version took more of them: it dropped a whole buffer to stay within the budget, and applying cost 10 µs against 6.
-A huge page's first touch takes 10 ms on this machine. Buffers are now kept.
+A huge page's first touch takes 10 ms on the test VM. Buffers are now kept.
 
 ## The bad seconds
 
