@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::{Millis, NodeId, ShardId};
 
-use crate::jobs::Job;
+use crate::group_log::StoredEntries;
 use crate::layout::{Layout, Rumour};
 use crate::pace::Pace;
 use crate::peers::Peers;
@@ -34,6 +34,15 @@ pub(crate) struct Birth {
     pub campaigns: bool,
 }
 
+/// A recovering copy's request for the entries after an index.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fetch {
+    pub from: NodeId,
+    pub group: ShardId,
+    pub nonce: u64,
+    pub after: u64,
+}
+
 pub(crate) struct Context<T> {
     pub config: Config,
     /// Stands still while the process does, so that a pause does not look like others' silence.
@@ -47,7 +56,8 @@ pub(crate) struct Context<T> {
     /// When that last changed.
     pub engine_changed_at: Millis,
     pub pace: Pace,
-    pub jobs: Vec<Job>,
+    /// For another thread to read.
+    pub fetches: Vec<(Fetch, StoredEntries)>,
     pub events: Vec<Event<T>>,
     /// The groups with work for the next flush.
     pub dirty: Vec<ShardId>,
@@ -72,7 +82,7 @@ impl<T> Context<T> {
             engine_is_full: false,
             engine_changed_at: 0,
             pace: Pace::default(),
-            jobs: Vec::new(),
+            fetches: Vec::new(),
             events: Vec::new(),
             dirty: Vec::new(),
             offspring: Vec::new(),

@@ -2,19 +2,9 @@
 
 use std::fmt;
 
-use tidewell_model::{NodeId, ShardId};
-
+use crate::context::Fetch;
 use crate::group_log::{Run, StoredEntries};
 use crate::sources::{RowsJob, RowsRead};
-
-/// A recovering copy's request for the entries after an index.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Fetch {
-    pub from: NodeId,
-    pub group: ShardId,
-    pub nonce: u64,
-    pub after: u64,
-}
 
 pub struct SnapshotJob(pub(crate) Job);
 

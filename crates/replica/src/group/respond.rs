@@ -4,9 +4,8 @@ use tidewell_model::{NodeId, mark};
 
 use super::Group;
 use super::birth::is_founding;
-use crate::context::Context;
+use crate::context::{Context, Fetch};
 use crate::group_log::{Run, StoredEntries};
-use crate::jobs::{Fetch, Job};
 use crate::layout::Layout;
 use crate::wire::{Answer, Append, Fetched, Message, Probe};
 
@@ -62,7 +61,7 @@ impl<T> Group<T> {
         match stored.filter(|_| !self.is_reading_entries) {
             Some(stored) => {
                 self.is_reading_entries = true;
-                context.jobs.push(Job::Entries(fetch, stored));
+                context.fetches.push((fetch, stored));
             }
             None => self.answer_fetch(context, fetch, None),
         }

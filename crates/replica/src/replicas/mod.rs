@@ -218,10 +218,10 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn needs_flush(&self) -> bool {
-        let Context { dirty, events, jobs, peers, now, .. } = &self.context;
+        let Context { dirty, events, fetches, peers, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
-            || !jobs.is_empty()
+            || !fetches.is_empty()
             || peers.has_envelopes(*now)
             || self.sources.has_work()
             || self.is_engine_flush_due()
@@ -254,12 +254,14 @@ impl<E: Engine, T> Replicas<E, T> {
             self.groups.values_mut().for_each(|group| group.on_flush_begun());
         }
         self.begin_chunk();
-        self.context.jobs.extend(self.sources.jobs.drain(..).map(Job::Rows));
+        let fetches = self.context.fetches.drain(..).map(|(fetch, stored)| Job::Entries(fetch, stored));
+        let snapshot_jobs =
+            fetches.chain(self.sources.jobs.drain(..).map(Job::Rows)).map(SnapshotJob).collect();
         Ok(Output {
             messages: self.context.peers.take_envelopes(self.context.now),
             log: self.context.log.take_batch(),
             flush_engine,
-            snapshot_jobs: self.context.jobs.drain(..).map(SnapshotJob).collect(),
+            snapshot_jobs,
             events: std::mem::take(&mut self.context.events),
         })
     }
