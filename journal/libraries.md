@@ -26,8 +26,9 @@ before it. Both are now dropped on opening, and the core also starts a log afres
 | All waiting batches fit in one record. | One of 2 GiB is refused. A few dozen groups behind a stuck disk could gather that. | A record ends after 64 MiB. Each is synced, because a start verifies the entries of a file's last record only. |
 | raft-rs reads no entry that we have applied. | Before it campaigns, it reads all after *its* applied index, which may not pass the synced one, and panics if they are cut. This came with applying before the sync. | The log is not cut beyond that index. |
 | A purge copies only idle groups' few entries. | The tenth in a row that finds a long log in the oldest files copies that too. | [Such purges are spaced out.](repair-under-load.md#the-log-copied-itself) |
+| A read from a file that has become too short is an error. | It panics. | An error: those entries count as unreadable. |
 
-The first four and the last have tests. The other two failures were only read, not brought about.
+The first four and the last two have tests. The other two failures were only read, not brought about.
 
 ### What held
 

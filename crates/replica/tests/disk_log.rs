@@ -221,3 +221,14 @@ fn a_backlog_of_more_than_one_record_is_written_whole() {
     assert_eq!(log.groups().unwrap()[0].last_index, Some(4));
     assert!(log.entries(1, 1, 5, usize::MAX).unwrap() == entries(1..5, 1, 24 << 20));
 }
+
+/// raft-engine panics at a short read.
+#[test]
+fn entries_whose_file_was_shortened_meanwhile_are_unreadable() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path());
+    write(&log, vec![(1, LogWrite::Append(entries(1..7, 1, 9_000)))]);
+    let file = File::options().write(true).open(folder.path().join("log/0000000000000001.raftlog"));
+    file.unwrap().set_len(10_000).unwrap();
+    assert!(log.entries(1, 1, 7, usize::MAX).is_err());
+}

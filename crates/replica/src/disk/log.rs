@@ -136,9 +136,12 @@ impl Log for DiskLog {
         // raft-engine adds up the sizes in 32 bits.
         let max_bytes = Some(max_bytes.min(1 << 30));
         let mut entries = Vec::new();
-        match self.files.engine.fetch_entries_to::<Entries>(group, start, end, max_bytes, &mut entries) {
-            Ok(0) => Err(Error::EntryNotFound),
-            result => result,
+        let fetch =
+            || self.files.engine.fetch_entries_to::<Entries>(group, start, end, max_bytes, &mut entries);
+        match panics::catch(fetch) {
+            Ok(Ok(0)) => Err(Error::EntryNotFound),
+            Ok(result) => result,
+            Err(panic) => Err(Error::Corruption(panic)),
         }
         .map_err(|error| ReadError(format!("entries {start}..{end} of group {group}: {error}")))?;
         Ok(entries

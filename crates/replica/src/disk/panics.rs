@@ -1,5 +1,5 @@
-//! raft-engine panics where a sync fails, and where the files that it replays have a gap. Both are faults of
-//! the disk, and are turned into errors here.
+//! raft-engine panics where a sync fails, where a file ends before a record that is read, and where the files that
+//! it replays have a gap. Those are turned into errors here.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
