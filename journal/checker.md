@@ -321,7 +321,7 @@ a second got 404, and the first ran once the program had been deployed. The pack
 
 | Change | Verdict |
 |---|---|
-| A copy is unsound from the proposal of its demotion (`e7756cc`), and its test syncs the copy first (`4ee73bd`) | Right, and stricter: the test fails without the fix. **Not whole**, by reading: for a second or more after an election, `underReplicated` still goes by the former leader's last report, even for a copy that is now a learner. |
+| A copy is unsound from the proposal of its demotion (`e7756cc`), and its test syncs the copy first (`4ee73bd`) | Right, and stricter: the test fails without the fix. **Not whole**, by reading: for a second or more after an election, `underReplicated` still went by the former leader's last report, even for a copy that had become a learner. Fixed. |
 | The rule for backlogs | [Stricter](simulator.md#why-two-seeds-needed-more-than-two-minutes), and the search for its cause found two bugs in the executor. This change, and the one to the order in which clients try nodes, came from this review itself. |
 | The outside server repeats the secrets of all attempts | Stricter. |
 | Traps also wait for notices, and executors report different loads | New. Each other moment is drawn a ninth less often. |
