@@ -66,7 +66,7 @@ final tables.
 
 ![Throughput and p99 against the number of machines](fleet-scaling.svg)
 
-Grey dots are runs before shards were placed in teams, and blue ones after. The 30 machines were offered no more than 200, and the
+Grey dots are runs before shards were placed in teams, blue ones after, and green ones the [four passes](#four-passes). The 30 machines were offered no more than 200, and the
 dashed line is 80% of the mean of the blue dots at ten. The median hardly moves with size: 10 to 12 ms
 at 25 events a second. The tail does, presumably because a larger fleet has a slower worst machine.
 
@@ -164,7 +164,7 @@ connect again and repeat, and throughput falls.
 we tried ten times the gap between rounds, on a second set of machines. The median rose from 35 to 43 ms and p99 from 74 to 94.
 The latency is that of five round trips of 2 to 3 ms, two syncs, and the wait for the space's previous wave.
 
-A few events in 100,000 miss in a steady cluster and succeed when repeated. We did not find out why.
+A few events in 100,000 miss in a steady cluster and succeed when repeated. [The third series](#the-third-series) found out why.
 
 ### The same machines as ten clusters and as one
 
@@ -193,13 +193,57 @@ What remains is a p99 that is 1.15 to 2 times as long at the same CPU. Our guess
 100 machines and 0.2 s on ten. A machine among 100 keeps opening connections to stores that it seldom calls, and meets ten times as many sources. Runs of a few minutes
 may not outlast that. At saturation, one machine that falls behind holds up effects and generators everywhere, and not in a tenth of the fleet.
 
-The run on 1,000 machines was not made, since 100 do not meet the goal. So the controller has met 4,000 nodes only in the simulator, and before teams.
-In the planner's model, an earlier form of teams settled 2,000 stores with 2.03 peers each, in rounds of up to 45 ms.
+## The third series
+
+Each machine noted its threads' CPU time, its packets and its nodes' metrics around each rate. The machines were less alike than ever:
+one set of ten held 200 events a second within the limits, and an hour later ten clusters held 46 to 66.
+
+| Run | Code and client | Result |
+|---|---|---|
+| 10 machines | As before | Within the limits at 200/s. 609 completed of 600 offered, but 311 of 800, with 600 new connections a second on each machine. |
+| 40 as tens, then as one | A client that gives up only on silence | Tens: p99 of 40 and 70 ms at 100/s, and 403 at most. As one: no rate down to 70/s within the limits, and 218 at most. Offered 400, it completed 165 and took two minutes to recover. The run does not count: its time ran out before one generator's checks ended. |
+| 10, one of them given two busy loops | Quicker relief, and a bound on requests under way | That machine went from six leaderships to none in about 40 s, and p99 at 80/s from 209 to 57 ms. It was 205 at the next rate, with all machines busier. Offered 400 and 700, they completed 282 and 323. |
+| The same 10 through a pause, power loss, a partition, kills and a destroyed machine | The same | Served again within 3.1 s. No promise broken. |
+
+| Found | Done |
+|---|---|
+| The rare misses. A node closed a connection after 100 s of rest, but first drained it for 2 s without saying so. A request in that time was read and dropped. Six such misses came just as the client's first connections reached that age. | The node ends its side first. The lab's client keeps a connection for 90 s. |
+| A generator waited for one rate's last answers. In a fleet, one slow machine made all generators late. | Rates start on time. |
+| The client gave up on any request after 2 s, and had no bound. | It gives up only on a node that answers nothing, and has at most 256 under way for each server. |
+| One machine of 40 was saturated by 90 runs a second, and stayed so for minutes. Relief needed 20 s of strain without a dip, and the rest between two rates was a dip. | [Quicker relief](placement.md#strain). |
+| A machine that had been slow led nothing long after, while the others were saturated. | Its handicap falls fast when it has ample room. |
+
+A fixed gap between a store's rounds was tried again, on the tens. At 150/s, gaps of 4 and 8 ms saved 9% and 15% of the packets and gave a p99
+of 115 and 164 ms against 311. At 220/s they gave 3,801 and 852 against 1,147. That is within the noise of which spaces are popular, so nothing was kept.
+
+### Four passes
+
+The method was fixed before the machines were started. Tens, one, one, tens, so that a steady drift cancels. The figure is the highest rate
+within the latency limits, with the histograms of both passes added, and the spread is that of the hundred at that rate. Earlier series had compared the
+most completed, since hardly any rate was within the limits. [The manual](../docs/fleet.md#scaling) has the table: **51%, and 1.83 times the mean.** The most completed
+gives 64%, against 74% and 81% in the second series: on these machines and with this client, both sizes completed more, and the tens gained most.
+
+![Commit p99 and events completed in the four passes](fleet-passes.svg)
+
+| Question | Answer |
+|---|---|
+| Does an event cost more in a larger cluster? | Hardly. At 51/s a machine sent 834 and 861 packets a second among ten, and 891 and 904 among 100. The difference is about that in delayed ACKs. Idle time was 50%, 44%, 42% and 41% in the order of the passes. |
+| Did the machines drift? | Yes, and not steadily. The same tens held 66/s and, 20 minutes later, 46. After the first two passes we took a tenth more CPU in every thread for the cost of size. The last pass had it too. The first pass of 100 held 45. |
+| Is the tail first use? | Only at the start. After a minute, a machine among 100 opened one connection a second, and the third pass had a p99 of 336 ms at 33/s, three minutes in. |
+| Is the busiest machine the controller's? | Not established. It was a different one at most rates. Those that we looked at sent up to twice the mean of packets, or paid more for each. |
+| What spoiled the third pass? | Single saturated machines. One led seven shards against a mean of 3.8, and was still saturated a minute later, with three. So relief also heaps leaderships on machines that look strong, and is slow beside a popularity that changes each minute. Its effect on the ratio was not measured. |
+| Why does overload cost the hundred more? | At 250/s, each of their machines lost 3.5 to 5 links a second to the one-second limit on silence, and the tens almost none. A machine has 720 links there against 90, and each loss means a handshake and repeats. Which comes first, the losses or the waits, is not known. |
+| Anything else that only the hundred do? | They made about 250 new copies during the seven falling rates, and the tens 51. Afterwards we found that [copies can circle](placement.md#copies-that-circled) from about 45 stores on. How much of the tail that explains was not measured. |
+
+The first rate of the second pass began late, and is warm-up. The run on 1,000 machines was not made, since 100 do not meet the goal.
 
 ### What would close the gap
 
-None of this was built.
+None of this was built or run.
 
+- The four passes again, with copies that no longer circle.
+- A limit on silence that grows while both machines are saturated, so that overload does not break links.
+- A reply that names the leader. After a move, clients go through the old one for up to 15 s, and its relief comes that much later.
 - One entry for an event in place of two, by running the handler while its acceptance is still being replicated.
 - Holding the spare follower's appends until the next heartbeat, unless the other is late. By arithmetic it saves 8% at 40/s.
 - Clients that keep one connection to a store for many requests. HTTP made a third of the packets at 150/s.

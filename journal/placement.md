@@ -107,9 +107,29 @@ Instead a store that is far above the mean gets a growing handicap.
 - Loads of 50 to 600 requests a second moved shards for the same reason. All loads below 300 now weigh alike.
 - A controller's store always seemed to lead the most on its machine, so it drew the handicap, and could shed nothing
   but copies. Only shards count now.
+- With a wait of 20 s that any dip began anew, one weak machine in 40 stayed saturated and set the fleet's p99. Time at
+  saturation now counts four times, a dip takes back only twice its length, and a leadership goes to the least strained copy.
+- A handicap took eight minutes to wear off. It now takes 20 s where the machine is far below the mean.
 
 When all machines are saturated they all report nearly the most, and the weakest is not relieved. A measure of queues,
 such as a shard's pending events, might tell it apart.
+
+## Copies that circled
+
+The simulator's first run of 1,000 machines with teams never came to rest: a minute after the last split, some 13 groups were still
+changing. 500 machines had settled in 28 s, and passed all phases.
+
+Its orders showed a circle. A member of that large control group weighs as much as ten copies, so it lent its copies to loners. Those passed
+them on to stores with room, and a shard whose members are all in teams goes home, to the same heavy member. A weak machine's handicap does the
+same. In the planner's model, with one store in 5 to 11 strained for good, 14 of 16 clusters of 47 to 101 stores went on making 3 to 44 copies
+a second. None of 30 or 32 stores did.
+
+| Change | Of those 16, still circling |
+|---|---|
+| Lend only to a loner that lacks its share | 2 |
+| That, and no shard goes home to a member that it would overload | None, nor any of 78 cases of 14 to 200 stores. A store has 2.2 to 4.4 peers. |
+
+With both, the same seed of 1,000 machines settled in 24 s. A machine had 18.4 copies and at most 26. Real machines have not run this.
 
 ## What went wrong
 
