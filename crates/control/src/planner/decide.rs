@@ -237,19 +237,24 @@ impl<'a> Subject<'a> {
         let has_room = |to: &Team| {
             if newcomers(&home).is_empty() { to.iter().all(|&it| evens_out(&[it])) } else { evens_out(to) }
         };
+        // Such a member would give the copy away again.
+        let overloads = |team: &Team| {
+            newcomers(team).iter().any(|&to| fleet.would_overload(weight, &without(old, team), to))
+        };
         match teams.lightest().filter(has_room).unwrap_or(home) {
             team if newcomers(&team).is_empty() => self.loan(fleet, teams),
-            team => self.placement(fleet, team.into()).filter(|_| can_take(&team)),
+            team => self.placement(fleet, team.into()).filter(|_| can_take(&team) && !overloads(&team)),
         }
     }
 
-    /// A team's heaviest member gives its copy to a loner, unless it is short of copies itself.
+    /// A team's heaviest member gives its copy to a loner that lacks its share, unless it lacks its own.
     fn loan(&self, fleet: &Fleet, teams: &Teams) -> Option<Order> {
         let (old, weight) = (&self.route.replicas, self.weight(Scale::Copies));
         let offer = |&from: &NodeId| {
             let kept = without(old, &[from]);
             let fits = |&&to: &&NodeId| {
-                fleet.would_even_out(Scale::Copies, weight, &[from], &[to])
+                !fleet.has_its_share(to)
+                    && fleet.would_even_out(Scale::Copies, weight, &[from], &[to])
                     && fleet.has_budget(to)
                     && !fleet.shares_machine(to, &kept)
                     && fleet.crowding(to, &kept) <= fleet.crowding(from, &kept)

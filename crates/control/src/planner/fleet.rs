@@ -248,6 +248,13 @@ impl Fleet {
             && (heavy * 100 > mean * 115 || light * 100 < mean * 85)
     }
 
+    /// Whether a copy would leave the store well above the mean, and above those that hold it now.
+    pub fn would_overload(&self, weight: u64, from: &[NodeId], to: NodeId) -> bool {
+        let after = self.mean_weight(Scale::Copies, &[to], weight);
+        after > self.mean_weight(Scale::Copies, from, 0) + weight * 3 / 2
+            && after * 100 > self.means[Scale::Copies as usize] * 115
+    }
+
     /// The best new member beside `kept`: on another machine, in the emptiest zone, and then the lightest.
     pub fn taker(&self, kept: &[NodeId], fits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let best_of = |zone: &BTreeSet<Rank>| {

@@ -219,3 +219,17 @@ fn a_change_of_leader_is_no_missing_copy_but_a_dead_leader_is() {
     }
     assert!(was_whole && cluster.transfers > transfers);
 }
+
+#[test]
+fn copies_come_to_rest_although_many_teams_have_a_weak_member() {
+    for (stores, one_in) in [(47, 5), (61, 9), (80, 7)] {
+        let mut cluster = grown_to(stores);
+        cluster.strains = cluster.members.keys().map(|&node| (node, 1_000)).collect();
+        cluster.strains.extend((3..stores).step_by(one_in).map(|number| (store(number).id(), 2_000)));
+        cluster.run(150_000);
+        let before = moves(&cluster);
+        cluster.run(30_000);
+        assert_eq!(moves(&cluster), before, "with {stores} stores");
+        assert!(peers(&cluster) < 3.5, "{} peers with {stores} stores", peers(&cluster));
+    }
+}
