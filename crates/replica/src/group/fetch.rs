@@ -18,7 +18,9 @@ use crate::wire::Fetched;
 pub(super) struct Goal {
     pub source: NodeId,
     last: Position,
-    /// How many entries the goal last moved on by.
+    /// Where it ended at first. Only that much is needed before the copy may take appends.
+    first: Position,
+    /// How many entries the copy lacked when it set out for `last`.
     stretch: u64,
     /// Where the source's log ended in its last reply.
     seen: Option<u64>,
@@ -26,7 +28,7 @@ pub(super) struct Goal {
 
 impl Goal {
     pub fn new(source: NodeId, last: Position) -> Self {
-        Self { source, last, stretch: u64::MAX, seen: None }
+        Self { source, last, first: last, stretch: u64::MAX, seen: None }
     }
 
     /// Each stretch is shorter than the one before by a quarter, so this ends.
@@ -35,6 +37,19 @@ impl Goal {
         if (MAX_APPENDS_IN_FLIGHT as u64..self.stretch - self.stretch / 4).contains(&stretch) {
             mark!("a learner follows its source's log");
             (self.last, self.stretch) = (last, stretch);
+        }
+    }
+
+    /// One chunk for each sync may be slower than the group writes. Appends do not wait for one another.
+    fn give_up_if_outrun(&mut self, reached: u64, last: Position) {
+        let lag = last.index.saturating_sub(reached);
+        if self.stretch == u64::MAX {
+            self.stretch = lag;
+        } else if lag > self.stretch + self.stretch / 4 + MAX_APPENDS_IN_FLIGHT as u64
+            && self.last > self.first
+        {
+            mark!("a learner is outrun by its source's log");
+            self.last = self.first;
         }
     }
 
@@ -106,7 +121,38 @@ impl<T> Group<T> {
         let Some((_, after)) = appended else { return self.retry_recovery(context) };
         if self.is_learner(context) && self.log().last() >= goal.last {
             goal.move_on(after, last);
+        } else {
+            goal.give_up_if_outrun(after, last);
         }
         self.fetch_up_to(context, goal, after);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far a copy fetches that takes ten entries at a time, while its source's log grows by `growth`.
+    fn fetched(first: u64, growth: u64) -> u64 {
+        let at = |index| Position { term: 1, index };
+        let (mut goal, mut reached, mut last) = (Goal::new(NodeId(1), at(first)), 0, 1_000);
+        loop {
+            (reached, last) = (reached + 10, last + growth);
+            if reached >= goal.last.index {
+                goal.move_on(reached, at(last));
+            } else {
+                goal.give_up_if_outrun(reached, at(last));
+            }
+            if reached >= goal.last.index {
+                return reached;
+            }
+        }
+    }
+
+    #[test]
+    fn a_learner_follows_a_moving_log_only_while_it_gains() {
+        assert!(fetched(1_000, 5) > 1_900 && fetched(0, 5) > 1_900);
+        assert_eq!(fetched(1_000, 15), 1_000);
+        assert!(fetched(0, 20) < 350, "after a snapshot, it gives up in mid-stretch");
     }
 }
