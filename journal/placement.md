@@ -63,8 +63,7 @@ a change of controller, and a controller that was paused or cut off replaces nob
 machine was destroyed, three copies were back after 13 s on 50 simulated machines and 21 s on 1,000, where the
 new controller first waits 16 s to hear who is up.
 
-When half of 50 machines were down for 20 s, the cluster was whole 3 s after their return. That phase was not
-run on 1,000: the simulator then needs 35 GB, and took 17 minutes for 40 simulated seconds.
+When half of 50 machines were down for 20 s, the cluster was whole 3 s after their return. On 1,000, [later](#copies-that-circled), it took 13 s.
 
 ## No flapping
 
@@ -129,7 +128,8 @@ a second. None of 30 or 32 stores did.
 | Lend only to a loner that lacks its share | 2 |
 | That, and no shard goes home to a member that it would overload | None, nor any of 78 cases of 14 to 200 stores. A store has 2.2 to 4.4 peers. |
 
-With both, the same seed of 1,000 machines settled in 24 s. A machine had 18.4 copies and at most 26. Real machines have not run this.
+With both, the same seed of 1,000 machines passed every phase and check, in 23 minutes and 32 GiB on one core. It settled 24 s after the start, with 18.4
+copies on a machine and at most 26, then 23 s after the loss of the controller's machine, and 19 s after half the fleet returned. Real machines have not run this.
 
 ## What went wrong
 
