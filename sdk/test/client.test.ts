@@ -5,6 +5,7 @@ import {
   ConflictError,
   DerivedError,
   RejectedError,
+  RequestError,
   type Snapshot,
   UnavailableError,
 } from "tidewell";
@@ -120,7 +121,7 @@ test("a missing program is no final refusal while an earlier attempt may still a
   const { client } = await open({ fetch: lossy(() => ++attempts === 1) });
   const post = () => client.program("later").call("add", null);
   const error = await post().catch((error) => error);
-  assert.ok(error instanceof UnavailableError);
+  assert.ok(error instanceof UnavailableError && error.cause instanceof RequestError);
   assert.equal(error.cause.code, "not_found");
   await assert.rejects(post(), { name: "RequestError", code: "not_found" });
 });
