@@ -69,6 +69,34 @@ baseline held their top rates. So the machine matters about as much as a step of
 | 5,000 | 4,990 | 4.3, 4.3, 3.8 | 9.3, 10.4, 9 | 11.6, 18.5, 17.1 | 16.2, 35, 31 | 17.4, 21, 18.4 | 8.0 | 3 of 3 |
 | 10,000 | 9,952 | 7.2, 6.3, 8.8 | 24, 18.2, 39 | 38, 31, 73 | 68, 66, 119 | 55, 35, 74 | 9.2 | 3 of 3 |
 
+## With higher ladders
+
+These alternated with `1e4e228`, each version driven by its own `tidewell-lab`, with `COUNTER_WARMING=15000`. This host was slower than the one above.
+
+### `counter`, uniform, 9 cores
+
+| Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| 15,000 | 15,056 | 12.5, 14, 14.2 | 100, 81, 94 | 138, 117, 149 | 189, 153, 205 | 188, 156, 175 | 7.5 | 0 of 3 |
+| 20,000 | 19,979 | 21, 18.6, 30 | 105, 66, 122 | 149, 102, 170 | 272, 160, 220 | 191, 133, 242 | 7.6 | 0 of 3 |
+| 25,000 | 24,927 | 54, 76, 118 | 234, 356, 418 | 297, 470, 527 | 409, 732, 752 | 440, 693, 838 | 8.2 | 0 of 3 |
+
+### `counter --zipf`, 9 cores
+
+| Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| 15,000 | 14,934 | 11.2, 9.5, 15.1 | 49, 34, 79 | 71, 50, 115 | 89, 73, 178 | 95, 68, 142 | 7.3 | 2 of 3 |
+| 20,000 | 19,954 | 21, 14, 23 | 76, 59, 106 | 106, 79, 174 | 157, 113, 226 | 145, 115, 201 | 7.5 | 0 of 3 |
+| 25,000 | 24,647 | 39, 43, 52 | 202, 185, 171 | 285, 231, 228 | 389, 286, 343 | 375, 324, 326 | 7.9 | 0 of 3 |
+
+### `tidewell --doc-scale 0.05`, 12 cores
+
+| Offered | Completed, lowest | p50 | p99 | p99.9 | Longest | Effect p99 | Cores used, median | Within the limits |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 | 9,958 | 6.5, 8, 11.8 | 24, 49, 81 | 41, 77, 143 | 61, 100, 193 | 47, 89, 141 | 9.6 | 2 of 3 |
+| 15,000 | 15,001 | 15.8, 15.9, 25 | 80, 84, 149 | 140, 163, 237 | 199, 221, 356 | 127, 141, 214 | 10.0 | 0 of 3 |
+| 20,000 | 19,891 | 52, 62, 43 | 394, 367, 408 | 1426, 587, 612 | 1820, 1117, 749 | 1493, 602, 513 | 10.6 | 0 of 3 |
+
 ## The first comparison
 
 Before those runs, the baseline had been compared with `1e3b61f` on a machine of the same kind, with 5 s at each rate after 2 s

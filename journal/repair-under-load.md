@@ -74,6 +74,12 @@ The thread that reads snapshots now does that too. The group checks afterwards t
 
 Reading ahead inside the log's own type was not built: it cannot know which entries may still be replaced.
 
+Three deaths with that change, on another host, had worst seconds of 250, 121 and 89 ms, and three copies after 72, 80 and 64 s. A run without any fault had 145 there, and the
+first death's host was disturbed. **So the change's gain is not shown, and the target is still missed by its own rule**, which that control fails too.
+
+A learner fetches one chunk for each of its own syncs. One seed in 43,443, with chunks of 4 KiB and syncs of up to 100 ms, had it lose ground for a hundred seconds before appends took over.
+The rule that each stretch must be shorter than the last had not counted the first. It does now, and a stretch is given up once the lag has grown by a quarter.
+
 ## Calls that waited at a dead node
 
 Five seconds after one death, a leadership moved, and that second's p99 was 544 ms. Stopping one of three stores reproduced it: its own hand-overs cost at most 79 ms, and one four seconds later 468.
@@ -96,4 +102,4 @@ We had also expected it to shorten the second of the death itself. That p99 stay
 ## What is left
 
 - A leadership that moves costs one slow second at this load. The new leader reads all its spaces' headers in one round of 15 to 20 ms, and then starts with cold caches.
-- When all three stores compact at once they take over two cores, and the p99 reaches 55 ms.
+- When all three stores compact at once they take over two cores, and the p99 reaches 55 ms or more. A cluster without a fault has slow seconds too.
