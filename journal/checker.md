@@ -328,3 +328,22 @@ a second got 404, and the first ran once the program had been deployed. The pack
 | A leader may rest once its writes have committed; a busy repair runs at half speed | The tests follow deliberate changes. The bound for a voter is tighter. |
 | Calls keep away from a node whose link is down | **[A lone call tried only that node](simulator.md#a-call-that-only-tried-a-dead-node).** Fixed. |
 | Notices, the quiet control group, later purges, gradual freeing of files, and fetches on another thread | Read, and no way to a wrong answer found. |
+| A learner stops fetching once it loses ground | Safe: its goal falls back only to one that it has already reached. |
+
+Reading the fetches on another thread suggested that a read could meet a file that was being freed, and panic the node. A test confirmed that a short read panics, and it is now an error.
+
+### The hour after the fourth review
+
+The [guarantees](../docs/guarantees.md#the-latest-results) have the figures of both runs. The hour ran beside a simulation that filled the other cores.
+Three fixes landed after its commit: short reads of the log, copies that circled between teams, and a learner that is outrun. Only the five minutes cover those. The second client ran
+in them too, for 255 s, and found nothing.
+
+For the first time, `chaos` judged every node's memory and log as level. These are the highest peaks of any node in each sixth, in MiB:
+
+| | The hour |
+|---|---|
+| An executor's memory | 207, 207, 223, 234, 191, 198 |
+| A store's memory | 378, 380, 421, 383, 378, 379 |
+| A store's log | 546, 547, 546, 546, 547, 548 |
+
+The hour restarts nodes every few seconds, so it could hide a slow leak. Its benchmark says nothing about speed: 7% of its events missed at their first try, and all of those were answered when repeated, the slowest after 29 s.
