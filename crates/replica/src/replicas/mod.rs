@@ -104,7 +104,11 @@ impl<E: Engine, T> Replicas<E, T> {
         }
         let context = &mut self.context;
         match (self.groups.get_mut(&id), message) {
-            (Some(group), Message::Chunk(chunk)) => group.on_chunk(context, *chunk, is_taken),
+            (Some(group), Message::Chunk(chunk)) => {
+                group.on_chunk(context, *chunk, is_taken);
+                // A child whose birth it skips must know before its own first chunk, or it would count as lost.
+                self.raise_offspring();
+            }
             (Some(group), Message::Pull(pull)) => {
                 group.on_copying(context, from, 0);
                 self.sources.on_pull(from, id, pull, context.now);
