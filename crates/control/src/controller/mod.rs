@@ -169,7 +169,7 @@ impl Controller {
     }
 
     fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, leader: NodeId, report: ShardReport) {
-        let (route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
+        let (mut route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
         let is_outdated = mapped.is_some_and(|it| (it.generation, it.term) > (route.generation, route.term));
         let is_news = mapped.is_none_or(|it| (it.generation, it.leader) != (route.generation, route.leader));
         if is_outdated || !self.planner.hear(now, report, mapped.is_none()) {
@@ -178,6 +178,8 @@ impl Controller {
         if let Some(order) = self.planner.order_for(route.shard) {
             self.outgoing.push((leader, ToForeman::Order(route.shard, order.clone()).into()));
         }
+        // A late order may add a node just as it retires. Unless the map names it, it never gets a vote.
+        route.replicas.retain(|&node| !self.atlas.is_retired(node));
         if route.shard != CONTROL_GROUP && is_news {
             self.store(txn, Entry::Shard(route));
         } else if route.shard == CONTROL_GROUP && self.atlas.control_generation() < route.generation {

@@ -32,7 +32,11 @@ impl<T> Group<T> {
     }
 
     pub(super) fn is_in_map(&self, context: &Context<T>, follower: &Follower) -> bool {
-        context.rumours.get(&self.id).is_some_and(|rumour| rumour.generation >= follower.mapped_from)
+        context.rumours.get(&self.id).is_some_and(|rumour| {
+            // A map leaves out the members that have retired.
+            let is_named = follower.mapped_from == 0 || rumour.members.contains(&follower.node);
+            is_named && rumour.generation >= follower.mapped_from
+        })
     }
 
     /// Whether the map has the oldest `count` of the children that this group remembers.
