@@ -335,3 +335,18 @@ Two of 150 strained seeds failed meanwhile because the probe of an outage was no
 Calls were changed to keep away from a node whose link is down, except for one scout in 50 ms. A call that had waited long backed off for more than that, so when it was alone,
 each of its attempts was the scout. The change's own tests posted every millisecond. Reading found it, and then 13 of about 5,450 seeds from 5,000,000 failed during an outage.
 A call now never scouts twice in a row (`a_lone_call_that_has_waited_long_still_reaches_the_new_leader`), and none of the first 5,400 of those seeds fails that way.
+
+## The third hundred thousand
+
+A run at `1e4e228` was stopped after 43,443 seeds, because seed 20,032,185 had failed: [a learner's fetching was outrun](repair-under-load.md#reading-the-log-on-the-stores-thread)
+(`a_learner_follows_a_moving_log_only_while_it_gains`). Seeds 30,000,000 to 30,099,999 then ran at `e859adc`: 898 simulated hours, with no wrong answer and no lost write.
+Two failed, each with a shard that stopped and would have needed the operator. Both bugs were older than the changes of those days.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 30,088,567 | A copy that had missed a split got the parent's snapshot and the child's in one batch. The child learnt too late that it had only missed its birth, and so counted as emptied. One disk that really was emptied then looked like a lost majority. | The child is told at once. |
+| 30,057,466 | A store was added to a shard, presumably by a delayed order, just as the controller retired it. The map then named it, so it became a voter and left. One crash later, two of four voters remained, and the restarted one waited for the retired one's answer. | The map leaves retired nodes out, and a learner is promoted only if the map names it. |
+
+Only these seeds test the two fixes. A direct test of the first was tried in three forms, passed without the fix each time, and was not kept.
+
+One process of 32 threads used only 22 cores and ran 23 seeds a second, probably waiting to map the sandboxes' memory. Five processes of seven ran 41.
