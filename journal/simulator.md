@@ -347,6 +347,7 @@ Two failed, each with a shard that stopped and would have needed the operator. B
 | 30,088,567 | A copy that had missed a split got the parent's snapshot and the child's in one batch. The child learnt too late that it had only missed its birth, and so counted as emptied. One disk that really was emptied then looked like a lost majority. | The child is told at once. |
 | 30,057,466 | A store was added to a shard, presumably by a delayed order, just as the controller retired it. The map then named it, so it became a voter and left. One crash later, two of four voters remained, and the restarted one waited for the retired one's answer. | The map leaves retired nodes out, and a learner is promoted only if the map names it. |
 
-Only these seeds test the two fixes. A direct test of the first was tried in three forms, passed without the fix each time, and was not kept.
+At `787d4aa`, which has both fixes, these two and 20,000 seeds from 40,000,000 pass. Five minutes of real faults there, with seed 4017847376, broke no promise in 44 rounds and 65,420 runs.
+Only those two seeds test the fixes. A direct test of the first was tried in three forms, passed without the fix each time, and was not kept.
 
 One process of 32 threads used only 22 cores and ran 23 seeds a second, probably waiting to map the sandboxes' memory. Five processes of seven ran 41.

@@ -38,7 +38,7 @@ pub(super) struct Follower {
     pub keeps_up: bool,
     /// The last beat at which it did.
     pub kept_up_at: Millis,
-    /// A map of this generation or a later one is sure to name it.
+    /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
 }
 
