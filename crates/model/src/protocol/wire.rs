@@ -13,7 +13,7 @@ use crate::prefetch::prefetch;
 use crate::request::Request;
 
 /// Nodes agree on this when they connect.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 
 const LENGTH_BYTES: usize = 4;
 const LABEL_BYTES: usize = 3;

@@ -1,5 +1,6 @@
 //! The stored format. `docs/storage-format.md` describes it, and a golden test pins its bytes.
 
+mod format_1;
 mod header;
 mod keys;
 mod reader;
@@ -14,7 +15,15 @@ pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_
 pub use reader::{Reader, Span};
 
 /// The first byte of every row.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+
+/// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
+pub trait Row: DeserializeOwned {
+    /// Reads a row of format 1, without its first byte. By default its layout has not changed.
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        whole(bytes)
+    }
+}
 
 pub fn encode<T: Serialize>(row: &T) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + encoded_size(row));
@@ -30,12 +39,21 @@ pub fn encoded_size<T: Serialize>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("rows encode")
 }
 
-/// `None` if the bytes are not such a row, in this version.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    decode_start(bytes).and_then(|(row, rest)| rest.is_empty().then_some(row))
+/// `None` if the bytes are not such a row, in any released format.
+pub fn decode<T: Row>(bytes: &[u8]) -> Option<T> {
+    match bytes.split_first()? {
+        (&VERSION, row) => whole(row),
+        (1, row) => T::from_format_1(row),
+        _ => None,
+    }
 }
 
-/// Decodes the first fields of a row.
+/// Decodes the first fields of a row, which must be the same in every format.
 pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    let (version, row) = bytes.split_first()?;
+    (1..=VERSION).contains(version).then(|| postcard::take_from_bytes(row).ok())?
+}
+
+fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().and_then(|(row, rest)| rest.is_empty().then_some(row))
 }

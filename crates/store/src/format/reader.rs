@@ -1,10 +1,9 @@
 //! Typed reads of one space's rows.
 
-use serde::de::DeserializeOwned;
 use tidewell_model::Name;
 use tidewell_model::storage::{Scan, Table, View};
 
-use super::{Family, Header, KeyPart, SpacePrefix, decode, successor};
+use super::{Family, Header, KeyPart, Row, SpacePrefix, decode, successor};
 use crate::problem::{Problem, Result};
 
 /// Some of a family's rows, by their own keys.
@@ -67,7 +66,7 @@ impl Reader<'_> {
         }
     }
 
-    pub fn get<K: KeyPart, R: DeserializeOwned>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
+    pub fn get<K: KeyPart, R: Row>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
         let bytes = self.view.get(family.table, &self.prefix.key(family.tag, key))?;
         bytes.map(|bytes| family.decode(&bytes)).transpose()
     }
@@ -99,7 +98,7 @@ impl Reader<'_> {
     }
 }
 
-impl<K, R: DeserializeOwned> Family<K, R> {
+impl<K, R: Row> Family<K, R> {
     pub fn decode(&self, bytes: &[u8]) -> Result<R> {
         decode(bytes).ok_or_else(|| self.malformed())
     }

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
@@ -18,7 +17,7 @@ use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
 use super::Cache;
 use super::effects::outbox::Outgoing;
 use super::writes::Writes;
-use crate::format::{Family, Header, KeyPart, Reader};
+use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors};
 
@@ -164,11 +163,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Reads a row as this edit has left it so far.
-    pub(super) fn get<K: KeyPart, R: DeserializeOwned>(
-        &mut self,
-        family: &Family<K, R>,
-        key: &K,
-    ) -> Result<Option<R>> {
+    pub(super) fn get<K: KeyPart, R: Row>(&mut self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
         match self.writes.last(family.table, self.stored.prefix.key(family.tag, key)) {
             Some(row) => row.map(|bytes| family.decode(bytes)).transpose(),
             None => self.stored.get(family, key),
