@@ -94,7 +94,7 @@ fn header() -> Result<String> {
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;
     prelude += "};";
-    for file in ["guest/globals.js", "guest/context.js", "guest/run.js"] {
+    for file in ["guest/clone.js", "guest/globals.js", "guest/context.js", "guest/run.js"] {
         prelude += &fs::read_to_string(file)?;
     }
     let prelude = format!("(function (host) {{ 'use strict'; {prelude} return hooks; }})");
