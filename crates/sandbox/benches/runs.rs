@@ -7,6 +7,7 @@ use std::{env, thread};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
@@ -108,7 +109,7 @@ fn event(name: &Name) -> Event {
         key: None,
         accepted_at: 0,
         attempt: 1,
-        hops: 0,
+        hops: Hops::NONE,
         reply_to: None,
     }
 }

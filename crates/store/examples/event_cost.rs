@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
+use tidewell_model::hops::Hops;
 use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Request};
@@ -82,7 +83,7 @@ fn event(round: u64) -> [Request; 2] {
         number: round,
         seen: seq,
         reads: ReadSet { docs: vec![id.clone()], programs: vec![program.clone()], ..ReadSet::default() },
-        writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: 0 }],
+        writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: Hops::NONE }],
         derived: Vec::new(),
         stale_count: 0,
         handled: vec![Handled { seq, outcome: Ok(Json::NULL), effects: Vec::new(), logs: Vec::new() }],

@@ -16,7 +16,6 @@ const RELAY: &str = "on: {
         return 'noted';
     },
     _refuse: (ctx) => ctx.reject('no_thanks'),
-    again(ctx) { ctx.set('hops', (ctx.get('hops') ?? 0) + 1); ctx.send('p/again', null); },
 }";
 
 fn accepting(senders: Value) -> Space {
@@ -111,20 +110,6 @@ fn a_later_run_can_bring_a_delayed_send_forward() {
     space.run("send", json!([["p/_note", "late", { "delayMs": 3_600_000, "key": "k" }]]));
     space.run("send", json!([["p/_note", "soon", { "delayMs": 50, "key": "k" }]]));
     assert_eq!(payloads(&space, 1), json!(["soon"]));
-}
-
-#[test]
-fn an_endless_chain_of_events_is_cut_visibly() {
-    let space = Space::running(RELAY);
-    space.run("again", "");
-    assert_eq!(space.wait_for_failures(1)[0]["error"]["code"], "limit_exceeded");
-    space.wait_until_drained();
-    assert!((64..=65).contains(&space.doc("hops").as_u64().unwrap()));
-
-    let direct = space.doc("hops").as_u64().unwrap();
-    space.run("send", json!([["p/again", null, { "delayMs": 1000 }]]));
-    space.wait_for_failures(2);
-    assert_eq!(space.doc("hops"), 2 * direct, "a chain that a timer begins is just as long");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod documents;
 mod effects;
 mod events;
 mod handlers;
+mod hops;
 mod https;
 mod neighbours;
 mod operations;

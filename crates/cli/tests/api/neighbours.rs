@@ -44,7 +44,6 @@ fn runs_without_end_in_many_spaces_fail_visibly_and_their_neighbour_goes_on() {
         (Runaway::Memory, "memory"),
         (Runaway::Output, "output"),
         (Runaway::Trigger, "hops"),
-        (Runaway::Timer, "hops"),
         (Runaway::Recursion, "stack"),
     ];
     let unleash_all = |number| kinds.map(|(kind, limit)| (unleash(&bystander, kind, number, 2), limit));
@@ -61,6 +60,17 @@ fn runs_without_end_in_many_spaces_fail_visibly_and_their_neighbour_goes_on() {
     }
     assert_contains(deriving.get("docs/@p0/spin").is(422), "CPU time");
     bystander.cluster.check_health().unwrap();
+}
+
+#[test]
+fn timers_that_set_themselves_again_at_once_leave_room_and_stop_with_their_program() {
+    let bystander = bystander();
+    let spaces = [0, 1, 2].map(|number| unleash(&bystander, Runaway::Timer, number, 1));
+    assert_unharmed(&bystander);
+    for space in spaces {
+        space.delete("programs/p0").is(200);
+        space.wait_until_drained();
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_model::event::LogLine;
+use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Seq};
 
@@ -130,8 +131,8 @@ pub struct Node {
     pub queued: bool,
     /// A load that it needs failed for good. Only a reader, a change or a slow timer tries again.
     pub stuck: bool,
-    /// The highest hop count of the events that made it dirty.
-    pub hops: u8,
+    /// The greatest hops of the events that made it dirty.
+    pub hops: Hops,
     pub logs: Vec<LogLine>,
 }
 
@@ -151,5 +152,5 @@ pub struct Ledger {
     pub listed: bool,
     pub value_changed: bool,
     pub inputs_changed: bool,
-    pub hops: u8,
+    pub hops: Hops,
 }

@@ -2,6 +2,7 @@
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::Notice;
+use tidewell_model::hops::Hops;
 use tidewell_model::request::Request;
 use tidewell_model::{Json, Message, Millis};
 
@@ -41,7 +42,7 @@ fn give_void_notices(world: &mut World, payload: &Json) {
         key: None,
         accepted_at: 0,
         attempt: 1,
-        hops: 0,
+        hops: Hops::NONE,
         reply_to: None,
     };
     for index in 0..world.nodes.len() {

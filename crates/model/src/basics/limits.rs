@@ -37,9 +37,9 @@ pub const WATCH_TARGETS: usize = 1_000;
 pub const WATCH_DOCS: usize = 10_000;
 pub const WATCH_BYTES: usize = 8 * MIB;
 
-pub const HOPS: u8 = 64;
-/// A delay of this length or more starts a new count of hops.
-pub const HOP_RESET_DELAY_MS: u64 = 1_000;
+/// Events that cause events: see [`crate::hops`].
+pub const CHANGE_HOPS: u8 = 64;
+pub const SEND_HOPS: u16 = 10_000;
 
 /// Posts are refused at or above these two.
 pub const PENDING_EVENTS_FOR_POSTS: u64 = 100_000;

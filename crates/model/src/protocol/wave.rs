@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::event::{LogLine, Outcome};
+use crate::hops::Hops;
 use crate::outbox::Effect;
 use crate::{DocId, Epoch, EventError, Json, Name, Seq, Text};
 
@@ -57,8 +58,8 @@ pub struct Write {
     pub id: DocId,
     /// `None` deletes.
     pub value: Option<Json>,
-    /// The hop count of the event that wrote it, for the triggers that it fires.
-    pub hops: u8,
+    /// Those of the run that wrote it, for the triggers that it fires.
+    pub hops: Hops,
 }
 
 /// What a derived value holds.
@@ -71,7 +72,7 @@ pub enum DerivedUpdate {
         id: DocId,
         value: Option<DerivedValue>,
         node: Option<GraphNode>,
-        hops: u8,
+        hops: Hops,
     },
     /// Sets the stored node's stale mark alone, so that its inputs need not travel.
     Mark {

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ErrorCode};
+use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::{EventError, Json, Name, Seq, Text, UnixMs};
 
@@ -85,8 +86,7 @@ pub struct Event {
     pub accepted_at: UnixMs,
     /// 1 at first, and one more for each retry of a failure.
     pub attempt: u32,
-    /// How many events led to this one: see [`crate::hops`].
-    pub hops: u8,
+    pub hops: Hops,
     pub reply_to: Option<ReplyTo>,
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
+use crate::hops::Hops;
 use crate::{Json, Millis, Name, Text};
 
 /// Something that a handler asked for, to happen once its run commits.
@@ -52,8 +53,8 @@ pub enum MaybeSecret {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxRow {
     pub number: u64,
-    /// The hop count of the event that this row becomes.
-    pub hops: u8,
+    /// Those of the event that this row becomes.
+    pub hops: Hops,
     pub parcel: Parcel,
 }
 

@@ -1,10 +1,11 @@
 //! Sends, cancellations and HTTP requests.
 
 use tidewell_model::event::ReplyTo;
+use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
-use tidewell_model::limits::{HOP_RESET_DELAY_MS, HOPS, PAYLOAD_BYTES, RUN_EFFECTS};
+use tidewell_model::limits::{PAYLOAD_BYTES, RUN_EFFECTS};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
-use tidewell_model::{EventErrorCode, Json, Millis, Name, Text, hops};
+use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
 
 use super::{Refusal, Run, short_text, within};
 use crate::abi::Tag;
@@ -18,7 +19,7 @@ const RESERVED_HEADERS: [&str; 6] =
 
 impl Run {
     pub(super) fn send(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
-        let hops = hops::count(self.job.event("ctx.send")?.hops);
+        let hops = self.job.event("ctx.send")?.hops;
         let (target, program, stream) = self.address(&args.string("an address")?)?;
         let payload = args
             .json(Bound { what: &"the payload", max_bytes: PAYLOAD_BYTES }, &self.views)?
@@ -27,8 +28,8 @@ impl Run {
             args.optional(|args| args.amount("`delayMs`"))?.map_or(0, |delay| delay.ceil() as Millis);
         let key = args.optional(|args| short_text(args, "`key`"))?;
         let reply_to = self.reply_to(args)?;
-        if hops >= HOPS && delay_ms < HOP_RESET_DELAY_MS {
-            return Err(too_many_hops());
+        if delay_ms == 0 {
+            check_next_hop(hops)?;
         }
         let names = target.len() + program.len() + stream.len() + key.as_ref().map_or(0, Text::len);
         let bytes = names + payload.byte_len() + context_bytes(&reply_to);
@@ -44,15 +45,15 @@ impl Run {
     }
 
     pub(super) fn request(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {
-        let hops = hops::count(self.job.event("ctx.request")?.hops);
+        let hops = self.job.event("ctx.request")?.hops;
         let mut head = Head::default();
         let url = head.url(args)?;
         let method = args.optional(|args| head.token(args, "`method`"))?;
         let mut headers = args.array("`headers`", |args| head.header(args))?;
         let body = args.optional(|args| body(args, &mut headers, &self.views))?;
         let reply_to = self.reply_to(args)?;
-        if hops >= HOPS && reply_to.is_some() {
-            return Err(too_many_hops());
+        if reply_to.is_some() {
+            check_next_hop(hops)?;
         }
         let default_method = if body.is_some() { "POST" } else { "GET" };
         let method = method.map_or(default_method.into(), |method| method.to_ascii_uppercase().into());
@@ -95,11 +96,9 @@ impl Run {
     }
 }
 
-fn too_many_hops() -> Refusal {
-    let message = format!(
-        "events have caused events for the limit of {HOPS} hops; a delay of {HOP_RESET_DELAY_MS} ms starts a new count"
-    );
-    Refusal::fail(EventErrorCode::LimitExceeded, message)
+fn check_next_hop(hops: Hops) -> Result<(), Refusal> {
+    let excess = hops.through_send().excess(false);
+    excess.map_or(Ok(()), |message| Err(Refusal::fail(EventErrorCode::LimitExceeded, message)))
 }
 
 fn context_bytes(reply_to: &Option<ReplyTo>) -> usize {

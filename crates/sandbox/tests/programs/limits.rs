@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_model::EventErrorCode::LimitExceeded;
-use tidewell_model::limits::HOPS;
+use tidewell_model::limits::SEND_HOPS;
 use tidewell_model::run::{Runner, Step};
 
 use crate::support::*;
@@ -107,11 +107,11 @@ fn one_document_counts_once_however_often_it_is_used() {
 #[test]
 fn a_chain_of_events_ends_unless_it_waits() {
     let mut space = Space::new();
-    space.event.hops = HOPS - 1;
+    space.event.hops.sends = SEND_HOPS - 1;
     space.result("ctx.send('p/s')");
-    space.event.hops = HOPS;
-    space.result("ctx.send('p/s', 1, { delayMs: 1000 })");
-    assert_eq!(space.error("ctx.send('p/s', 1, { delayMs: 999 })").code, LimitExceeded);
+    space.event.hops.sends = SEND_HOPS;
+    space.result("ctx.send('p/s', 1, { delayMs: 0.1 })");
+    assert_eq!(space.error("ctx.send('p/s', 1, { delayMs: 0 })").code, LimitExceeded);
 }
 
 #[test]

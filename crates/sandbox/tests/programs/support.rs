@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
@@ -88,7 +89,7 @@ impl Space {
             key: Some("k1".into()),
             accepted_at: 1_700_000_000_123,
             attempt: 1,
-            hops: 0,
+            hops: Hops::NONE,
             reply_to: None,
         };
         Self { name: name("acme"), runner: SANDBOX.runner(), docs: Documents::default(), event }

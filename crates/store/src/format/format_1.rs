@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
-use tidewell_model::event::Event;
+use tidewell_model::event::{Event, EventId, ReplyTo, Source};
 use tidewell_model::feed::Change;
+use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::OutboxRow;
+use tidewell_model::outbox::{HttpRequest, Letter, OutboxRow, Parcel};
 use tidewell_model::program::Code;
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::GraphNode;
+use tidewell_model::{Json, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
-use super::{Header, Row};
+use super::{Header, Row, whole};
+
+/// One count for both kinds of hop, under a top bit that was set after a delay.
+fn hops_of(byte: u8) -> Hops {
+    Hops { changes: 0, sends: (byte & 0x7f).into(), after_a_delay: byte & 0x80 != 0 }
+}
 
 impl Row for Header {}
 
@@ -39,15 +46,40 @@ impl Row for Size {}
 
 impl Row for Vec<Fault> {}
 
-impl Row for Event {}
+impl Row for Event {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        type Old = (EventId, Seq, Name, Text, Json, Source, Option<Text>, UnixMs, u32, u8, Option<ReplyTo>);
+        let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
+            whole::<Old>(bytes)?;
+        let hops = hops_of(hops);
+        Some(Self { id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to })
+    }
+}
 
 impl Row for Change {}
 
-impl Row for OutboxRow {}
+impl Row for OutboxRow {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (number, hops, parcel) = whole::<(u64, u8, Parcel)>(bytes)?;
+        Some(Self { number, hops: hops_of(hops), parcel })
+    }
+}
 
-impl Row for Timer {}
+impl Row for Timer {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (set_at, sender, key, target, _hops, letter) =
+            whole::<(Seq, Name, Option<Text>, Name, u8, Letter)>(bytes)?;
+        Some(Self { set_at, sender, key, target, letter })
+    }
+}
 
-impl Row for PendingRequest {}
+impl Row for PendingRequest {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (program, request, hops, attempt, since, tries) =
+            whole::<(Name, HttpRequest, u8, u32, UnixMs, u32)>(bytes)?;
+        Some(Self { program, request, hops: hops_of(hops), attempt, since, tries })
+    }
+}
 
 impl Row for Vec<Secret> {}
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::era::Era;
 use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
 use tidewell_model::feed::Change;
+use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{HttpRequest, Letter, OutboxRow};
 use tidewell_model::program::{Code, Manifest, Program};
@@ -112,7 +113,7 @@ pub type RequestKey = (UnixMs, Seq);
 pub struct PendingRequest {
     pub program: Name,
     pub request: HttpRequest,
-    pub hops: u8,
+    pub hops: Hops,
     /// One more for each retry of its failure.
     pub attempt: u32,
     pub since: UnixMs,
@@ -128,7 +129,6 @@ pub struct Timer {
     pub sender: Name,
     pub key: Option<Text>,
     pub target: Name,
-    pub hops: u8,
     pub letter: Letter,
 }
 

@@ -120,9 +120,9 @@ fn an_endless_exchange_of_letters_and_replies_ends_visibly() {
             world.drain("a", "a");
             world.drain("a", "a");
             runs += 1;
-            assert!(runs <= limits::HOPS + 3);
+            assert!(runs <= limits::SEND_HOPS + 3);
         }
-        assert!(runs > limits::HOPS);
+        assert!(runs > limits::SEND_HOPS);
         assert_eq!(world.failures("a")[0].error.code, EventErrorCode::LimitExceeded);
     });
 }

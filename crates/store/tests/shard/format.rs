@@ -5,6 +5,7 @@ use std::fmt::Write as _;
 
 use tidewell_model::EventErrorCode::{self, *};
 use tidewell_model::event::{LogLevel, LogLine};
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Expect, InjectedFault, LoadFault, Request};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, IdRange, Input};
@@ -46,7 +47,7 @@ fn write_values_and_logs(world: &mut World) {
             id: id("@p/d"),
             value: Some(failed(HandlerThrew)),
             node,
-            hops: 0,
+            hops: Hops::NONE,
         });
         wave.derived_logs.push((id("@p/d"), levels.map(|level| LogLine { level, text: "hi".into() }).into()));
         wave.stale_count = 1;

@@ -1,4 +1,5 @@
 use tidewell_model::Message;
+use tidewell_model::hops::Hops;
 use tidewell_model::load::{Load, LoadBatch, Loaded};
 use tidewell_model::request::{InjectedFault, LoadFault, Refusal, Request, Response};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, IdRange, Input};
@@ -83,7 +84,7 @@ fn a_cold_executor_can_load_all_that_it_needs() {
                 id: id("@p/d"),
                 value: None,
                 node: Some(node.clone()),
-                hops: 0,
+                hops: Hops::NONE,
             });
             wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
         });

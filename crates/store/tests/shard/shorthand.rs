@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, ReplyTo};
+use tidewell_model::hops::Hops;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded};
 use tidewell_model::outbox::{Effect, Letter, OutboxRow};
 use tidewell_model::program::{Code, Manifest};
@@ -74,7 +75,7 @@ pub fn read(ids: &[&str]) -> Request {
 }
 
 pub fn write(doc: &str, value: &str) -> Write {
-    Write { id: id(doc), value: Some(json(value)), hops: 0 }
+    Write { id: id(doc), value: Some(json(value)), hops: Hops::NONE }
 }
 
 pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
@@ -82,7 +83,7 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
         id: id(doc),
         value: Some(Ok(json(value))),
         node: Some(GraphNode::default()),
-        hops: 0,
+        hops: Hops::NONE,
     }
 }
 

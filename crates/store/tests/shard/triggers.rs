@@ -59,7 +59,7 @@ fn a_trigger_that_writes_its_own_document_ends_visibly() {
                 wave.writes.push(Write { hops: event.hops, ..write("x", &runs.to_string()) });
             });
         }
-        assert_eq!(runs, limits::HOPS + 1);
+        assert_eq!(runs, limits::CHANGE_HOPS + 1);
         assert_eq!(world.failures("a")[0].error.code, EventErrorCode::LimitExceeded);
     });
 }

@@ -4,6 +4,7 @@
 //! marked stale. That and the change rows are all that the next holder of the lease needs.
 
 use tidewell_model::event::LogLine;
+use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Input};
 use tidewell_model::{DocId, Seq};
 
@@ -74,7 +75,7 @@ impl Space {
             StoredNode::Fresh => Some(DerivedUpdate::Mark { id, stale: true }),
             StoredNode::Missing => {
                 let node = Some(GraphNode { inputs: Vec::new(), stale: true });
-                Some(DerivedUpdate::Set { id, value: None, node, hops: 0 })
+                Some(DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE })
             }
         }
     }

@@ -6,18 +6,19 @@
 //! allowance for those. A chain of any length pays nothing, nor does a wide scatter near its client, nor
 //! a space that keeps up.
 //!
-//! A long delay starts a new count of hops, so events that multiply through timers never seem far. Instead
+//! A delay starts a new count of hops, so events that multiply through timers never seem far. Instead
 //! each timer that fires in a space lets the events that descend from timers set one for nothing. So periodic
 //! jobs pay nothing either, by however many steps they set themselves again, unless their number grows.
 
+use tidewell_model::Millis;
 use tidewell_model::event::{Event, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
-use tidewell_model::{Millis, hops};
 
 use crate::context::Context;
 use crate::space::Space;
 
-const FAR_HOPS: u8 = 4;
+const FAR_HOPS: u32 = 4;
 /// The queued events of a space that is behind.
 const BEHIND: usize = 256;
 const SURPLUS_PER_MS: usize = 1;
@@ -40,17 +41,18 @@ pub struct Growth {
 impl Growth {
     /// How many more events there may be after a run than before it.
     fn surplus(&mut self, event: &Event, effects: &[Effect], writes: usize) -> usize {
-        let timers = effects.iter().filter(|effect| hops::start_anew(effect)).count();
+        let timers =
+            effects.iter().filter(|effect| matches!(effect, Effect::Send { delay_ms: 1.., .. })).count();
         let others = match event.source {
             Source::User { .. } => return 0,
-            _ if hops::count(event.hops) < FAR_HOPS => 0,
+            _ if event.hops.total() < FAR_HOPS => 0,
             Source::Change => effects.len() - timers + writes,
             Source::Effect { .. } | Source::Reply => effects.len() - timers,
         };
-        if !hops::follow_a_delay(event.hops) {
+        if !event.hops.after_a_delay {
             return (timers + others).saturating_sub(1);
         }
-        let free = MAX_FREE_TIMERS.min(self.free_timers + usize::from(event.hops == hops::AFTER_A_DELAY));
+        let free = MAX_FREE_TIMERS.min(self.free_timers + usize::from(event.hops == Hops::AFTER_A_DELAY));
         self.free_timers = free.saturating_sub(timers);
         timers.saturating_sub(free) + others.saturating_sub(1)
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::LogLine;
+use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis};
 
@@ -29,7 +30,7 @@ pub static CYCLE: LazyLock<DerivedValue> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Client,
-    Run { hops: u8 },
+    Run { hops: Hops },
 }
 
 #[derive(Default)]
@@ -87,7 +88,7 @@ impl Space {
     }
 
     fn spread(&mut self, mut readers: VecDeque<(Reader, Status)>, cause: Cause) {
-        let hops = if let Cause::Run { hops } = cause { hops } else { 0 };
+        let hops = if let Cause::Run { hops } = cause { hops } else { Hops::NONE };
         while let Some((reader, status)) = readers.pop_front() {
             match reader {
                 Reader::Job(job) => self.lose(job, cause),
@@ -101,7 +102,7 @@ impl Space {
     }
 
     /// Gives the status that the node had.
-    fn mark(&mut self, ix: CellIx, status: Status, hops: u8) -> Status {
+    fn mark(&mut self, ix: CellIx, status: Status, hops: Hops) -> Status {
         let node = self.node(ix);
         let was = node.status;
         node.status = was.max(status);
@@ -205,7 +206,7 @@ impl Space {
 
     pub(in crate::space) fn mark_clean(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        node.hops = 0;
+        node.hops = Hops::NONE;
         let (was, was_stuck) = (std::mem::take(&mut node.status), std::mem::take(&mut node.stuck));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;

@@ -1,6 +1,7 @@
 //! Clients' direct writes.
 
 use tidewell_model::feed::Change;
+use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Commit, Expect};
 use tidewell_model::wave::DerivedValue;
@@ -39,7 +40,7 @@ impl Edit<'_> {
         let seq = self.next_seq();
         let mut firings = Firings::default();
         for (id, value) in &writes {
-            self.write_value(id, value.clone().map(Ok), seq, 0, &mut firings)?;
+            self.write_value(id, value.clone().map(Ok), seq, Hops::NONE, &mut firings)?;
         }
         firings.check_limit()?;
         if !firings.is_empty() {
@@ -74,7 +75,7 @@ impl Edit<'_> {
         id: &DocId,
         value: Option<DerivedValue>,
         version: Seq,
-        hops: u8,
+        hops: Hops,
         firings: &mut Firings,
     ) -> Result<()> {
         self.match_triggers(id, value.as_ref(), hops, firings)?;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tidewell_model::event::Source;
+use tidewell_model::hops::Hops;
 use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text, hops, limits};
+use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::format::rows::{Installed, PROGRAMS, values_of};
 use crate::format::{Span, decode, name_in};
@@ -58,7 +59,7 @@ struct Firing {
     program: Name,
     prefix: Text,
     payload: Json,
-    hops: u8,
+    hops: Hops,
 }
 
 /// The triggers that one commit has fired so far.
@@ -103,7 +104,7 @@ impl Edit<'_> {
         &mut self,
         id: &DocId,
         new: Option<&DerivedValue>,
-        hops: u8,
+        hops: Hops,
         firings: &mut Firings,
     ) -> Result<()> {
         if self.header.triggering_programs == 0 || firings.overflow.is_some() {
@@ -127,7 +128,7 @@ impl Edit<'_> {
             let firing =
                 Firing { program: program.clone(), prefix: prefix.clone(), payload: payload.clone(), hops };
             let names = 2 * stored.space.len() + program.len() + prefix.len();
-            let rows = if hops::count(hops) > limits::HOPS { ROWS_OF_A_FAILURE } else { 1 };
+            let rows = if hops.excess(false).is_some() { ROWS_OF_A_FAILURE } else { 1 };
             firings.weight += rows * (EVENT_WEIGHT + names) + payload.byte_len();
             if firings.weight > MAX_WEIGHT {
                 firings.overflow = Some(firing);

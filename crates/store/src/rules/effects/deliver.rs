@@ -6,6 +6,7 @@
 
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, OutboxRow, Parcel};
 use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
@@ -53,7 +54,7 @@ impl Edit<'_> {
                 if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { number, sender, attempt, letter, reason };
-                    return self.send(source, hops.saturating_add(1), bounce).map(drop);
+                    return self.send(source, hops.through_send(), bounce).map(drop);
                 }
                 let from = Source::Effect { space: source.clone(), program: sender };
                 let mut event =
@@ -96,7 +97,7 @@ impl Edit<'_> {
     pub(super) fn accept_reply(
         &mut self,
         id: Option<EventId>,
-        hops: u8,
+        hops: Hops,
         program: Name,
         reply_to: ReplyTo,
         outcome: &Outcome,

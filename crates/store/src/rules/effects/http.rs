@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidewell_model::event::{EventId, Source};
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
 use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq};
@@ -38,7 +39,7 @@ impl Edit<'_> {
         seq: Seq,
         program: Name,
         request: HttpRequest,
-        hops: u8,
+        hops: Hops,
         attempt: u32,
     ) {
         let now = self.setting.now.wall;

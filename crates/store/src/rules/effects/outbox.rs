@@ -5,6 +5,7 @@ use std::ops::Range;
 use tidewell_model::Name;
 use tidewell_model::era::Era;
 use tidewell_model::feed::FeedItem;
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{OutboxRow, Parcel};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
@@ -49,7 +50,12 @@ impl Reader<'_> {
 
 impl Edit<'_> {
     /// Adds a row and returns its number. If the target's numbering is lost, it lists a failure instead.
-    pub(in crate::rules) fn send(&mut self, target: &Name, hops: u8, parcel: Parcel) -> Result<Option<u64>> {
+    pub(in crate::rules) fn send(
+        &mut self,
+        target: &Name,
+        hops: Hops,
+        parcel: Parcel,
+    ) -> Result<Option<u64>> {
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),

@@ -1,8 +1,9 @@
 //! Delayed sends. A timer is deleted by the write that puts its letter into the outbox, so it fires
 //! once; and the header says when the next is due, so a new leader finds those that are overdue.
 
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Name, Text, UnixMs, hops, mark};
+use tidewell_model::{Name, Text, UnixMs, mark};
 
 use crate::format::rows::{TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
 use crate::format::{Span, decode, number_in, pair_in};
@@ -95,7 +96,7 @@ impl Edit<'_> {
     }
 
     fn fire_timer(&mut self, number: u64, timer: Timer) -> Result<()> {
-        let Timer { set_at, sender, key, target, hops, letter } = timer;
+        let Timer { set_at, sender, key, target, letter } = timer;
         self.delete(&TIMER_KEYS, &(sender.clone(), timer_name(key.as_ref(), number)));
         let program_lives = match self.program(&sender) {
             Err(Problem::Malformed(_)) => true,
@@ -103,8 +104,7 @@ impl Edit<'_> {
         };
         if program_lives {
             mark!("a timer fires");
-            let hops = if hops == 0 { hops::AFTER_A_DELAY } else { hops };
-            self.send(&target, hops, Parcel::Letter { sender, attempt: 1, letter })?;
+            self.send(&target, Hops::AFTER_A_DELAY, Parcel::Letter { sender, attempt: 1, letter })?;
         }
         Ok(())
     }

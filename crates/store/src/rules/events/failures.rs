@@ -4,6 +4,7 @@
 
 use serde::Serialize;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure};
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, MaybeSecret, Parcel};
 use tidewell_model::{EventError, Json, Millis, Name, Seq, Text};
 
@@ -104,14 +105,14 @@ impl Edit<'_> {
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };
-                let number = self.send(&target, 0, Parcel::Letter { sender, attempt, letter })?;
+                let number = self.send(&target, Hops::NONE, Parcel::Letter { sender, attempt, letter })?;
                 let number = number.ok_or_else(|| OUTBOX_ENDS.malformed())?;
                 id = EventId::Effect { source: self.space().clone(), target, number };
                 self.next_seq()
             }
             Again::Request { seq, request } => {
                 self.delete(&RECEIPTS, &id);
-                self.add_request(seq, program, *request, 0, attempt);
+                self.add_request(seq, program, *request, Hops::NONE, attempt);
                 self.next_seq()
             }
         };

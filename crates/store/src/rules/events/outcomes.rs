@@ -47,7 +47,7 @@ impl Edit<'_> {
     pub(super) fn conclude(&mut self, mut event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
         if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.take(), &event.source) {
             let reply = Parcel::Reply { program: program.clone(), reply_to, outcome: outcome.clone() };
-            self.send(space, event.hops.saturating_add(1), reply)?;
+            self.send(space, event.hops.through_send(), reply)?;
         }
         match &outcome {
             Err(error) if error.code != EventErrorCode::Rejected => self.list_failed_event(&event, error),

@@ -2,7 +2,8 @@
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
-use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text, hops, limits};
+use tidewell_model::hops::Hops;
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
 use crate::format::{Span, decode, number_in};
@@ -33,7 +34,7 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
         accepted_at: 0,
         // A real event starts at 1.
         attempt: 0,
-        hops: 0,
+        hops: Hops::NONE,
         reply_to: None,
     }
 }
@@ -66,18 +67,14 @@ impl Edit<'_> {
             key: None,
             accepted_at: self.setting.now.wall,
             attempt: 1,
-            hops: 0,
+            hops: Hops::NONE,
             reply_to: None,
         }
     }
 
     /// Queues an event, or fails it if too many events have led to it.
     pub(in crate::rules) fn accept(&mut self, event: Event) -> Result<()> {
-        // The last event of a chain, and the one that fails, may still have their replies.
-        let limit = if event.source == Source::Reply { limits::HOPS + 2 } else { limits::HOPS };
-        if hops::count(event.hops) > limit {
-            let message =
-                format!("events have caused events for more than the limit of {} hops", limits::HOPS);
+        if let Some(message) = event.hops.excess(event.source == Source::Reply) {
             let error = EventError::new(EventErrorCode::LimitExceeded, message);
             return self.fail_unqueued(event, error);
         }

@@ -6,9 +6,10 @@
 
 use tidewell_model::event::Event;
 use tidewell_model::feed::FeedItem;
+use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
-use tidewell_model::{Name, Seq, hops, mark};
+use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
 use crate::format::rows::{EVENTS, GRAPH, Timer};
@@ -67,7 +68,7 @@ impl Edit<'_> {
         self.consume_changes(wave.seen)?;
         let mut firings = Firings::default();
         for write in &wave.writes {
-            let hops = write.hops.saturating_add(1);
+            let hops = write.hops.through_change();
             self.write_value(&write.id, write.value.clone().map(Ok), seq, hops, &mut firings)?;
         }
         for update in &wave.derived {
@@ -100,7 +101,7 @@ impl Edit<'_> {
                     self.put(&GRAPH, id, node);
                 }
                 if value.is_some() {
-                    self.write_value(id, value.clone(), seq, hops.saturating_add(1), firings)?;
+                    self.write_value(id, value.clone(), seq, hops.through_change(), firings)?;
                 }
                 Ok(())
             }
@@ -114,7 +115,7 @@ impl Edit<'_> {
             }
             DerivedUpdate::Remove { id } => {
                 self.delete(&GRAPH, id);
-                self.write_value(id, None, seq, 0, firings)
+                self.write_value(id, None, seq, Hops::NONE, firings)
             }
         }
     }
@@ -142,20 +143,25 @@ impl Edit<'_> {
                 if let Some(key) = key {
                     self.cancel_timer(sender, key)?;
                 }
-                let hops = if hops::start_anew(effect) { 0 } else { cause.hops.saturating_add(1) };
                 let (sender, letter) = (sender.clone(), letter.clone());
                 if *delay_ms == 0 {
-                    return self.send(target, hops, Parcel::Letter { sender, attempt: 1, letter }).map(drop);
+                    return self
+                        .send(
+                            target,
+                            cause.hops.through_send(),
+                            Parcel::Letter { sender, attempt: 1, letter },
+                        )
+                        .map(drop);
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
                 let due = cause.accepted_at.saturating_add(*delay_ms);
-                self.set_timer(due, &Timer { set_at, sender, key, target, hops, letter });
+                self.set_timer(due, &Timer { set_at, sender, key, target, letter });
                 Ok(())
             }
             Effect::Cancel { key } => self.cancel_timer(sender, key),
             Effect::Request(request) => {
                 let seq = self.next_seq();
-                self.add_request(seq, sender.clone(), (**request).clone(), cause.hops.saturating_add(1), 1);
+                self.add_request(seq, sender.clone(), (**request).clone(), cause.hops.through_send(), 1);
                 Ok(())
             }
         }
