@@ -79,7 +79,7 @@ paths:
       summary: A document or a derived value
       parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
       responses:
-        "200": { description: The value, headers: { ETag: { description: Its version, schema: *text } }, content: *any }
+        "200": { description: The value, headers: &etag { ETag: { description: Its version, schema: *text } }, content: *any }
         "304": { description: "`If-None-Match` names the current version" }
         default: *error
     put:
@@ -110,7 +110,7 @@ paths:
     post:
       operationId: commit
       summary: Write several documents, all or none
-      parameters: [$ref: "#/components/parameters/key"]
+      parameters: &keyed [$ref: "#/components/parameters/key"]
       requestBody:
         required: true
         content:
@@ -160,12 +160,15 @@ paths:
     get:
       operationId: getProgram
       summary: A program, with its source
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
       responses:
-        "200": { description: The program, content: { application/json: { schema: *program } } }
+        "200": { description: The program, headers: *etag, content: { application/json: { schema: *program } } }
+        "304": { description: "`If-None-Match` names the current version" }
         default: *error
     put:
       operationId: deploy
       summary: Install or change a program; fields left out keep their values
+      parameters: *write
       requestBody:
         required: true
         content:
@@ -173,15 +176,16 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              properties: { source: *text, code: *text, config: {}, acceptFrom: *texts }
+              properties: { source: *text, code: *text, config: {}, acceptFrom: *texts, annotation: *text }
       responses: &deployed { "200": { $ref: "#/components/responses/Deployed" }, default: *error }
-    delete: { operationId: removeProgram, summary: Remove a program, responses: *committed }
+    delete: { operationId: removeProgram, summary: Remove a program, parameters: *write, responses: *committed }
 
   /v1/spaces/{space}/upgrade:
     parameters: [$ref: "#/components/parameters/space"]
     post:
       operationId: upgrade
       summary: Move every program from one source to another, at once
+      parameters: *keyed
       requestBody:
         required: true
         content:
@@ -198,9 +202,10 @@ paths:
     put:
       operationId: putSecret
       summary: Store a secret for programs' HTTP requests
+      parameters: *write
       requestBody: { required: true, content: { application/json: { schema: *text } } }
       responses: *committed
-    delete: { operationId: deleteSecret, summary: Delete a secret, responses: *committed }
+    delete: { operationId: deleteSecret, summary: Delete a secret, parameters: *write, responses: *committed }
 
   /v1/spaces/{space}/failures:
     parameters: [$ref: "#/components/parameters/space"]
@@ -236,13 +241,14 @@ paths:
 
   /v1/spaces/{space}/failures/{id}:
     parameters: *eventPath
-    delete: { operationId: dismissFailure, summary: Dismiss a failure, responses: *committed }
+    delete: { operationId: dismissFailure, summary: Dismiss a failure, parameters: *keyed, responses: *committed }
 
   /v1/spaces/{space}/failures/{id}/retry:
     parameters: *eventPath
     post:
       operationId: retryFailure
       summary: Put a failure at the back of its queue
+      parameters: *keyed
       responses: { "202": *event, default: *error }
 
   /v1/spaces/{space}/logs:
@@ -499,6 +505,7 @@ components:
         derived: *texts
         onChange: *texts
         source: *text
+        annotation: *text
 
   responses:
     Error:

@@ -70,6 +70,7 @@ fn deploy() -> Request {
         code: Some(CodeRef::New(code)),
         config: None,
         accept_from: None,
+        annotation: None,
     }
 }
 

@@ -9,7 +9,7 @@ use tidewell_model::{CodeHash, Name, limits};
 use ureq::http::Method;
 
 use super::connection::InSpace;
-use crate::client::Client;
+use crate::client::{Client, fresh_key};
 use crate::project::{Deployed, Program, Project, Source};
 use crate::{input, output};
 
@@ -87,7 +87,7 @@ impl Upgrade {
         let from = self.old_code(&client)?;
         let reply = Source::alone(&self.file).install(|source| {
             let body = json!({ "from": from, "source": source }).to_string();
-            client.call(&self.place.request(Method::POST, "upgrade").body(body))
+            client.call(&self.place.request(Method::POST, "upgrade").body(body).key(fresh_key()))
         })?;
         if self.place.connection.json {
             return output::line(reply.text);

@@ -9,7 +9,7 @@ use tidewell_model::{Name, UnixMs};
 use ureq::http::Method;
 
 use super::connection::InSpace;
-use crate::client::{Client, Refusal, Request, encode};
+use crate::client::{Client, Refusal, Request, encode, fresh_key};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -64,7 +64,7 @@ impl Failures {
             Action::Retry => (Method::POST, "/retry", "Queued again:"),
             Action::Dismiss => (Method::DELETE, "", "Dismissed"),
         };
-        let request = self.place.request(method, format!("failures/{}{ending}", encode(id)));
+        let request = self.place.request(method, format!("failures/{}{ending}", encode(id))).key(fresh_key());
         let reply = client.call(&request).with_context(|| id.to_owned())?;
         output::line(if self.place.connection.json { reply.text } else { format!("{done} {id}") })
     }

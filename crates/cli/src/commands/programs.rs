@@ -7,7 +7,7 @@ use tidewell_model::Name;
 use ureq::http::Method;
 
 use super::connection::InSpace;
-use crate::client::Client;
+use crate::client::{Client, fresh_key};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -52,7 +52,7 @@ impl Programs {
     }
 
     fn remove(&self, client: &Client, name: &Name) -> Result<()> {
-        let request = self.place.request(Method::DELETE, format!("programs/{name}"));
+        let request = self.place.request(Method::DELETE, format!("programs/{name}")).key(fresh_key());
         let reply = client.call(&request).with_context(|| name.clone())?;
         output::line(if self.place.connection.json { reply.text } else { format!("Removed {name}") })
     }

@@ -7,7 +7,7 @@ use tidewell_model::{Json, Name, Seq};
 use ureq::http::Method;
 
 use super::source::Source;
-use crate::client::{Client, Request};
+use crate::client::{Client, Request, fresh_key};
 use crate::output;
 
 /// A program as it is to be deployed. What is `None` stays as it is.
@@ -41,7 +41,7 @@ impl Program {
 
     pub fn send(&self, client: &Client, body: Json) -> Result<Deployed> {
         let path = format!("/v1/spaces/{}/programs/{}", self.space, self.name);
-        client.call(&Request::new(Method::PUT, path).body(body.into_bytes()))?.parse()
+        client.call(&Request::new(Method::PUT, path).body(body.into_bytes()).key(fresh_key()))?.parse()
     }
 
     pub fn report(&self, Deployed { code, seq }: &Deployed, as_json: bool) -> Result<()> {

@@ -8,6 +8,7 @@ mod derived;
 mod documents;
 mod effects;
 mod events;
+mod guards;
 mod handlers;
 mod hops;
 mod https;

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::{Command, Output};
 use std::sync::mpsc;
 
-use crate::support::{BINARY, assert_contains, stderr, stdout};
+use crate::support::{BINARY, stdout};
 
 const LOST: (u16, &str) = (0, "");
 const BUSY: (u16, &str) = (503, r#"{"error":{"code":"unavailable","message":"later","retryable":true}}"#);
@@ -36,18 +36,14 @@ fn run(line: &str, script: &'static [(u16, &str)]) -> (Output, Vec<Option<String
 
 #[test]
 fn a_write_is_repeated_under_one_key() {
-    for line in ["put a 1", "delete a", "post p/add 1"] {
-        let (output, keys) = run(line, &[LOST, BUSY, (200, r#"{"id":"s~1","seq":1}"#)]);
+    let counter = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/counter.ts");
+    let (deploy, upgrade) = (format!("deploy {counter}"), format!("upgrade --from {:064} {counter}", 0));
+    let removals = ["programs remove p", "failures retry s~1", "failures dismiss s~1"];
+    for line in ["put a 1", "delete a", "post p/add 1", &deploy, &upgrade].into_iter().chain(removals) {
+        let (output, keys) = run(line, &[LOST, BUSY, (200, r#"{"id":"s~1","seq":1,"code":"0"}"#)]);
         stdout(&output);
         assert!(keys[0].is_some() && keys == vec![keys[0].clone(); 3], "{line}: {keys:?}");
     }
-}
-
-#[test]
-fn a_request_that_takes_no_key_is_not_repeated() {
-    let (output, keys) = run("failures retry s~1", &[LOST, (202, "{}")]);
-    assert_contains(stderr(&output), "may or may not have taken effect");
-    assert_eq!(keys.len(), 1);
 }
 
 #[test]

@@ -6,8 +6,7 @@ use serde_json::value::RawValue;
 use tidewell_model::request::{Commit, Expect, Request, Response};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashSet, Json, Seq, Text, limits};
 
-use super::reads::no_such_document;
-use super::versions::{with_etag, write_precondition};
+use super::versions::{delete_if_present, with_etag, write_precondition};
 use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
@@ -44,14 +43,9 @@ pub async fn put(scope: &Scope<'_>, id: &str, body: &mut Upload<'_>) -> Answer {
 pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
     let id = DocId::writable(&decode(id)?)?;
     scope.claims.require(Right::Write, &id)?;
-    let given = write_precondition(scope)?;
-    let expect = vec![(id.clone(), given.unwrap_or(Expect::Present))];
-    match send(scope, admit(scope)?, expect, vec![(id.clone(), None)]).await {
-        Err(error) if error.code == ErrorCode::VersionMismatch && given.is_none() => {
-            Err(no_such_document(&id))
-        }
-        seq => Ok(ok(&json!({ "seq": seq? }))),
-    }
+    let (given, pass) = (write_precondition(scope)?, admit(scope)?);
+    let deletion = |expect| send(scope, pass, vec![(id.clone(), expect)], vec![(id, None)]);
+    Ok(ok(&json!({ "seq": delete_if_present(given, deletion).await? })))
 }
 
 pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {

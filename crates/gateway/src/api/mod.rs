@@ -142,6 +142,9 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
         if !route.takes_query() {
             query_params(query, [])?;
         }
+        if !head.method.is_safe() && !route.takes_conditions() {
+            versions::refuse_conditions(&head.headers)?;
+        }
         Ok::<_, ApiError>(claims)
     };
     match route {

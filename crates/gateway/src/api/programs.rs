@@ -8,8 +8,9 @@ use serde_json::value::RawValue;
 use tidewell_model::ids::excerpt;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::request::{CodeRef, Request, Response};
-use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Text, limits};
+use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
+use super::versions::{delete_if_present, read_version, with_etag, write_precondition};
 use super::{Answer, Scope, name, off_thread, ok, page_reply};
 use crate::CompileError;
 use crate::auth::Right;
@@ -19,6 +20,7 @@ use crate::http::{
 };
 
 const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::PAYLOAD_BYTES;
+const ANNOTATION_BYTES: usize = 256;
 const ACCEPT_FROM_ENTRIES: usize = 10_000;
 
 #[derive(Deserialize)]
@@ -32,6 +34,8 @@ struct Deploy<'a> {
     config: Option<&'a RawValue>,
     #[serde(default, deserialize_with = "present")]
     accept_from: Option<Vec<Text>>,
+    #[serde(default, deserialize_with = "present")]
+    annotation: Option<Text>,
 }
 
 #[derive(Deserialize)]
@@ -53,10 +57,12 @@ struct Shown<'a> {
     on_change: &'a [Text],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    annotation: &'a str,
 }
 
 impl<'a> Shown<'a> {
-    fn new(name: &'a Name, program: &'a Program, source: Option<&'a str>) -> Self {
+    fn new(name: &'a Name, program: &'a Program) -> Self {
         Self {
             name,
             code: program.code.to_string(),
@@ -65,7 +71,8 @@ impl<'a> Shown<'a> {
             streams: &program.manifest.streams,
             derived: &program.manifest.derived,
             on_change: &program.manifest.triggers,
-            source,
+            source: None,
+            annotation: "",
         }
     }
 }
@@ -74,10 +81,24 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
     scope.claims.require_any(Right::Deploy)?;
     let program = name(program)?;
     let text = body.read("the source with its config", BODY_BYTES).await?;
-    let Deploy { source, code, config, accept_from } = parse_object(&text)?;
+    let Deploy { source, code, config, accept_from, annotation } = parse_object(&text)?;
     let config = config.map(|raw| Json::parse(raw.get().as_bytes(), "the config", limits::PAYLOAD_BYTES));
     let config = config.transpose()?;
     check_accept_from(accept_from.as_deref().unwrap_or_default())?;
+    if annotation.as_ref().is_some_and(|text| text.len() > ANNOTATION_BYTES) {
+        let message = format!("an annotation has at most {ANNOTATION_BYTES} bytes");
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    let expect = write_precondition(scope)?;
+    let given = json!([
+        "deploy",
+        program,
+        source,
+        code,
+        config.as_ref().map(Json::to_string),
+        accept_from,
+        annotation
+    ]);
     let code = match (source, code) {
         (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
         (Some(source), None) => match compile(scope, source).await? {
@@ -87,31 +108,40 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
         (None, Some(hash)) => Some(CodeRef::Stored(hash.parse()?)),
         (None, None) => None,
     };
-    install(scope, Request::Deploy { program, code, config, accept_from }).await
+    let deploy = Request::Deploy { program, code, config, accept_from, annotation };
+    let (reply, version) = deployed(scope.write(deploy, given, expect).await?)?;
+    Ok(with_etag(reply, version))
 }
 
 pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let Upgrade { from, source } = parse_object(&body.read("the source", limits::SOURCE_BYTES).await?)?;
+    let given = json!(["upgrade", from, source]);
     let from = from.parse()?;
     match compile(scope, source).await? {
-        Ok(to) => install(scope, Request::Upgrade { from, to }).await,
+        Ok(to) => Ok(deployed(scope.write(Request::Upgrade { from, to }, given, None).await?)?.0),
         Err(error) => Ok(compile_error_reply(&error)),
     }
 }
 
 pub async fn remove(scope: &Scope<'_>, program: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
-    scope.change(Request::RemoveProgram(name(program)?)).await
+    let name = name(program)?;
+    let given = json!(["remove", name]);
+    let removal = |expect| scope.change(Request::RemoveProgram(name), given, Some(expect));
+    delete_if_present(write_precondition(scope)?, removal).await
 }
 
 pub async fn get(scope: &Scope<'_>, program: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let name = name(program)?;
-    let Response::Program { program, source } = scope.ask(Request::Program(name.clone())).await? else {
+    let Response::Program { program, source, version, annotation } =
+        scope.ask(Request::Program(name.clone())).await?
+    else {
         return Err(wrong_response());
     };
-    Ok(ok(&Shown::new(&name, &program, Some(&source))))
+    let shown = Shown { source: Some(&source), annotation: &annotation, ..Shown::new(&name, &program) };
+    read_version(scope, &name, version, ok(&shown))
 }
 
 pub async fn list(scope: &Scope<'_>) -> Answer {
@@ -122,12 +152,12 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
     else {
         return Err(wrong_response());
     };
-    Ok(page_reply("programs", &page, |(name, program)| Shown::new(name, program, None), |(name, _)| name))
+    Ok(page_reply("programs", &page, |(name, program)| Shown::new(name, program), |(name, _)| name))
 }
 
-async fn install(scope: &Scope<'_>, request: Request) -> Answer {
-    let Response::Deployed { code, seq } = scope.ask(request).await? else { return Err(wrong_response()) };
-    Ok(ok(&json!({ "code": code.to_string(), "seq": seq })))
+fn deployed(response: Response) -> Result<(Reply, Seq), ApiError> {
+    let Response::Deployed { code, seq } = response else { return Err(wrong_response()) };
+    Ok((ok(&json!({ "code": code.to_string(), "seq": seq })), seq))
 }
 
 fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {

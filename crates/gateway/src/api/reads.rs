@@ -7,7 +7,7 @@ use tidewell_model::request::{Docs, Selection};
 use tidewell_model::wave::IdRange;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
 
-use super::versions::{holds, if_match, is_cached, with_etag};
+use super::versions::read_version;
 use super::{Answer, Scope, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
@@ -37,20 +37,15 @@ impl<'a> From<&'a Docs> for Shown<'a> {
 
 pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
     let id = readable(scope, &decode(id)?)?;
-    let expect = if_match(scope)?;
     let mut docs = scope.select(Selection::Ids(vec![id.clone()])).await?;
     let Some(Versioned { version, value }) = docs.docs.pop().ok_or_else(wrong_response)?.1 else {
         return Err(no_such_document(&id));
     };
-    if expect.is_some_and(|expect| !holds(expect, version)) {
-        return Err(ApiError::new(ErrorCode::VersionMismatch, format!("{id:?} is at version {version}")));
-    }
     let reply = match value {
-        Ok(_) if is_cached(scope, version)? => reply_of(StatusCode::NOT_MODIFIED, JSON, Vec::new()),
         Ok(value) => reply_of(StatusCode::OK, JSON, value.into_bytes().into()),
         Err(cause) => derived_error_reply(&id, &cause),
     };
-    Ok(with_etag(reply, version))
+    read_version(scope, &id, version, reply)
 }
 
 pub async fn list(scope: &Scope<'_>) -> Answer {
@@ -80,7 +75,7 @@ pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     Ok(ok(&Shown::from(&scope.select(Selection::Ids(ids)).await?)))
 }
 
-pub fn no_such_document(id: &DocId) -> ApiError {
+fn no_such_document(id: &DocId) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("{id:?} does not exist"))
 }
 

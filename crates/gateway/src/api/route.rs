@@ -97,6 +97,18 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Whether `If-Match` and `If-None-Match` have a meaning for a write.
+    pub fn takes_conditions(self) -> bool {
+        use SpaceRoute::*;
+        matches!(
+            self,
+            Self::Space(
+                _,
+                Put(_) | Delete(_) | Deploy(_) | RemoveProgram(_) | PutSecret(_) | DeleteSecret(_)
+            )
+        )
+    }
+
     /// Those that do check their parameters themselves.
     pub fn takes_query(self) -> bool {
         use SpaceRoute::*;

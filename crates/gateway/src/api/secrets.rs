@@ -1,8 +1,10 @@
 //! Secrets for programs' HTTP requests. They can be written and deleted, never read.
 
-use tidewell_model::limits;
-use tidewell_model::request::{Request, Secret};
+use serde_json::json;
+use tidewell_model::request::{Expect, Request, Secret};
+use tidewell_model::{ApiError, limits};
 
+use super::versions::write_precondition;
 use super::{Answer, Scope, name};
 use crate::auth::Right;
 use crate::http::{Upload, bad_request};
@@ -23,10 +25,22 @@ pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answ
             "the secret holds a line break or a control character, as no URL or header can",
         ));
     }
-    scope.change(Request::SetSecret { name, value: Some(Secret(value.into())) }).await
+    let given = json!(["secret", name, value]);
+    scope
+        .change(Request::SetSecret { name, value: Some(Secret(value.into())) }, given, condition(scope)?)
+        .await
 }
 
 pub async fn delete(scope: &Scope<'_>, secret: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
-    scope.change(Request::SetSecret { name: name(secret)?, value: None }).await
+    let name = name(secret)?;
+    let given = json!(["secret", name, null]);
+    scope.change(Request::SetSecret { name, value: None }, given, condition(scope)?).await
+}
+
+fn condition(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
+    match write_precondition(scope)? {
+        Some(Expect::Version(1..)) => Err(bad_request("a secret has no version, so If-Match takes only `*`")),
+        expect => Ok(expect),
+    }
 }

@@ -1,37 +1,71 @@
 //! Versions as HTTP has them: `ETag`, `If-Match` and `If-None-Match`.
 
-use hyper::header::ETAG;
+use hyper::header::{ETAG, IF_MATCH, IF_NONE_MATCH};
+use hyper::{HeaderMap, StatusCode};
 use tidewell_model::request::Expect;
-use tidewell_model::{ApiError, Seq};
+use tidewell_model::{ApiError, ErrorCode, Seq};
 
-use super::Scope;
-use crate::http::{Reply, bad_request};
+use super::{Answer, Scope};
+use crate::http::{JSON, Reply, bad_request, reply_of};
 
 pub fn with_etag(mut reply: Reply, version: Seq) -> Reply {
     reply.headers_mut().insert(ETAG, format!("\"{version}\"").try_into().expect("digits are ASCII"));
     reply
 }
 
-pub fn holds(expect: Expect, version: Seq) -> bool {
+fn holds(expect: Expect, version: Seq) -> bool {
     match expect {
         Expect::Version(expected) => expected == version,
         Expect::Present => version != 0,
     }
 }
 
-pub fn if_match(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
+fn if_match(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
     let wrong = || bad_request("If-Match takes `*` or one version, as in \"42\"");
     scope.header("if-match")?.map(|tag| parse_tag(tag).ok_or_else(wrong)).transpose()
 }
 
 /// Whether a reader says that it has this version already. Caches may send several, and weak ones.
-pub fn is_cached(scope: &Scope<'_>, version: Seq) -> Result<bool, ApiError> {
+fn is_cached(scope: &Scope<'_>, version: Seq) -> Result<bool, ApiError> {
     let tags = scope.header("if-none-match")?.unwrap_or_default().split(',');
     let mut tags = tags.filter_map(|tag| parse_tag(tag.trim().trim_start_matches("W/")));
     Ok(tags.any(|tag| holds(tag, version)))
 }
 
-/// What a write's headers expect of its document.
+/// The reply to a read of something at this version, or what the request's conditions make of it.
+pub fn read_version(scope: &Scope<'_>, name: &str, version: Seq, reply: Reply) -> Answer {
+    if if_match(scope)?.is_some_and(|expect| !holds(expect, version)) {
+        return Err(ApiError::new(ErrorCode::VersionMismatch, format!("{name:?} is at version {version}")));
+    }
+    if reply.status().is_success() && is_cached(scope, version)? {
+        return Ok(with_etag(reply_of(StatusCode::NOT_MODIFIED, JSON, Vec::new()), version));
+    }
+    Ok(with_etag(reply, version))
+}
+
+/// With no condition given, expects presence. So a 404 is kept under the key, and a late copy deletes nothing.
+pub async fn delete_if_present<T, Deletion: Future<Output = Result<T, ApiError>>>(
+    given: Option<Expect>,
+    delete: impl FnOnce(Expect) -> Deletion,
+) -> Result<T, ApiError> {
+    delete(given.unwrap_or(Expect::Present)).await.map_err(|error| match (error.code, given) {
+        (ErrorCode::VersionMismatch, None) => ApiError { code: ErrorCode::NotFound, ..error },
+        _ => error,
+    })
+}
+
+/// For a write that has no version to compare, and must not go ahead as if the condition held.
+pub fn refuse_conditions(headers: &HeaderMap) -> Result<(), ApiError> {
+    if headers.contains_key(IF_MATCH) || headers.contains_key(IF_NONE_MATCH) {
+        return Err(bad_request(
+            "only a request for one document, program or secret takes If-Match or If-None-Match; \
+             a commit's conditions go in its `expect`",
+        ));
+    }
+    Ok(())
+}
+
+/// What a write's headers expect of its document, program or secret.
 pub fn write_precondition(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
     match (if_match(scope)?, scope.header("if-none-match")?) {
         (expect, None) => Ok(expect),

@@ -45,6 +45,12 @@ impl Verifier {
         }
     }
 
+    /// A hash that someone who has only a store's disk cannot use to test guesses at a secret.
+    pub fn fingerprint(&self, bytes: &[u8]) -> u64 {
+        let key = blake3::derive_key("tidewell request fingerprint, version 1", self.key.reveal().as_bytes());
+        u64::from_le_bytes(*blake3::keyed_hash(&key, bytes).as_bytes().first_chunk().expect("it has 32"))
+    }
+
     fn verify(&self, token: &[u8], now: UnixMs) -> Result<Arc<Claims>, ApiError> {
         let claims = match self.signed.get(token) {
             Some(claims) => claims,

@@ -61,6 +61,7 @@ impl World {
             code: Some(CodeRef::New(Arc::new(code))),
             config: Some(self.library.config(derived)),
             accept_from: Some(vec!["*".into()]),
+            annotation: None,
         };
         self.request(space, request)
     }

@@ -27,7 +27,13 @@ pub enum Request {
     /// `Docs`, or `AskExecutor` if it involves derived values that may be out of date.
     Read(Selection),
     /// `Deployed`.
-    Deploy { program: Name, code: Option<CodeRef>, config: Option<Json>, accept_from: Option<Vec<Text>> },
+    Deploy {
+        program: Name,
+        code: Option<CodeRef>,
+        config: Option<Json>,
+        accept_from: Option<Vec<Text>>,
+        annotation: Option<Text>,
+    },
     /// `Deployed`.
     Upgrade { from: CodeHash, to: Arc<Code> },
     /// `Committed`.
@@ -52,6 +58,8 @@ pub enum Request {
     Backlog,
     /// `Committed`. `None` deletes.
     SetSecret { name: Name, value: Option<Secret> },
+    /// A write of programs, a secret or a failure, with that write's response.
+    Guarded(Box<Request>, Guard),
     /// `Done`.
     InjectFault(InjectedFault),
 
@@ -86,6 +94,7 @@ impl Request {
         match self {
             Self::Post { key, .. } => key.is_some(),
             Self::Commit(commit) => commit.key.is_some(),
+            Self::Guarded(_, guard) => guard.key.is_some(),
             Self::Deploy { .. }
             | Self::Upgrade { .. }
             | Self::RemoveProgram(_)
@@ -94,6 +103,11 @@ impl Request {
             | Self::DismissFailure(_) => false,
             _ => true,
         }
+    }
+
+    /// Itself, or the write that it guards.
+    pub fn unguarded(&self) -> &Self {
+        if let Self::Guarded(write, _) = self { write } else { self }
     }
 
     /// How long the store may hold it on purpose.
@@ -129,6 +143,16 @@ pub struct Commit {
     pub writes: Vec<(DocId, Option<Json>)>,
     pub user: Text,
     pub key: Option<Text>,
+}
+
+/// What a client's headers ask of a write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guard {
+    pub user: Text,
+    /// The idempotency key, and a fingerprint of the write as the client gave it.
+    pub key: Option<(Text, u64)>,
+    /// Of the program or secret.
+    pub expect: Option<Expect>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +219,8 @@ pub enum Response {
     Program {
         program: Program,
         source: String,
+        version: Seq,
+        annotation: Text,
     },
     Programs(Page<(Name, Program)>),
     Graph(Page<(DocId, GraphNode)>),

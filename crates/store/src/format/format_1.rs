@@ -26,7 +26,12 @@ impl Row for Versioned {}
 
 impl Row for GraphNode {}
 
-impl Row for Installed {}
+impl Row for Installed {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (since, program) = super::whole(bytes)?;
+        Some(Self { since, program, version: since, annotation: Default::default() })
+    }
+}
 
 impl Row for Arc<Code> {}
 

@@ -62,6 +62,10 @@ pub struct Installed {
     /// The seq of its first deploy. Timers set earlier belong to a removed program of the same name.
     pub since: Seq,
     pub program: Program,
+    /// The seq that last changed it.
+    pub version: Seq,
+    /// The deployer's own text, which means nothing to the cluster.
+    pub annotation: Text,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,8 +156,17 @@ pub struct KeyUse {
     /// A hash of the request.
     #[serde(with = "postcard::fixint::le")]
     pub fingerprint: u64,
-    /// The event's or the commit's seq, or the message that a commit was refused with.
-    pub answer: Result<Seq, String>,
+    pub answer: FirstAnswer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FirstAnswer {
+    /// The event's or the commit's.
+    Seq(Seq),
+    /// The message that an expectation was refused with.
+    Mismatch(String),
+    Deployed(CodeHash, Seq),
+    Retried(EventId, Seq),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
 use super::pages::is_full;
-use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, LOG_LINES, LOGS, MARKS, PROGRAMS, values_of};
+use crate::format::rows::{
+    CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PROGRAMS, values_of,
+};
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{find_event, no_such_event, no_such_program};
@@ -107,9 +109,10 @@ impl Snapshot<'_> {
     }
 
     pub(super) fn program(&self, name: &Name) -> Result<Response> {
-        let program = self.rows.get(&PROGRAMS, name)?.ok_or_else(|| no_such_program(name))?.program;
+        let row = self.rows.get(&PROGRAMS, name)?.ok_or_else(|| no_such_program(name))?;
+        let Installed { program, version, annotation, .. } = row;
         let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
-        Ok(Response::Program { program, source: code.source.clone() })
+        Ok(Response::Program { program, source: code.source.clone(), version, annotation })
     }
 
     pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {

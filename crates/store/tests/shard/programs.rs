@@ -10,7 +10,13 @@ use crate::world::*;
 
 fn change(program: &str, source: Option<&str>, config: Option<&str>) -> Request {
     let code = source.map(|source| CodeRef::Stored(CodeHash::of(source)));
-    Request::Deploy { program: name(program), code, config: config.map(json), accept_from: None }
+    Request::Deploy {
+        program: name(program),
+        code,
+        config: config.map(json),
+        accept_from: None,
+        annotation: None,
+    }
 }
 
 #[test]
@@ -21,7 +27,7 @@ fn a_deploy_keeps_the_fields_that_it_leaves_out() {
         world.install("a");
         let changed = world.ok("a", change("p", None, Some("1")));
         assert_eq!(world.ok("a", change("p", Some("plain"), None)), changed);
-        let Response::Program { program, source } = world.ok("a", Request::Program(name("p"))) else {
+        let Response::Program { program, source, .. } = world.ok("a", Request::Program(name("p"))) else {
             panic!()
         };
         assert_eq!((source.as_str(), program.config, program.accept_from.len()), ("plain", json("1"), 2));

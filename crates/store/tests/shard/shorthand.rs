@@ -57,7 +57,13 @@ pub fn code(source: &str, derived: &[&str], triggers: &[&str]) -> Arc<Code> {
 
 pub fn deploy(program: &str, code: Arc<Code>) -> Request {
     let accept_from = Some(vec!["a".into(), "b".into()]);
-    Request::Deploy { program: name(program), code: Some(CodeRef::New(code)), config: None, accept_from }
+    Request::Deploy {
+        program: name(program),
+        code: Some(CodeRef::New(code)),
+        config: None,
+        accept_from,
+        annotation: None,
+    }
 }
 
 pub fn post(payload: &str, key: Option<&str>, wait: u64) -> Request {

@@ -89,8 +89,10 @@ impl Audit {
 /// A secret goes to its shard's leader and on to the other copies, and nowhere else.
 pub fn check_for_secrets(message: &Message, encoded: &[u8]) {
     static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(SECRET_PREFIX));
-    let may_hold_one =
-        matches!(message, Message::Replica(_) | Message::Call { request: Request::SetSecret { .. }, .. });
+    let may_hold_one = match message {
+        Message::Call { request, .. } => matches!(request.unguarded(), Request::SetSecret { .. }),
+        _ => matches!(message, Message::Replica(_)),
+    };
     assert!(may_hold_one || FINDER.find(encoded).is_none(), "a secret has left the stores: {message:?}");
 }
 

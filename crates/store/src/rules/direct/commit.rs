@@ -7,6 +7,7 @@ use tidewell_model::request::{Commit, Expect};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{ApiError, DocId, ErrorCode, Seq};
 
+use super::guarded::miss;
 use super::triggers::Firings;
 use crate::format::rows::{DOCS, values_of};
 use crate::problem::{Problem, Result};
@@ -56,15 +57,9 @@ impl Edit<'_> {
     fn first_mismatch(&self, expect: &[(DocId, Expect)]) -> Result<Option<String>> {
         for (id, expected) in expect {
             let version = self.stored.get(&DOCS, id)?.map_or(0, |doc| doc.version);
-            return Ok(Some(match (*expected, version) {
-                (Expect::Version(wanted), _) if wanted == version => continue,
-                (Expect::Present, 1..) => continue,
-                (_, 0) => format!("the document {id:?} does not exist"),
-                (Expect::Version(0), _) => format!("the document {id:?} exists, at version {version}"),
-                (Expect::Version(wanted), _) => {
-                    format!("the document {id:?} is at version {version}, not {wanted}")
-                }
-            }));
+            if let Some(miss) = miss(*expected, version) {
+                return Ok(Some(format!("the document {id:?} {miss}")));
+            }
         }
         Ok(None)
     }

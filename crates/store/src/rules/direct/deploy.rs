@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::program::{Code, Manifest, Program};
-use tidewell_model::request::{CodeRef, Response};
+use tidewell_model::request::CodeRef;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
 use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS};
@@ -12,8 +12,8 @@ use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{Edit, MAX_WRITTEN_BYTES};
 
-/// A program's name, its old row and what it becomes.
-type Replacement = (Name, Option<Arc<Installed>>, Option<Program>);
+/// A program's name, its old row and what it becomes, with its annotation.
+type Replacement = (Name, Option<Arc<Installed>>, Option<(Program, Text)>);
 
 pub fn no_such_program(name: &Name) -> Problem {
     Problem::not_found(format!("the space has no program {name:?}"))
@@ -37,13 +37,15 @@ impl Edit<'_> {
         self.program(name)?.ok_or_else(|| no_such_program(name))
     }
 
-    pub fn deploy(
+    /// Returns the program's code and version.
+    pub(super) fn deploy(
         &mut self,
         name: Name,
         code: Option<CodeRef>,
         config: Option<Json>,
         accept_from: Option<Vec<Text>>,
-    ) -> Result<Response> {
+        annotation: Option<Text>,
+    ) -> Result<(CodeHash, Seq)> {
         self.check_room()?;
         let old = absent_if_malformed(self.program(&name))?;
         let kept = old.as_ref().map(|old| &old.program);
@@ -65,20 +67,21 @@ impl Edit<'_> {
         if let Some(CodeRef::New(code)) = &code {
             self.store_code(code)?;
         }
-        if kept == Some(&program) {
-            return Ok(Response::Deployed { code: hash, seq: self.header.seq });
+        let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
+        match old {
+            Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
+            old => Ok((hash, self.replace_programs(vec![(name, old, Some((program, annotation)))])?)),
         }
-        let seq = self.replace_programs(vec![(name, old, Some(program))])?;
-        Ok(Response::Deployed { code: hash, seq })
     }
 
-    pub fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Response> {
+    pub(super) fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Seq> {
         let mut replacements = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
             let found = name_in(key).zip(decode::<Installed>(row));
             if let Some((name, old)) = found.filter(|(_, old)| old.program.code == from) {
                 let new = Program { code: to.hash, manifest: to.manifest.clone(), ..old.program.clone() };
-                replacements.push((name, Some(Arc::new(old)), Some(new)));
+                let annotation = old.annotation.clone();
+                replacements.push((name, Some(Arc::new(old)), Some((new, annotation))));
             }
             Ok(true)
         })?;
@@ -86,15 +89,15 @@ impl Edit<'_> {
             return Err(no_such_code(from));
         }
         if from == to.hash {
-            return Ok(Response::Deployed { code: from, seq: self.header.seq });
+            return Ok(self.header.seq);
         }
         self.store_code(to)?;
         let seq = self.replace_programs(replacements)?;
         self.check_size(MAX_WRITTEN_BYTES)?;
-        Ok(Response::Deployed { code: to.hash, seq })
+        Ok(seq)
     }
 
-    pub fn remove_program(&mut self, name: Name) -> Result<Seq> {
+    pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
         self.replace_programs(vec![(name, old, None)])
@@ -110,7 +113,9 @@ impl Edit<'_> {
                 self.count_manifest(&name, &old.program.manifest, -1);
             }
             let since = old.as_ref().map_or(seq, |old| old.since);
-            let row = new.clone().map(|program| Arc::new(Installed { since, program }));
+            let row = new.clone().map(|(program, annotation)| {
+                Arc::new(Installed { since, program, version: seq, annotation })
+            });
             match &row {
                 Some(row) => {
                     self.count_manifest(&name, &row.program.manifest, 1);
@@ -124,7 +129,7 @@ impl Edit<'_> {
                 self.count_code_use(&old.program, -1)?;
             }
             self.cache.set_program(&name, row, self.setting.cache_bytes);
-            programs.push((name, new));
+            programs.push((name, new.map(|(program, _)| program)));
         }
         self.record_change(Change { seq, docs: Vec::new(), programs }, had_derived_values);
         Ok(seq)

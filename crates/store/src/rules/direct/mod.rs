@@ -5,4 +5,5 @@ pub mod changes;
 mod commit;
 pub mod deploy;
 mod faults;
+mod guarded;
 pub mod triggers;

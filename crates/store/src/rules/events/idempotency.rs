@@ -9,7 +9,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::encode;
-use crate::format::rows::{KEYS, KeyUse};
+use crate::format::rows::{FirstAnswer, KEYS, KeyUse};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -22,9 +22,13 @@ pub(in crate::rules) struct Claim {
 
 impl Claim {
     pub fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
+        Self::with_fingerprint(user, key, xxh3_64(&encode(request)))
+    }
+
+    pub fn with_fingerprint(user: &Text, key: &Text, fingerprint: u64) -> Self {
         Self {
             row_key: (user.len() as u16, (user.clone(), key.clone())),
-            fingerprint: xxh3_64(&encode(request)),
+            fingerprint,
             made_at: uuid_v7_time(key),
         }
     }
@@ -39,6 +43,17 @@ fn uuid_v7_time(key: &str) -> Option<UnixMs> {
 impl Edit<'_> {
     /// The seq that an earlier request with this key got.
     pub(in crate::rules) fn earlier_answer(&self, claim: Option<&Claim>) -> Result<Option<Seq>> {
+        match self.first_answer(claim)? {
+            None => Ok(None),
+            Some(FirstAnswer::Seq(seq)) => Ok(Some(seq)),
+            Some(FirstAnswer::Mismatch(message)) => {
+                Err(Problem::refused(ErrorCode::VersionMismatch, message))
+            }
+            Some(_) => Err(KEYS.malformed()),
+        }
+    }
+
+    pub(in crate::rules) fn first_answer(&self, claim: Option<&Claim>) -> Result<Option<FirstAnswer>> {
         let Some(claim) = claim else { return Ok(None) };
         let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
         match self.stored.get(&KEYS, &claim.row_key)? {
@@ -46,9 +61,7 @@ impl Edit<'_> {
                 ErrorCode::KeyReused,
                 "this idempotency key has been used for a different request",
             )),
-            Some(KeyUse { answer, .. }) => {
-                answer.map(Some).map_err(|message| Problem::refused(ErrorCode::VersionMismatch, message))
-            }
+            Some(KeyUse { answer, .. }) => Ok(Some(answer)),
             None if claim.made_at.is_some_and(|made_at| made_at <= expired_before) => Err(Problem::refused(
                 ErrorCode::KeyExpired,
                 "this idempotency key is older than the retention, so it may have been used already",
@@ -62,6 +75,10 @@ impl Edit<'_> {
         claim: Option<Claim>,
         answer: std::result::Result<Seq, String>,
     ) {
+        self.keep_first_answer(claim, answer.map_or_else(FirstAnswer::Mismatch, FirstAnswer::Seq));
+    }
+
+    pub(in crate::rules) fn keep_first_answer(&mut self, claim: Option<Claim>, answer: FirstAnswer) {
         let Some(Claim { row_key, fingerprint, made_at }) = claim else { return };
         // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
         let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.wall));

@@ -4,7 +4,7 @@ mod holder;
 
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
+use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text, mark};
 
 use super::{Shard, report};
@@ -24,6 +24,11 @@ struct Call<'a, 'b> {
 /// `None` if the answer will come later, or from a reader.
 type Answer = Result<Option<Response>>;
 
+fn can_outdate_a_wave(request: &Request) -> bool {
+    use Request::{Commit, Deploy, RemoveProgram, Upgrade};
+    matches!(request.unguarded(), Commit(_) | Deploy { .. } | Upgrade { .. } | RemoveProgram(_))
+}
+
 impl Shard {
     pub(super) fn call(&mut self, context: &mut Context<'_>, asker: Asker, space: &Name, request: Request) {
         let answer = self.answer(&mut Call { context, asker, space }, request);
@@ -37,12 +42,7 @@ impl Shard {
 
     fn answer(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
         match request {
-            Request::Commit(_)
-            | Request::Deploy { .. }
-            | Request::Upgrade { .. }
-            | Request::RemoveProgram(_)
-                if self.turns.is_taken(call.space) =>
-            {
+            _ if can_outdate_a_wave(&request) && self.turns.is_taken(call.space) => {
                 mark!("a direct write waits for a turn");
                 self.turns.enqueue(call.space, call.asker, request).map(|()| None)
             }
@@ -50,13 +50,13 @@ impl Shard {
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
                 verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)
             }
-            Request::Deploy { program, code, config, accept_from } => {
-                self.run(call, |edit| edit.deploy(program, code, config, accept_from))
-            }
-            Request::Upgrade { from, to } => self.run(call, |edit| edit.upgrade(from, &to)),
-            Request::RemoveProgram(name) => {
-                self.run(call, |edit| edit.remove_program(name).map(Response::Committed))
-            }
+            Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
+            Request::Deploy { .. }
+            | Request::Upgrade { .. }
+            | Request::RemoveProgram(_)
+            | Request::SetSecret { .. }
+            | Request::RetryFailure(_)
+            | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
 
             Request::Post { program, stream, payload, user, key, wait } => {
                 let post = Post { program, stream, payload, user, key };
@@ -64,10 +64,6 @@ impl Shard {
                 Ok(self.answer_or_wait(call, status, wait))
             }
             Request::Event { id, only_for, wait } => self.event(call, id, only_for, wait),
-            Request::RetryFailure(id) => self.run(call, |edit| edit.retry_failure(&id).map(Response::Event)),
-            Request::DismissFailure(id) => {
-                self.run(call, |edit| edit.dismiss_failure(&id).map(Response::Committed))
-            }
 
             Request::Read(selection) => self.read(call, selection),
             Request::Program(_)
@@ -76,9 +72,6 @@ impl Shard {
             | Request::Failures { .. }
             | Request::Logs { .. }
             | Request::Backlog => self.pass_to_reader(call, request),
-            Request::SetSecret { name, value } => {
-                self.run(call, |edit| edit.set_secret(&name, value.as_ref()).map(Response::Committed))
-            }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
@@ -127,6 +120,11 @@ impl Shard {
         rule: impl FnOnce(&mut Edit<'_>) -> Result<Response>,
     ) -> Answer {
         self.edit(call.context, call.space, rule).map(Some)
+    }
+
+    fn write_guarded(&mut self, call: &mut Call<'_, '_>, write: Request, guard: Guard) -> Answer {
+        let verdict = self.edit(call.context, call.space, |edit| edit.write_guarded(write, guard))?;
+        verdict.map(Some).map_err(Problem::Refused)
     }
 
     fn answer_or_wait(&mut self, call: &Call<'_, '_>, status: EventStatus, wait: Millis) -> Option<Response> {

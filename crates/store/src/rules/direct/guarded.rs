@@ -1,0 +1,92 @@
+//! Clients' writes of programs, secrets and failures, each under its idempotency key and its condition.
+
+use tidewell_model::event::EventStatus;
+use tidewell_model::request::{Expect, Guard, Request, Response};
+use tidewell_model::{ApiError, ErrorCode, Seq};
+
+use crate::format::rows::{FirstAnswer, SECRETS};
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+use crate::rules::events::idempotency::Claim;
+
+/// Of what exists but has no version: a secret, or a program whose row is malformed.
+const UNKNOWN_VERSION: Seq = Seq::MAX;
+
+impl Edit<'_> {
+    /// The inner error is a mismatch, which is kept under the key as a commit's is.
+    pub fn write_guarded(
+        &mut self,
+        write: Request,
+        Guard { user, key, expect }: Guard,
+    ) -> Result<std::result::Result<Response, ApiError>> {
+        let claim = key.map(|(key, fingerprint)| Claim::with_fingerprint(&user, &key, fingerprint));
+        if let Some(answer) = self.first_answer(claim.as_ref())? {
+            return Ok(response_of(answer));
+        }
+        let answer = match self.unmet(&write, expect)? {
+            Some(message) => FirstAnswer::Mismatch(message),
+            None => self.carry_out(write)?,
+        };
+        self.keep_first_answer(claim, answer.clone());
+        Ok(response_of(answer))
+    }
+
+    fn carry_out(&mut self, write: Request) -> Result<FirstAnswer> {
+        Ok(match write {
+            Request::Deploy { program, code, config, accept_from, annotation } => {
+                let (code, seq) = self.deploy(program, code, config, accept_from, annotation)?;
+                FirstAnswer::Deployed(code, seq)
+            }
+            Request::Upgrade { from, to } => FirstAnswer::Deployed(to.hash, self.upgrade(from, &to)?),
+            Request::RemoveProgram(name) => FirstAnswer::Seq(self.remove_program(name)?),
+            Request::SetSecret { name, value } => FirstAnswer::Seq(self.set_secret(&name, value.as_ref())?),
+            Request::RetryFailure(id) => {
+                let EventStatus { id, seq, .. } = self.retry_failure(&id)?;
+                FirstAnswer::Retried(id, seq)
+            }
+            Request::DismissFailure(id) => FirstAnswer::Seq(self.dismiss_failure(&id)?),
+            _ => return Err(Problem::refused(ErrorCode::BadRequest, "this request takes no guard")),
+        })
+    }
+
+    /// Why the write's condition does not hold, if it does not.
+    fn unmet(&mut self, write: &Request, expect: Option<Expect>) -> Result<Option<String>> {
+        let Some(expect) = expect else { return Ok(None) };
+        let (what, version) = match write {
+            Request::Deploy { program: name, .. } | Request::RemoveProgram(name) => {
+                (format!("the program {name:?}"), self.program(name).map(|row| row.map(|row| row.version)))
+            }
+            Request::SetSecret { name, .. } => {
+                let row = self.stored.get(&SECRETS, name);
+                (format!("the secret {name:?}"), row.map(|row| row.map(|_| UNKNOWN_VERSION)))
+            }
+            _ => return Err(Problem::refused(ErrorCode::BadRequest, "this request takes no condition")),
+        };
+        let version = match version {
+            Err(Problem::Malformed(_)) => UNKNOWN_VERSION,
+            version => version?.unwrap_or(0),
+        };
+        Ok(miss(expect, version).map(|miss| format!("{what} {miss}")))
+    }
+}
+
+/// How a thing at this version misses an expectation, as the rest of a sentence. Version 0 is absence.
+pub(super) fn miss(expect: Expect, version: Seq) -> Option<String> {
+    Some(match (expect, version) {
+        (Expect::Present, 1..) => return None,
+        (_, UNKNOWN_VERSION) => "exists".into(),
+        (Expect::Version(wanted), _) if wanted == version => return None,
+        (_, 0) => "does not exist".into(),
+        (Expect::Version(0), _) => format!("exists, at version {version}"),
+        (Expect::Version(wanted), _) => format!("is at version {version}, not {wanted}"),
+    })
+}
+
+fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
+    match answer {
+        FirstAnswer::Seq(seq) => Ok(Response::Committed(seq)),
+        FirstAnswer::Mismatch(message) => Err(ApiError::new(ErrorCode::VersionMismatch, message)),
+        FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
+        FirstAnswer::Retried(id, seq) => Ok(Response::Event(EventStatus { id, seq, finished: None })),
+    }
+}
