@@ -10,7 +10,7 @@ fn wait_for_count(space: &Space, id: &str, wanted: u64) {
     while count < wanted {
         let moved = || {
             let reply = Some(space.get(&format!("docs/{id}"))).filter(|reply| reply.status != 404)?;
-            reply.is(200)["value"].as_u64().filter(|now| *now > count)
+            reply.is(200).as_u64().filter(|now| *now > count)
         };
         count = eventually("the count to rise", moved);
     }
