@@ -157,3 +157,19 @@ fn many_documents_of_mixed_kinds_come_as_each_would_alone() {
             same(listed, entries.filter((it) => it.value !== undefined)), listed.length]";
     assert_eq!(space.result(body), "[true,3000,true,[],true,2400]");
 }
+
+#[test]
+fn structured_clone_keeps_what_a_value_holds_or_throws() {
+    let mut space = Space::new();
+    let clones = "const error = new RangeError('far', { cause: 1 }), bytes = new Uint8Array([1, 2]);
+        const growing = new ArrayBuffer(1, { maxByteLength: 9 }), abort = new DOMException('no', 'AbortError');
+        const c = structuredClone([new Array(7), error, bytes.buffer, bytes, new Number(4), growing, abort]);
+        c[3][0] = 3;
+        return [c[0].length, `${c[1]}`, c[1].cause, c[1].stack === error.stack, [...new Uint8Array(c[2])],
+            bytes[0], c[4] + 1, c[5].maxByteLength, `${c[6]}`]";
+    assert_eq!(space.result(clones), r#"[7,"RangeError: far",1,true,[3,2],1,5,9,"AbortError: no"]"#);
+    for value in ["() => 1", "Promise.resolve()", "new WeakSet()", "[].values()", "Object(Symbol())"] {
+        let body = format!("try {{ structuredClone([{value}]) }} catch (error) {{ return error.name }}");
+        assert_eq!(space.result(&body), r#""DataCloneError""#, "{value}");
+    }
+}
