@@ -13,13 +13,14 @@ const IMPORT_REFUSAL: &str = "cannot import ";
 
 pub struct Source {
     path: PathBuf,
-    /// Whether stacks are to name the file. Its path is then part of the code.
+    /// Whether the source is to name its file, for stacks and for its language. Its path is then part of the code.
     is_named: bool,
 }
 
 impl Source {
     pub fn alone(path: &Path) -> Self {
-        Self { path: path.into(), is_named: false }
+        let is_javascript = path.extension().is_some_and(|it| it == "js" || it == "mjs");
+        Self { path: path.into(), is_named: is_javascript }
     }
 
     pub fn in_project(path: &Path) -> Self {
@@ -40,7 +41,9 @@ impl Source {
 
     fn text(&self) -> Result<String> {
         let text = input::text(&self.path)?;
-        let names_itself = text.trim_end().lines().next_back().is_some_and(|it| it.starts_with("//# source"));
+        let last_line = text.trim_end().lines().next_back().unwrap_or_default();
+        let names_itself =
+            ["//# sourceURL=", "//# sourceMappingURL=data:"].iter().any(|it| last_line.starts_with(it));
         if names_itself || !self.is_named {
             return Ok(text);
         }

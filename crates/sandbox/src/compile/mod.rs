@@ -1,6 +1,8 @@
 //! From a user's source to `Code`.
 
+mod language;
 mod origin;
+mod print;
 mod strip;
 mod worker;
 

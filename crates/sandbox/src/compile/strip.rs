@@ -7,18 +7,17 @@ use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::{Argument, ImportOrExportKind, StringLiteral};
 use oxc::ast_visit::{Visit, walk};
-use oxc::codegen::{Codegen, CodegenOptions, CommentOptions};
 use oxc::diagnostics::Diagnostics;
-use oxc::parser::{ParseOptions, Parser};
 use oxc::semantic::SemanticBuilder;
-use oxc::span::{GetSpan, SourceType, Span};
+use oxc::span::{GetSpan, Span};
 use oxc::transformer::{TransformOptions, Transformer};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
 
-use super::CompileError;
 use super::origin::Origin;
+use super::print::print;
+use super::{CompileError, language};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -43,9 +42,7 @@ pub fn strip(source: &str) -> Result<Stripped, CompileError> {
 fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError> {
     let path = Path::new(SOURCE_NAME);
     let arena = Allocator::default();
-    let options = ParseOptions { parse_regular_expression: true, ..ParseOptions::default() };
-    let parsed =
-        Parser::new(&arena, source, SourceType::ts().with_module(true)).with_options(options).parse();
+    let parsed = language::parse(&arena, source, origin);
     first_error(source, &parsed.diagnostics)?;
     let mut program = parsed.program;
 
@@ -62,13 +59,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
     let transformer = Transformer::new(&arena, path, &TransformOptions::default());
     first_error(source, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
 
-    let options = CodegenOptions {
-        comments: CommentOptions::disabled(),
-        source_map_path: Some(path.into()),
-        indent_width: 0,
-        ..CodegenOptions::default()
-    };
-    let output = Codegen::new().with_options(options).build(&program);
+    let output = print(&arena, &mut program)?;
     let map = output.map.expect("a source map was asked for");
     Ok(Stripped { source_map: origin.extend(map), javascript: output.code })
 }

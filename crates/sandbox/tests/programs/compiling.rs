@@ -77,6 +77,44 @@ fn typescript_that_leaves_code_behind_works() {
 }
 
 #[test]
+fn javascript_is_not_read_as_typescript() {
+    let source = |value: &str| {
+        format!(
+            "const x = 5, lo = 1, hi = 3, o = {{ lo }};\nexport default {{ on: {{ go: () => {value} }} }};"
+        )
+    };
+    let result = |source: String| Space::new().handle(&compile(&source)).outcome.unwrap().to_string();
+    for ending in ["", "\n//# sourceURL=a.js"] {
+        for value in ["[x<lo, x>(hi-1)]", "[x<o.lo, 9>(hi)]", "[!x, x ? (true) : y => 0]"] {
+            assert_eq!(result(source(value) + ending), "[false,true]", "{value}{ending}");
+        }
+    }
+    let literals = source("[x<0, 9>(hi)]");
+    for named in [with_map(&literals), format!("{literals}\n//# sourceURL=src/a.mjs")] {
+        assert_eq!(result(named), "[false,true]");
+    }
+    let error = SANDBOX.compile("let a;\nlet b: number;\n//# sourceURL=a.js").unwrap_err();
+    assert_eq!(error.line, 2);
+}
+
+#[test]
+fn typescript_that_would_also_parse_as_javascript_stays_typescript() {
+    let source = "import { Context, program } from 'tidewell';
+        class Box {}
+        const same = (it) => it;
+        export default program({ on: { go: () => [same<number>(1), same<Box>(2), same<Date>(3)] } });";
+    assert_eq!(Space::new().handle(&compile(source)).outcome, Ok(json("[1,2,3]")));
+}
+
+#[test]
+fn a_tag_gets_a_template_as_it_was_written() {
+    let body = "const tag = (it) => [it, it.raw];
+        return [String.raw`</script>${'</script>\\u0100'}<\\/script>ā</ScRiPt`, tag`a\r\n</script>`]";
+    let expected = r#"["</script></script>Ā<\\/script>ā</ScRiPt",[["a\n</script>"],["a\n</script>"]]]"#;
+    assert_eq!(Space::new().result(body), expected);
+}
+
+#[test]
 fn nesting_is_limited_to_256_but_long_chains_are_not_nesting() {
     let nested = |depth| format!("const a = {}{}; export default {{}}", "[".repeat(depth), "]".repeat(depth));
     compile(&nested(256));
