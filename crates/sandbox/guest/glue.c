@@ -4,6 +4,7 @@
 #include "quickjs.h"
 
 #include "names.h"
+#include "spelt.h"
 
 // The engine has data properties whose value is made on first use, and no free kind of them. This
 // renames the function of one kind where it is defined, and leaves its name in the table to views.

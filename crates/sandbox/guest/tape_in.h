@@ -114,6 +114,12 @@ static JSValue read_tape(const uint8_t *at, uint8_t *last) {
             value = js_number(*(const Double *)at);
             at += 8;
             break;
+        case TagSpelt: {
+            uint32_t length = take_word(&at);
+            value = spelt_number(*(const Double *)(at + length), at, length);
+            at += length + 8;
+            break;
+        }
         case TagLatin1:
         case TagUtf8: value = take_string(&at, tag); break;
         case TagBigInt: value = checked(JS_StringToBigInt(ctx, take_string(&at, TagLatin1))); break;

@@ -127,7 +127,12 @@ static int put_primitive(JSValueConst value) {
     case JS_TAG_NULL: put(TagNull, 0); break;
     case JS_TAG_BOOL: put(JS_VALUE_GET_BOOL(value) ? TagTrue : TagFalse, 0); break;
     case JS_TAG_INT: *(Word *)put(TagInt, 4) = JS_VALUE_GET_INT(value); break;
-    case JS_TAG_FLOAT64: *(Double *)put(TagFloat, 8) = JS_VALUE_GET_FLOAT64(value); break;
+    case JS_TAG_FLOAT64: {
+        const Spelt *spelt = spelling_of(value);
+        if (spelt) put_text(TagSpelt, spelt->text, spelt->length);
+        else *(Double *)put(TagFloat, 8) = JS_VALUE_GET_FLOAT64(value);
+        break;
+    }
     case JS_TAG_STRING: put_string(JS_VALUE_GET_STRING(value)); break;
     case JS_TAG_STRING_ROPE: return put_converted(TagLatin1, value);
     case JS_TAG_SHORT_BIG_INT:
@@ -148,6 +153,9 @@ static int put_object(JSValueConst value, const Parent *parent) {
     case JS_CLASS_STRING:
     case JS_CLASS_BOOLEAN:
     case JS_CLASS_BIG_INT: return put_primitive(self.object->u.object_data);
+    case JS_CLASS_RAWJSON:
+        put(TagRawJson, 0);
+        return put_value(JS_GetProperty(ctx, value, JS_ATOM_rawJSON), JS_ATOM_empty_string, parent);
     case JS_CLASS_MAP:
     case JS_CLASS_SET:
     case JS_CLASS_PROMISE:

@@ -62,6 +62,10 @@ numbered! {
         Float,
         /// A length and decimal digits.
         BigInt,
+        /// A length and the text of a number that is to stay as it is. To the guest, then an `f64`.
+        Spelt,
+        /// To the host: before the string of a `JSON.rawJSON`.
+        RawJson,
         /// A length and that many bytes.
         Latin1,
         /// To the guest: a length and that many bytes.

@@ -3,10 +3,11 @@
 
 use std::borrow::Cow;
 
+use serde::de::IgnoredAny;
 use tidewell_model::ids::excerpt;
 use tidewell_model::{EventErrorCode, Json};
 
-use super::{MAX_EXACT_INTEGER, Views};
+use super::{MAX_EXACT_INTEGER, Views, number};
 use crate::abi::{Tag, VALUE_NESTING};
 use crate::calls::Refusal;
 
@@ -27,6 +28,7 @@ enum Item<'a> {
     Int(i32),
     Float(f64),
     BigInt(&'a [u8]),
+    Spelt(&'a [u8]),
     Text(Units<'a>),
     View(u32),
     /// One that has no more to it than its tag.
@@ -92,6 +94,7 @@ impl<'a> Arguments<'a> {
         let number = match self.item() {
             Some(Item::Int(number)) => f64::from(number),
             Some(Item::Float(number)) => number,
+            Some(Item::Spelt(text)) => String::from_utf8_lossy(text).parse().unwrap_or(f64::NAN),
             _ => f64::NAN,
         };
         let is_valid = (0.0..=MAX_EXACT_INTEGER as f64).contains(&number);
@@ -137,6 +140,7 @@ impl<'a> Arguments<'a> {
             Tag::Float => Item::Float(f64::from_le_bytes(self.bytes()?)),
             Tag::View => Item::View(u32::from_le_bytes(self.bytes()?)),
             Tag::BigInt => Item::BigInt(self.counted()?),
+            Tag::Spelt => Item::Spelt(self.counted()?),
             Tag::Latin1 => Item::Text(Units::Latin1(self.counted()?)),
             Tag::Utf16 => Item::Text(Units::Utf16(self.counted()?)),
             other => Item::Mark(other),
@@ -211,7 +215,10 @@ impl Renderer<'_, '_> {
             }
             Some(Item::Float(number)) => self.float(number)?,
             Some(Item::View(number)) => self.view(number, depth)?,
-            Some(Item::BigInt(digits)) if is_integer(digits) => self.out.extend_from_slice(digits),
+            Some(Item::BigInt(text) | Item::Spelt(text)) if is_number(text) => {
+                self.out.extend_from_slice(text)
+            }
+            Some(Item::Mark(Tag::RawJson)) => self.raw_json()?,
             Some(Item::Mark(Tag::Null | Tag::Undefined)) => self.out.extend(b"null"),
             Some(Item::Mark(Tag::True)) => self.out.extend(b"true"),
             Some(Item::Mark(Tag::False)) => self.out.extend(b"false"),
@@ -298,26 +305,28 @@ impl Renderer<'_, '_> {
         Ok(())
     }
 
-    fn float(&mut self, number: f64) -> Rendered {
-        let mut buffer = ryu_js::Buffer::new();
-        let text = buffer.format(number);
-        if !number.is_finite() {
-            return Err(Flaw::not_json(text));
-        } else if number.abs() > MAX_EXACT_INTEGER as f64 && !text.contains('e') {
-            // As plain digits it would come back as a BigInt.
-            self.out.extend_from_slice(format!("{number:e}").replace('e', "e+").as_bytes());
-        } else {
-            self.out.extend_from_slice(text.as_bytes());
+    fn float(&mut self, value: f64) -> Rendered {
+        if !value.is_finite() {
+            return Err(Flaw::not_json(ryu_js::Buffer::new().format(value)));
         }
+        number::write(value, &mut self.out);
+        Ok(())
+    }
+
+    /// The engine has checked the text, but lets a lone surrogate through.
+    #[cold]
+    fn raw_json(&mut self) -> Rendered {
+        let text =
+            self.arguments.string("").ok().filter(|text| !text.contains(['[', '{']) || text.starts_with('"'));
+        let json = text.and_then(|text| Json::parse(text.as_bytes(), "", usize::MAX).ok());
+        self.out.extend_from_slice(json.ok_or_else(|| Flaw::not_json("a lone surrogate"))?.as_bytes());
         Ok(())
     }
 }
 
-fn is_integer(text: &[u8]) -> bool {
-    match text.strip_prefix(b"-").unwrap_or(text) {
-        [b'1'..=b'9', rest @ ..] => rest.iter().all(u8::is_ascii_digit),
-        digits => digits == b"0",
-    }
+fn is_number(text: &[u8]) -> bool {
+    text.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E'))
+        && serde_json::from_slice::<IgnoredAny>(text).is_ok()
 }
 
 fn path_step(key: Units<'_>) -> String {

@@ -2,6 +2,7 @@
 //! builds or walks values, by way of a tape whose format `abi::Tag` gives.
 
 mod from_guest;
+mod number;
 mod scan;
 mod to_guest;
 mod views;

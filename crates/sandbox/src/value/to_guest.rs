@@ -5,9 +5,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::MAX_EXACT_INTEGER;
 use super::scan::{container_end, string_end};
 use super::views::{MIN_VIEW_BYTES, View, Views};
+use super::{MAX_EXACT_INTEGER, number};
 use crate::abi::{SHAPE_SLOTS, Tag, VALUE_NESTING};
 
 /// The system wraps users' values, as in a reply's `{ context, result }`.
@@ -101,6 +101,13 @@ impl<'a> Reply<'a> {
             self.array(sent);
         }
         Some(sent)
+    }
+
+    /// A number that carries its text, which its double would not give back.
+    fn spelt(&mut self, value: f64, text: &[u8]) {
+        self.text(Tag::Spelt, text);
+        self.tape.extend(value.to_le_bytes());
+        self.replace(0);
     }
 
     fn counted(&mut self, tag: Tag, count: usize) {
@@ -294,10 +301,6 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
                 }
                 self.small_until = end;
             }
-            b'-' | b'0'..=b'9' if may_be_respelt(number_text(rest)) => {
-                self.at += number_text(rest).len();
-                return Some(self.view(start, 0));
-            }
             _ => {}
         }
         self.value(depth).map(|()| false)
@@ -350,32 +353,24 @@ impl<'r, 'a, 't> Parser<'r, 'a, 't> {
         if end == sign {
             return None;
         } else if matches!(rest.get(end), Some(b'.' | b'e' | b'E')) {
-            end = number_text(rest).len();
-            self.reply.float(str::from_utf8(&rest[..end]).ok()?.parse().ok()?);
+            end += rest[end..].iter().take_while(|byte| !matches!(byte, b',' | b']' | b'}')).count();
+            let value = str::from_utf8(&rest[..end]).ok()?.parse().ok()?;
+            match number::is_written_as(value, &rest[..end]) {
+                true => self.reply.float(value),
+                false => self.reply.spelt(value, &rest[..end]),
+            }
         } else if magnitude > MAX_EXACT_INTEGER {
             self.reply.text(Tag::BigInt, &rest[..end]);
             self.reply.replace(0);
         } else if let (0, Ok(small)) = (sign, i32::try_from(magnitude)) {
             self.reply.int(small);
+        } else if magnitude == 0 {
+            self.reply.spelt(-0.0, &rest[..end]);
         } else {
             self.reply.float(if sign == 1 { -(magnitude as f64) } else { magnitude as f64 });
         }
         self.at += end;
         Some(())
-    }
-}
-
-fn number_text(text: &[u8]) -> &[u8] {
-    &text[..text.iter().position(|byte| matches!(byte, b',' | b']' | b'}')).unwrap_or(text.len())]
-}
-
-/// Whether a double may not give this text back, as with `1.50` or thirty digits of pi. As a view it
-/// stays as it is in a document whose other fields change.
-fn may_be_respelt(number: &[u8]) -> bool {
-    match number.iter().rfind(|byte| !byte.is_ascii_digit()) {
-        Some(b'.') => number.ends_with(b"0") || number.len() > 20,
-        Some(b'-') => number[1..].contains(&b'-'),
-        other => other.is_some(),
     }
 }
 

@@ -4,6 +4,7 @@ mod compiling;
 mod context;
 mod isolation;
 mod limits;
+mod spelling;
 mod support;
 mod values;
 mod views;

@@ -61,7 +61,10 @@ fn numbers_that_a_handler_leaves_alone_keep_their_spelling() {
     space.put("doc", &format!(r#"{{"n":1,{fields}}}"#));
     space.result("const d = ctx.get('doc'); d.n++; ctx.set('doc', d)");
     assert_eq!(space.doc("doc"), format!(r#"{{"n":2,{fields}}}"#));
-    assert_eq!(space.result("const d = ctx.get('doc'); return [d.price, d.o.f, d.o.e]"), "[1.5,5,-0.01]");
+    assert_eq!(
+        space.result("const d = ctx.get('doc'); return `${[d.price, d.o.f, d.o.e]}`"),
+        r#""1.5,5,-0.01""#
+    );
 }
 
 #[test]
