@@ -78,7 +78,7 @@ paths:
       operationId: getDocument
       summary: A document or a derived value
       parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
-      responses:
+      responses: &value
         "200": { description: The value, headers: &etag { ETag: { description: Its version, schema: *text } }, content: *any }
         "304": { description: "`If-None-Match` names the current version" }
         default: *error
@@ -92,6 +92,22 @@ paths:
       requestBody: { required: true, content: *any }
       responses: &committed { "200": { $ref: "#/components/responses/Committed" }, default: *error }
     delete: { operationId: deleteDocument, summary: Delete a document, parameters: *write, responses: *committed }
+
+  /v1/spaces/{space}/doc:
+    description: The same as `docs/{id}`, and right for ids with `.` or `..` segments too
+    parameters: [$ref: "#/components/parameters/space", { name: id, in: query, required: true, schema: *text }]
+    get:
+      operationId: getDocumentByQuery
+      summary: A document or a derived value
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/ifNoneMatch"]
+      responses: *value
+    put:
+      operationId: putDocumentByQuery
+      summary: Write a document
+      parameters: *write
+      requestBody: { required: true, content: *any }
+      responses: *committed
+    delete: { operationId: deleteDocumentByQuery, summary: Delete a document, parameters: *write, responses: *committed }
 
   /v1/spaces/{space}/read:
     parameters: [$ref: "#/components/parameters/space"]

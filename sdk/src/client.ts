@@ -187,6 +187,8 @@ export class Client {
   }
 
   async #follow(id: string, known: EventState | undefined, deadline: number, signal?: AbortSignal) {
+    // In a path, these would lead to another request.
+    if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an event's id`);
     const request = { path: `events/${encodeURIComponent(id)}` };
     let state: EventState = known ?? (await this.#transport.request(request, deadline, signal));
     while (state.status === "accepted") {

@@ -84,6 +84,14 @@ test("documents are read, listed and committed under any id", async () => {
   await client.delete("never-there");
 });
 
+test("an id with dot segments is no way to another document or request", async () => {
+  const { client } = await open();
+  for (const id of ["b", "a/../b", ".."]) await client.put(id, id);
+  await client.delete("./b");
+  for (const id of ["b", "a/../b", ".."]) assert.equal(await client.get(id), id);
+  for (const id of ["", ".", ".."]) await assert.rejects(client.result(id), /not an event's id/);
+});
+
 test("a post or commit whose answer is lost takes effect once", async () => {
   let requests = 0;
   const { client, sample } = await open({ fetch: lossy(() => ++requests % 3 !== 0) });

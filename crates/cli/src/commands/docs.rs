@@ -168,6 +168,7 @@ pub fn each_page(
     }
 }
 
+/// In the query, where no proxy takes a part of the id for `..`.
 fn doc_path(id: &DocId) -> String {
-    format!("docs/{}", encode(id))
+    format!("doc?id={}", encode(id))
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Space, assert_contains, each};
+use crate::support::{Space, assert_contains, each, stdout};
 
 #[test]
 fn a_document_comes_back_exactly_with_its_version() {
@@ -107,4 +107,30 @@ fn what_is_just_within_the_limits_is_taken() {
     let set: Value = (0..10_000).map(|number| (format!("many/{number}"), json!("v".repeat(800)))).collect();
     space.send("POST commit", json!({ "set": set })).is(200);
     assert_eq!(space.doc("many/9999"), "v".repeat(800));
+}
+
+#[test]
+fn an_id_with_dot_segments_never_stands_for_another_document() {
+    let space = Space::new();
+    space.put("b", 1);
+    for path in ["a/../b", "./b", "a/%2E%2e/b", "b/.", "..", "%2e"] {
+        for method in ["GET", "PUT", "DELETE"] {
+            space.send(&format!("{method} docs/{path}"), 2).fails(400, "invalid_id");
+        }
+    }
+    // This is `docs/..`, once a client has resolved it.
+    for method in ["GET", "DELETE"] {
+        space.send(&format!("{method} /v1/spaces/{}/", space.name), "").fails(404, "not_found");
+    }
+    for id in ["a/../b", "./b", "..", ".", "a//b"] {
+        let path = format!("doc?id={id}");
+        space.send(&format!("PUT {path}"), 2).is(200);
+        assert_eq!(space.send("POST read", json!({ "ids": [id] })).is(200)["docs"][0]["value"], 2);
+        assert_eq!(space.get(&path).is(200), 2);
+        assert_eq!(stdout(&space.command(&["get", id]).output().unwrap()), "2\n");
+        space.delete(&path).is(200);
+    }
+    space.put("a%2F..%2Fb", 3);
+    assert_eq!(each(&space.get("docs").is(200)["docs"], "value"), json!([3, 1]));
+    space.get("doc").fails(400, "invalid_id");
 }

@@ -10,7 +10,7 @@ use super::versions::{delete_if_present, with_etag, write_precondition};
 use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
-use crate::http::{Pairs, Upload, bad_request, decode, parse_object};
+use crate::http::{Pairs, Upload, bad_request, parse_object};
 use crate::shedder::Seat;
 
 /// Larger commits are parsed off the threads that serve connections.
@@ -29,8 +29,8 @@ struct Body<'a> {
     delete: Vec<Text>,
 }
 
-pub async fn put(scope: &Scope<'_>, id: &str, body: &mut Upload<'_>) -> Answer {
-    let id = DocId::writable(&decode(id)?)?;
+pub async fn put(scope: &Scope<'_>, id: Option<&str>, body: &mut Upload<'_>) -> Answer {
+    let id = DocId::writable(&scope.doc_id(id)?)?;
     scope.claims.require(Right::Write, &id)?;
     let expect = write_precondition(scope)?.map(|expect| (id.clone(), expect));
     let text = body.read("the document", limits::DOC_BYTES).await?;
@@ -40,8 +40,8 @@ pub async fn put(scope: &Scope<'_>, id: &str, body: &mut Upload<'_>) -> Answer {
     Ok(with_etag(ok(&json!({ "seq": seq })), seq))
 }
 
-pub async fn delete(scope: &Scope<'_>, id: &str) -> Answer {
-    let id = DocId::writable(&decode(id)?)?;
+pub async fn delete(scope: &Scope<'_>, id: Option<&str>) -> Answer {
+    let id = DocId::writable(&scope.doc_id(id)?)?;
     scope.claims.require(Right::Write, &id)?;
     let (given, pass) = (write_precondition(scope)?, admit(scope)?);
     let deletion = |expect| send(scope, pass, vec![(id.clone(), expect)], vec![(id, None)]);

@@ -11,9 +11,7 @@ use super::versions::read_version;
 use super::{Answer, Scope, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
-use crate::http::{
-    JSON, Reply, Upload, decode, error_reply_with, page_limit, parse_object, query_params, reply_of,
-};
+use crate::http::{JSON, Reply, Upload, error_reply_with, page_limit, parse_object, query_params, reply_of};
 use crate::shown_doc::ShownDoc;
 
 const READ_IDS: usize = limits::COMMIT_DOCS;
@@ -35,8 +33,8 @@ impl<'a> From<&'a Docs> for Shown<'a> {
     }
 }
 
-pub async fn get(scope: &Scope<'_>, id: &str) -> Answer {
-    let id = readable(scope, &decode(id)?)?;
+pub async fn get(scope: &Scope<'_>, id: Option<&str>) -> Answer {
+    let id = readable(scope, &scope.doc_id(id)?)?;
     let mut docs = scope.select(Selection::Ids(vec![id.clone()])).await?;
     let Some(Versioned { version, value }) = docs.docs.pop().ok_or_else(wrong_response)?.1 else {
         return Err(no_such_document(&id));

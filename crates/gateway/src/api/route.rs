@@ -25,7 +25,10 @@ pub enum Route<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpaceRoute<'a> {
     Status,
-    Post { program: &'a str, stream: &'a str },
+    Post {
+        program: &'a str,
+        stream: &'a str,
+    },
     Event(&'a str),
     Programs,
     Program(&'a str),
@@ -41,9 +44,10 @@ pub enum SpaceRoute<'a> {
     PutSecret(&'a str),
     DeleteSecret(&'a str),
     List,
-    Get(&'a str),
-    Put(&'a str),
-    Delete(&'a str),
+    /// Without an id, these three have it in the query.
+    Get(Option<&'a str>),
+    Put(Option<&'a str>),
+    Delete(Option<&'a str>),
     Read,
     Commit,
 }
@@ -53,7 +57,11 @@ impl<'a> Route<'a> {
     pub fn find(method: &Method, path: &'a str) -> Option<Self> {
         let method = if method == Method::HEAD { "GET" } else { method.as_str() };
         if let Some(rest) = path.strip_prefix("/v1/spaces/") {
-            let (space, rest) = rest.split_once('/').unwrap_or((rest, ""));
+            let (space, rest) = match rest.split_once('/') {
+                // What a client makes of `docs/..`, which must not reach the space itself.
+                Some((_, "")) => return None,
+                parts => parts.unwrap_or((rest, "")),
+            };
             if (method, rest) == ("GET", "watch") {
                 return Some(Self::Watch(space));
             }
@@ -112,13 +120,29 @@ impl<'a> Route<'a> {
     /// Those that do check their parameters themselves.
     pub fn takes_query(self) -> bool {
         use SpaceRoute::*;
-        matches!(self, Self::Space(_, Post { .. } | Event(_) | Programs | Graph | Failures | Logs | List))
+        matches!(
+            self,
+            Self::Space(
+                _,
+                Post { .. }
+                    | Event(_)
+                    | Programs
+                    | Graph
+                    | Failures
+                    | Logs
+                    | List
+                    | Get(None)
+                    | Put(None)
+                    | Delete(None)
+            )
+        )
     }
 }
 
 impl<'a> SpaceRoute<'a> {
     fn find(method: &str, path: &'a str) -> Option<Self> {
-        if let Some(id) = path.strip_prefix("docs/") {
+        let id = path.strip_prefix("docs/");
+        if id.is_some() || path == "doc" {
             return match method {
                 "GET" => Some(Self::Get(id)),
                 "PUT" => Some(Self::Put(id)),

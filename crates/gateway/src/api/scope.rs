@@ -1,5 +1,7 @@
 //! What every request about a space works with.
 
+use std::borrow::Cow;
+
 use hyper::HeaderMap;
 use serde_json::{Value, json};
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
@@ -10,7 +12,7 @@ use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
-use crate::http::bad_request;
+use crate::http::{bad_request, decode_path, query_params};
 use crate::shedder::Seat;
 
 /// A request about one space, with a token that is good for that space.
@@ -61,6 +63,14 @@ impl Scope<'_> {
             return Err(wrong_response());
         };
         Ok(ok(&json!({ "seq": seq })))
+    }
+
+    /// The id of a request for one document: the rest of its path, or else its query's.
+    pub fn doc_id<'b>(&'b self, in_path: Option<&'b str>) -> Result<Cow<'b, str>, ApiError> {
+        match in_path {
+            Some(path) => decode_path(path),
+            None => query_params(self.query, ["id"]).map(|[id]| id.unwrap_or_default()),
+        }
     }
 
     /// A header that may appear once.

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
-use tidewell_model::ApiError;
 use tidewell_model::ids::excerpt;
+use tidewell_model::{ApiError, ErrorCode};
 
 use super::bad_request;
 
@@ -23,6 +23,19 @@ pub fn decode(text: &str) -> Result<Cow<'_, str>, ApiError> {
     decoded.filter(|_| text.split('%').skip(1).all(starts_with_hex)).ok_or_else(|| {
         bad_request(format!("{:?} is not percent-encoded UTF-8; write '%' as %25", excerpt(text)))
     })
+}
+
+/// Decodes an id that may span several segments. Most clients and proxies resolve `.` and `..` there
+/// (RFC 3986, 5.2.4), even as `%2E`, so a path that has one means different documents on different ways.
+pub fn decode_path(path: &str) -> Result<Cow<'_, str>, ApiError> {
+    if path.split('/').any(|segment| matches!(decode(segment).as_deref(), Ok("." | ".."))) {
+        let message = format!(
+            "{:?} has a `.` or `..` segment, which most clients and proxies remove; give the id as in `doc?id=ID`",
+            excerpt(path)
+        );
+        return Err(ApiError::new(ErrorCode::InvalidId, message));
+    }
+    decode(path)
 }
 
 /// Each parameter's place among `names`, and its value. Any other is refused.
