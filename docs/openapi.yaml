@@ -116,7 +116,7 @@ paths:
       summary: Documents and derived values as they all were at one seq
       requestBody:
         required: true
-        content:
+        content: &ids
           application/json:
             schema: { type: object, required: [ids], additionalProperties: false, properties: { ids: *texts } }
       responses: { "200": *docs, default: *error }
@@ -138,7 +138,16 @@ paths:
                 expect: { type: object, additionalProperties: *count, description: Versions by id; 0 expects absence }
                 set: { type: object, description: Values by id }
                 delete: *texts
+                triggers: { enum: [run, skip], default: run }
       responses: *committed
+
+  /v1/spaces/{space}/triggers:
+    parameters: [$ref: "#/components/parameters/space"]
+    post:
+      operationId: findTriggers
+      summary: Those of some documents whose change may fire an `onChange`
+      requestBody: { required: true, content: *ids }
+      responses: { "200": { description: Their ids, content: *ids }, default: *error }
 
   /v1/spaces/{space}/watch:
     parameters: [$ref: "#/components/parameters/space"]

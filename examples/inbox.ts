@@ -5,13 +5,19 @@ export type Message = { from: string; text: string; read: boolean };
 
 const prefix = (ctx: Context) => `${ctx.program}/messages/`;
 
+/** The number lists messages in order of arrival. The UUID keeps apart those of two spaces. */
+function newId(ctx: Context): string {
+  const [last] = ctx.list(prefix(ctx), { reverse: true, limit: 1 });
+  const number = Number(last?.id.slice(prefix(ctx).length).match(/^\d+/)?.[0] ?? 0) + 1;
+  return `${prefix(ctx)}${String(number).padStart(12, "0")}-${crypto.randomUUID()}`;
+}
+
 export default program({
   on: {
     notify(ctx, { text }: { text: string }) {
-      const { source, seq } = ctx.event;
+      const { source } = ctx.event;
       const from = "user" in source ? source.user : "space" in source ? source.space : source.kind;
-      // Padded, so that a listing is in order of arrival.
-      const id = prefix(ctx) + String(seq).padStart(12, "0");
+      const id = newId(ctx);
       ctx.set<Message>(id, { from, text, read: false });
       return id;
     },

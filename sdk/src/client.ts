@@ -30,6 +30,8 @@ export interface Commit {
   expect?: Record<string, number>;
   set?: Record<string, unknown>;
   delete?: readonly string[];
+  /** With `skip`, which needs the right `deploy`, no `onChange` handler hears of it. */
+  triggers?: "run" | "skip";
 }
 
 export interface VersionOptions extends WriteOptions {

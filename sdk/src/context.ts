@@ -50,7 +50,7 @@ export interface EventInfo {
   /** The poster's idempotency key. */
   readonly key?: string | null;
   readonly stream: string;
-  /** Its place in the space's acceptance order. */
+  /** Its place in the space's acceptance order. A copy of the space counts anew, so build no id from it. */
   readonly seq: number;
   /** In milliseconds since 1970. `Date.now()` returns the same. */
   readonly acceptedAt: number;

@@ -110,7 +110,7 @@ test("several files and a package are bundled, and errors name their own file an
   await dev.prints(/No more errors/);
 });
 
-test("the project file is the whole truth of a program, and mistakes in it are named", async () => {
+test("what is taken out of the project file is gone, and mistakes in it are named", async () => {
   write("tidewell.json", '{ "space": "team", "programs": { "loud": { "sorce": "programs/loud.ts" } } }');
   await dev.prints(/tidewell.json: unknown field `sorce`/);
   await assert.rejects(tidewell("get", "count"), /unknown field `sorce`/);

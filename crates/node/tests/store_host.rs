@@ -82,7 +82,7 @@ fn a_leader_that_cannot_read_what_a_split_takes_away_stops_serving() {
     spaces.sort_by_key(Name::space_hash);
     let [lower, upper] = &spaces;
     let writes = vec![(DocId::new("doc").unwrap(), Some(Json::of(&1)))];
-    let commit = Commit { expect: Vec::new(), writes, user: "user".into(), key: None };
+    let commit = Commit { expect: Vec::new(), writes, user: "user".into(), key: None, skips_triggers: false };
     store.call(upper, Request::Commit(commit)).unwrap();
     store.call(upper, Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1 }).unwrap();
     assert!(matches!(store.call(lower, Request::RenewChannel), Ok(Response::Channel(_))));

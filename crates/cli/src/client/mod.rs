@@ -14,7 +14,7 @@ use ureq::Agent;
 use ureq::http::Uri;
 use ureq::tls::{RootCerts, TlsConfig};
 
-pub use self::reply::{NoAnswer, Refusal, Reply};
+pub use self::reply::{NoAnswer, Refusal, Reply, is_refusal};
 pub use self::request::{Request, encode, fresh_key};
 
 /// How long a request that is safe to repeat is tried.
@@ -143,10 +143,14 @@ impl Client {
         }
         let (head, mut body) = self.agent.run(sent)?.into_parts();
         let status = head.status.as_u16();
+        let version = head
+            .headers
+            .get("etag")
+            .and_then(|tag| tag.to_str().ok()?.trim_matches(['W', '/', '"']).parse().ok());
         Ok(if request.is_endless && status == 200 {
-            Reply { status, text: String::new(), stream: Some(body.into_reader()) }
+            Reply { status, version, text: String::new(), stream: Some(body.into_reader()) }
         } else {
-            Reply { status, text: body.with_config().read_to_string()?, stream: None }
+            Reply { status, version, text: body.with_config().read_to_string()?, stream: None }
         })
     }
 }

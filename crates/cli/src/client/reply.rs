@@ -5,11 +5,14 @@ use std::fmt::{self, Display};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tidewell_model::Seq;
 
 /// A node's answer that is not to be retried.
 pub struct Reply {
     pub status: u16,
     pub text: String,
+    /// Its `ETag`.
+    pub version: Option<Seq>,
     /// In place of the text, if an endless request succeeds.
     pub stream: Option<ureq::BodyReader<'static>>,
 }
@@ -39,6 +42,11 @@ pub struct Refusal {
     pub file: Option<String>,
     pub line: Option<u32>,
     pub column: Option<u32>,
+}
+
+/// Whether the error is a node's refusal with this code.
+pub fn is_refusal(error: &anyhow::Error, code: &str) -> bool {
+    error.downcast_ref().is_some_and(|refusal: &Refusal| refusal.code == code)
 }
 
 impl Display for Refusal {

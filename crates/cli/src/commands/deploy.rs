@@ -10,7 +10,7 @@ use ureq::http::Method;
 
 use super::connection::InSpace;
 use crate::client::{Client, fresh_key};
-use crate::project::{Deployed, Program, Project, Source};
+use crate::project::{Deployed, Origin, Program, Project, Source};
 use crate::{input, output};
 
 #[derive(clap::Args)]
@@ -30,20 +30,26 @@ pub struct Deploy {
     /// [default: what it has now]
     #[arg(long, value_name = "SENDERS", requires = "file")]
     accept_from: Option<String>,
+    /// Give the project's config and senders even to programs whose space has set others
+    #[arg(long, conflicts_with = "file")]
+    reset: bool,
     #[command(flatten)]
     place: InSpace,
 }
 
 impl Deploy {
     pub fn run(self) -> Result<()> {
-        let programs = match &self.file {
+        let mut programs = match &self.file {
             Some(file) => vec![self.program(file)?],
             None => Project::load()?.programs(&self.place.space)?,
         };
         ensure!(!programs.is_empty(), "the project lists no programs");
+        if self.reset {
+            programs.iter_mut().for_each(|program| program.origin = Origin::ProjectReset);
+        }
         let client = self.place.connection.open()?;
         for (done, program) in programs.iter().enumerate() {
-            let deployed = program.source.install(|source| program.send(&client, program.body(source)));
+            let deployed = program.source.install(|source| program.send(&client, &source));
             let deployed = deployed.map_err(|error| match programs.len() {
                 1 => error,
                 all => error.context(format!("stopped at {}, after {done} of {all} programs", program.name)),
@@ -65,6 +71,7 @@ impl Deploy {
             source: Source::alone(file),
             config: config.transpose()?,
             accept_from: senders.map(|all| all.filter(|it| !it.is_empty()).map(String::from).collect()),
+            origin: Origin::CommandLine,
         })
     }
 }

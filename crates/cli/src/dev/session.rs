@@ -60,9 +60,9 @@ impl Session {
         self.follow(&program.space)?;
         let address = (program.space.clone(), program.name.clone());
         program.source.install(|source| {
-            let body = program.body(source);
+            let body = program.body(&source);
             if self.deployed.get(&address) != Some(&body) {
-                let deployed = program.send(&self.client, body.clone())?;
+                let deployed = program.send(&self.client, &source)?;
                 self.deployed.insert(address.clone(), body);
                 program.report(&deployed, self.as_json)?;
             }

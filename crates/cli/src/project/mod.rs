@@ -3,6 +3,7 @@
 mod bundler;
 pub mod init;
 mod program;
+mod settings;
 mod source;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use serde_json::value::RawValue;
 use tidewell_model::{Json, Name, limits};
 
 pub use self::bundler::Bundler;
-pub use self::program::{Deployed, Program};
+pub use self::program::{Deployed, Origin, Program};
 pub use self::source::Source;
 use crate::input;
 
@@ -61,8 +62,8 @@ impl Project {
         Ok(Self { space: Name::new(&space).context("`space`").context(FILE)?, page, programs })
     }
 
-    /// Those that name no space of their own go to `space`. The file says all there is to say of a
-    /// program, so a config or sender that is taken out of it is gone after the next deploy.
+    /// Those that name no space of their own go to `space`. A config or sender that is taken out of the
+    /// file is gone after the next deploy.
     pub fn programs(&self, space: &Name) -> Result<Vec<Program>> {
         let program = |address: &str, entry: &Entry| {
             let (space, name) = address.split_once('/').unwrap_or((space, address));
@@ -73,6 +74,7 @@ impl Project {
                 source: Source::in_project(&entry.source),
                 config: Some(Json::parse(config.as_bytes(), "the config", limits::PAYLOAD_BYTES)?),
                 accept_from: Some(entry.accept_from.clone()),
+                origin: Origin::Project,
             })
         };
         let programs = self.programs.iter().map(|(address, entry)| {

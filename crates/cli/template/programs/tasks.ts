@@ -10,9 +10,8 @@ export default program({
     add(ctx: HandlerContext<Config>, { title }: { title: string }) {
       if (typeof title !== "string" || !title.trim()) ctx.reject("empty_title");
       if (ctx.get(`@${ctx.program}/open`) >= ctx.config.maxOpen) ctx.reject("too_many_open");
-      const { source, seq } = ctx.event;
-      // Padded, so that the tasks are listed in the order in which they were added.
-      const id = `tasks/${String(seq).padStart(12, "0")}`;
+      const { source } = ctx.event;
+      const id = newId(ctx);
       ctx.set<Task>(id, { title, done: false, addedBy: source.kind === "user" ? source.user : source.kind });
       console.log("added", title);
       return id;
@@ -28,3 +27,10 @@ export default program({
     open: (ctx) => ctx.list<Task>("tasks/").filter(({ value }) => !value.done).length,
   },
 });
+
+/** The number lists tasks in the order in which they were added. The UUID keeps apart those of two spaces. */
+function newId(ctx: HandlerContext): string {
+  const [last] = ctx.list("tasks/", { reverse: true, limit: 1 });
+  const number = Number(last?.id.match(/^tasks\/(\d+)/)?.[1] ?? 0) + 1;
+  return `tasks/${String(number).padStart(12, "0")}-${crypto.randomUUID()}`;
+}

@@ -1,42 +1,11 @@
 //! The commands of daily work.
 
-use std::fs;
-use std::process::{Command, Output};
+use std::process::Command;
 
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-use crate::support::{BINARY, COUNTER, Space, assert_contains, source, stderr, stdout};
-
-/// A space, and a folder that commands run in.
-struct Shell {
-    space: Space,
-    folder: TempDir,
-}
-
-impl Shell {
-    fn new() -> Self {
-        Self { space: Space::new(), folder: TempDir::new().unwrap() }
-    }
-
-    fn write(&self, name: &str, content: impl AsRef<[u8]>) {
-        fs::write(self.folder.path().join(name), content).unwrap();
-    }
-
-    fn run(&self, line: &str) -> Output {
-        self.space.command(&line.split(' ').collect::<Vec<_>>()).current_dir(&self.folder).output().unwrap()
-    }
-
-    #[track_caller]
-    fn prints(&self, line: &str) -> String {
-        stdout(&self.run(line))
-    }
-
-    #[track_caller]
-    fn json(&self, line: &str) -> Value {
-        serde_json::from_str(&self.prints(&format!("{line} --json"))).unwrap()
-    }
-}
+use crate::shell::Shell;
+use crate::support::{BINARY, COUNTER, assert_contains, source, stderr, stdout};
 
 #[test]
 fn deploy_then_post_then_get() {
@@ -149,7 +118,7 @@ fn an_import_with_a_bad_record_writes_nothing() {
     assert_contains(stderr(&shell.run("import bad.jsonl")), "line 5001");
     shell.write("latin-1.jsonl", b"\n{\"id\":\"caf\xe9\",\"value\":1}");
     assert_contains(stderr(&shell.run("import latin-1.jsonl")), "line 2");
-    assert_eq!(shell.prints("export"), "");
+    assert_eq!(shell.prints("list"), "");
 }
 
 #[test]

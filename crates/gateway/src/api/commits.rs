@@ -6,6 +6,7 @@ use serde_json::value::RawValue;
 use tidewell_model::request::{Commit, Expect, Request, Response};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashSet, Json, Seq, Text, limits};
 
+use super::reads::read_ids;
 use super::versions::{delete_if_present, with_etag, write_precondition};
 use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
@@ -16,6 +17,7 @@ use crate::shedder::Seat;
 /// Larger commits are parsed off the threads that serve connections.
 const INLINE_BYTES: usize = 128 * 1024;
 
+type Expectations = Vec<(DocId, Expect)>;
 type Writes = Vec<(DocId, Option<Json>)>;
 
 #[derive(Deserialize)]
@@ -27,6 +29,16 @@ struct Body<'a> {
     set: Pairs<&'a RawValue>,
     #[serde(default)]
     delete: Vec<Text>,
+    #[serde(default)]
+    triggers: Triggers,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Triggers {
+    #[default]
+    Run,
+    Skip,
 }
 
 pub async fn put(scope: &Scope<'_>, id: Option<&str>, body: &mut Upload<'_>) -> Answer {
@@ -36,7 +48,7 @@ pub async fn put(scope: &Scope<'_>, id: Option<&str>, body: &mut Upload<'_>) -> 
     let text = body.read("the document", limits::DOC_BYTES).await?;
     let pass = admit(scope)?;
     let value = Json::parse(&text, "the document", limits::DOC_BYTES)?;
-    let seq = send(scope, pass, expect.into_iter().collect(), vec![(id, Some(value))]).await?;
+    let seq = send(scope, pass, expect.into_iter().collect(), vec![(id, Some(value))], Triggers::Run).await?;
     Ok(with_etag(ok(&json!({ "seq": seq })), seq))
 }
 
@@ -44,7 +56,7 @@ pub async fn delete(scope: &Scope<'_>, id: Option<&str>) -> Answer {
     let id = DocId::writable(&scope.doc_id(id)?)?;
     scope.claims.require(Right::Write, &id)?;
     let (given, pass) = (write_precondition(scope)?, admit(scope)?);
-    let deletion = |expect| send(scope, pass, vec![(id.clone(), expect)], vec![(id, None)]);
+    let deletion = |expect| send(scope, pass, vec![(id.clone(), expect)], vec![(id, None)], Triggers::Run);
     Ok(ok(&json!({ "seq": delete_if_present(given, deletion).await? })))
 }
 
@@ -52,11 +64,15 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Write)?;
     let text = body.read("the commit", limits::COMMIT_BYTES).await?;
     let pass = admit(scope)?;
-    let (expect, writes) = if text.len() <= INLINE_BYTES {
+    let (expect, writes, triggers) = if text.len() <= INLINE_BYTES {
         parse(&text)?
     } else {
         off_thread(scope.gateway, move || parse(&text)).await??
     };
+    // Programs may count on seeing each change, so only who may change them can keep one from them.
+    if triggers == Triggers::Skip {
+        scope.claims.require_any(Right::Deploy)?;
+    }
     for (id, _) in &writes {
         scope.claims.require(Right::Write, id)?;
     }
@@ -64,7 +80,16 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     for (id, _) in expect.iter().filter(|(id, _)| !scope.claims.covers(Right::Write, id)) {
         scope.claims.require(Right::Read, id)?;
     }
-    Ok(ok(&json!({ "seq": send(scope, pass, expect, writes).await? })))
+    Ok(ok(&json!({ "seq": send(scope, pass, expect, writes, triggers).await? })))
+}
+
+/// Tells a writer which of some documents it cannot change without perhaps firing a trigger.
+pub async fn triggers(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
+    let ids = read_ids(scope, Right::Write, body).await?;
+    let Response::Triggers(ids) = scope.ask(Request::Triggers(ids)).await? else {
+        return Err(wrong_response());
+    };
+    Ok(ok(&json!({ "ids": ids })))
 }
 
 /// A write that has been let in, which comes before parsing so that a refusal is cheap.
@@ -81,18 +106,20 @@ fn admit<'a>(scope: &'a Scope<'_>) -> Result<Pass<'a>, ApiError> {
 async fn send(
     scope: &Scope<'_>,
     Pass { seat, key }: Pass<'_>,
-    expect: Vec<(DocId, Expect)>,
+    expect: Expectations,
     writes: Writes,
+    triggers: Triggers,
 ) -> Result<Seq, ApiError> {
     let user = scope.claims.user_name().clone();
-    let response = scope.ask(Request::Commit(Commit { expect, writes, user, key })).await?;
+    let skips_triggers = triggers == Triggers::Skip;
+    let response = scope.ask(Request::Commit(Commit { expect, writes, user, key, skips_triggers })).await?;
     let Response::Committed(seq) = response else { return Err(wrong_response()) };
     scope.finish(seat);
     Ok(seq)
 }
 
-fn parse(text: &[u8]) -> Result<(Vec<(DocId, Expect)>, Writes), ApiError> {
-    let Body { expect: Pairs(expect), set: Pairs(set), delete } = parse_object(text)?;
+fn parse(text: &[u8]) -> Result<(Expectations, Writes, Triggers), ApiError> {
+    let Body { expect: Pairs(expect), set: Pairs(set), delete, triggers } = parse_object(text)?;
     check_ids("`expect`", expect.iter().map(|(id, _)| id))?;
     check_ids("`set` and `delete`", set.iter().map(|(id, _)| id).chain(&delete))?;
 
@@ -111,7 +138,7 @@ fn parse(text: &[u8]) -> Result<(Vec<(DocId, Expect)>, Writes), ApiError> {
         let message = format!("the commit has {bytes} bytes; the limit is {}", limits::COMMIT_BYTES);
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
-    Ok((expect.collect::<Result<_, ApiError>>()?, writes))
+    Ok((expect.collect::<Result<_, ApiError>>()?, writes, triggers))
 }
 
 fn check_ids<'a>(place: &str, ids: impl Iterator<Item = &'a Text>) -> Result<(), ApiError> {

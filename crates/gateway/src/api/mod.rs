@@ -195,6 +195,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::Read => reads::read(scope, body).await,
         SpaceRoute::Put(id) => commits::put(scope, id, body).await,
         SpaceRoute::Delete(id) => commits::delete(scope, id).await,
+        SpaceRoute::Triggers => commits::triggers(scope, body).await,
         SpaceRoute::Commit => commits::commit(scope, body).await,
     }
 }

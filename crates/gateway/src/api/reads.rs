@@ -34,7 +34,7 @@ impl<'a> From<&'a Docs> for Shown<'a> {
 }
 
 pub async fn get(scope: &Scope<'_>, id: Option<&str>) -> Answer {
-    let id = readable(scope, &scope.doc_id(id)?)?;
+    let id = permitted(scope, Right::Read, &scope.doc_id(id)?)?;
     let mut docs = scope.select(Selection::Ids(vec![id.clone()])).await?;
     let Some(Versioned { version, value }) = docs.docs.pop().ok_or_else(wrong_response)?.1 else {
         return Err(no_such_document(&id));
@@ -58,28 +58,37 @@ pub async fn list(scope: &Scope<'_>) -> Answer {
 }
 
 pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
+    let ids = read_ids(scope, Right::Read, body).await?;
+    Ok(ok(&Shown::from(&scope.select(Selection::Ids(ids)).await?)))
+}
+
+/// The body `{ ids }`, if the token has this right to each.
+pub async fn read_ids(
+    scope: &Scope<'_>,
+    right: Right,
+    body: &mut Upload<'_>,
+) -> Result<Vec<DocId>, ApiError> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields, expecting = "an object")]
     struct Read {
         ids: Vec<Text>,
     }
-    scope.claims.require_any(Right::Read)?;
+    scope.claims.require_any(right)?;
     let Read { ids } = parse_object(&body.read("the list of ids", READ_BODY_BYTES).await?)?;
     if ids.len() > READ_IDS {
-        let message = format!("the read names {} documents; the limit is {READ_IDS}", ids.len());
+        let message = format!("the request names {} documents; the limit is {READ_IDS}", ids.len());
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
-    let ids = ids.iter().map(|id| readable(scope, id)).collect::<Result<_, _>>()?;
-    Ok(ok(&Shown::from(&scope.select(Selection::Ids(ids)).await?)))
+    ids.iter().map(|id| permitted(scope, right, id)).collect()
 }
 
 fn no_such_document(id: &DocId) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("{id:?} does not exist"))
 }
 
-fn readable(scope: &Scope<'_>, id: &str) -> Result<DocId, ApiError> {
+fn permitted(scope: &Scope<'_>, right: Right, id: &str) -> Result<DocId, ApiError> {
     let id = DocId::new(id)?;
-    scope.claims.require(Right::Read, &id)?;
+    scope.claims.require(right, &id)?;
     Ok(id)
 }
 

@@ -50,6 +50,7 @@ pub enum SpaceRoute<'a> {
     Delete(Option<&'a str>),
     Read,
     Commit,
+    Triggers,
 }
 
 impl<'a> Route<'a> {
@@ -171,6 +172,7 @@ impl<'a> SpaceRoute<'a> {
             ("GET", ["docs"]) => Self::List,
             ("POST", ["read"]) => Self::Read,
             ("POST", ["commit"]) => Self::Commit,
+            ("POST", ["triggers"]) => Self::Triggers,
             _ => return None,
         })
     }
@@ -186,7 +188,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Failures | Self::RetryFailure(_) | Self::DismissFailure(_) => "failures",
             Self::Logs => "logs",
             Self::List => "list",
-            Self::Get(_) | Self::Read => "read",
+            Self::Get(_) | Self::Read | Self::Triggers => "read",
             Self::Put(_) | Self::Delete(_) | Self::Commit => "write",
         }
     }

@@ -77,7 +77,13 @@ impl World {
     pub fn commit(&mut self, space: &str, writes: Vec<(DocId, Option<Json>)>) -> u64 {
         self.request(
             space,
-            Request::Commit(Commit { expect: Vec::new(), writes, user: "test".into(), key: None }),
+            Request::Commit(Commit {
+                expect: Vec::new(),
+                writes,
+                user: "test".into(),
+                key: None,
+                skips_triggers: false,
+            }),
         )
     }
 

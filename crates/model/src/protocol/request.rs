@@ -24,6 +24,8 @@ pub enum Request {
     Event { id: EventId, only_for: Option<Text>, wait: Millis },
     /// `Committed`.
     Commit(Commit),
+    /// `Triggers`: those of these documents whose change may fire an `onChange`.
+    Triggers(Vec<DocId>),
     /// `Docs`, or `AskExecutor` if it involves derived values that may be out of date.
     Read(Selection),
     /// `Deployed`.
@@ -143,6 +145,7 @@ pub struct Commit {
     pub writes: Vec<(DocId, Option<Json>)>,
     pub user: Text,
     pub key: Option<Text>,
+    pub skips_triggers: bool,
 }
 
 /// What a client's headers ask of a write.
@@ -209,6 +212,7 @@ pub enum Response {
     Done,
     Event(EventStatus),
     Committed(Seq),
+    Triggers(Vec<DocId>),
     Docs(Docs),
     /// Send the holder a [`crate::Message::Query`] with these.
     AskExecutor(Holder),

@@ -20,7 +20,12 @@ fn hops_of(byte: u8) -> Hops {
     Hops { changes: 0, sends: (byte & 0x7f).into(), after_a_delay: byte & 0x80 != 0 }
 }
 
-impl Row for Header {}
+impl Row for Header {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        // It lacks only the last field, which is false.
+        super::whole(&[bytes, &[0]].concat())
+    }
+}
 
 impl Row for Versioned {}
 

@@ -51,6 +51,8 @@ pub struct Header {
     /// No key or receipt has an earlier stamp.
     pub oldest_stamp: Option<Millis>,
     pub has_faults: bool,
+    /// Since derived values were last current, only commits that skip triggers have changed anything.
+    pub skips_triggers: bool,
 }
 
 impl Header {

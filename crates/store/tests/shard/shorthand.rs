@@ -73,7 +73,7 @@ pub fn post(payload: &str, key: Option<&str>, wait: u64) -> Request {
 
 pub fn commit(writes: &[(&str, Option<&str>)]) -> Commit {
     let writes = writes.iter().map(|(doc, value)| (id(doc), value.map(json))).collect();
-    Commit { expect: Vec::new(), writes, user: "ann".into(), key: None }
+    Commit { expect: Vec::new(), writes, user: "ann".into(), key: None, skips_triggers: false }
 }
 
 pub fn read(ids: &[&str]) -> Request {

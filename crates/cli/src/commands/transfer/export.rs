@@ -68,6 +68,11 @@ impl Export {
     fn each_page(&self, mut visit: impl FnMut(&Page) -> Result<()>) -> Result<()> {
         let progress = output::progress("Exporting", None);
         each_page(&self.place, &self.prefix, None, usize::MAX, |page| {
+            ensure!(
+                page.seq > 0,
+                "there is no space {:?}: nothing has ever been written to it",
+                self.place.space
+            );
             progress.inc(page.docs.len() as u64);
             progress.suspend(|| visit(page))
         })

@@ -1,17 +1,18 @@
 //! `tidewell import`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use serde::Serialize;
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_model::{DocId, Json};
+use tidewell_model::{DocId, HashSet, Json};
 use ureq::http::Method;
 
 use super::records::{self, Record};
-use crate::client::fresh_key;
+use crate::client::{Client, fresh_key, is_refusal};
 use crate::commands::connection::InSpace;
+use crate::commands::docs::Page;
 use crate::{input, output};
 
 /// Well under a commit's limits, so that an import does not hold up the space's events.
@@ -24,33 +25,100 @@ const BATCH_BYTES: usize = 1 << 20;
 pub struct Import {
     /// JSON Lines or a JSON array of { "id": …, "value": … }; - for standard input
     file: PathBuf,
+    /// Whether programs' onChange handlers hear of the documents. Needed only if one would
+    #[arg(long)]
+    triggers: Option<Triggers>,
     #[command(flatten)]
     place: InSpace,
 }
 
+#[derive(Clone, Copy, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum Triggers {
+    /// The documents are news to the space
+    Run,
+    /// The file holds what the handlers made of them, as an export does. Needs the right `deploy`
+    Skip,
+}
+
 impl Import {
     pub fn run(self) -> Result<()> {
-        let records = records::parse(&input::text(&self.file)?)
-            .with_context(|| format!("nothing was imported from {}", self.file.display()))?;
+        let nothing = || format!("nothing was imported from {}", self.file.display());
+        let records = records::parse(&input::text(&self.file)?).with_context(nothing)?;
         let client = self.place.connection.open()?;
-        let progress = output::progress("Importing", Some(records.len()));
-        let mut rest = records.as_slice();
-        while !rest.is_empty() {
-            let (batch, later) = rest.split_at(batch_len(rest));
-            let request = self.place.request(Method::POST, "commit").body(commit(batch)).key(fresh_key());
-            client.call(&request).with_context(|| {
-                let (done, line) = (records.len() - rest.len(), batch[0].line);
-                format!("stopped at line {line}, after {done} documents; it is safe to import the file again")
-            })?;
-            progress.inc(batch.len() as u64);
-            rest = later;
+        if self.triggers.is_none() {
+            batches(&records)
+                .try_for_each(|batch| self.check_fires_none(&client, batch))
+                .with_context(nothing)?;
         }
-        drop(progress);
+        self.write(&client, &records)?;
         match self.place.connection.json {
             true => output::line(json!({ "imported": records.len() })),
             false => output::line(format!("Imported {} documents into {}", records.len(), self.place.space)),
         }
     }
+
+    fn write(&self, client: &Client, records: &[Record]) -> Result<()> {
+        let progress = output::progress("Importing", Some(records.len()));
+        let mut left: VecDeque<_> = batches(records).collect();
+        let mut done = 0;
+        while let Some(batch) = left.pop_front() {
+            let body = commit(batch, self.triggers.unwrap_or(Triggers::Run));
+            match client.call(&self.place.request(Method::POST, "commit").body(body).key(fresh_key())) {
+                Ok(_) => done += batch.len(),
+                // Its triggers' events count too, and their size depends on what it replaces.
+                Err(error) if is_refusal(&error, "limit_exceeded") && batch.len() > 1 => {
+                    let (first, second) = batch.split_at(batch.len() / 2);
+                    left.push_front(second);
+                    left.push_front(first);
+                }
+                Err(error) => {
+                    let place = format!("stopped at line {}, after {done} documents", batch[0].line);
+                    return Err(error.context(place + "; it is safe to import the file again"));
+                }
+            }
+            progress.set_position(done as u64);
+        }
+        Ok(())
+    }
+
+    fn check_fires_none(&self, client: &Client, batch: &[Record]) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Watched {
+            ids: HashSet<DocId>,
+        }
+        let ask = |path, records: &[&Record]| {
+            let ids: Vec<_> = records.iter().map(|record| &record.id).collect();
+            client.call(
+                &self.place.request(Method::POST, path).body(json!({ "ids": ids }).to_string()).repeatable(),
+            )
+        };
+        let mut records: Vec<_> = batch.iter().collect();
+        let Watched { ids } = ask("triggers", &records)?.parse()?;
+        records.retain(|record| ids.contains(&record.id));
+        if records.is_empty() {
+            return Ok(());
+        }
+        // A document that is written as it is fires nothing. One that cannot be compared counts as changed.
+        let stored = match ask("read", &records) {
+            Err(error) if is_refusal(&error, "forbidden") || is_refusal(&error, "limit_exceeded") => {
+                Vec::new()
+            }
+            reply => reply?.parse::<Page>()?.docs,
+        };
+        let mut stored = stored.iter().map(|doc| doc.value.as_ref().map(|value| value.get().as_bytes()));
+        match records.iter().find(|record| stored.next().flatten() != Some(record.value.as_bytes())) {
+            None => Ok(()),
+            Some(Record { line, id, .. }) => bail!(
+                "line {line}: writing {id:?} can fire an onChange handler. Add `--triggers skip` if the file holds \
+                 the handlers' results already, as an export does, or `--triggers run` if they are to see it"
+            ),
+        }
+    }
+}
+
+fn batches(mut rest: &[Record]) -> impl Iterator<Item = &[Record]> {
+    std::iter::from_fn(move || rest.split_off(..batch_len(rest)).filter(|batch| !batch.is_empty()))
 }
 
 fn batch_len(records: &[Record]) -> usize {
@@ -63,11 +131,12 @@ fn batch_len(records: &[Record]) -> usize {
     records.iter().take(BATCH_DOCS).take_while(has_room).count()
 }
 
-fn commit(batch: &[Record]) -> Vec<u8> {
+fn commit(batch: &[Record], triggers: Triggers) -> Vec<u8> {
     #[derive(Serialize)]
     struct Commit<'a> {
         set: BTreeMap<&'a DocId, &'a Json>,
+        triggers: Triggers,
     }
     let set = batch.iter().map(|record| (&record.id, &record.value)).collect();
-    Json::of(&Commit { set }).into_bytes().into()
+    Json::of(&Commit { set, triggers }).into_bytes().into()
 }

@@ -18,8 +18,9 @@ impl Edit<'_> {
     /// The inner error is a mismatch. It is remembered under the key like a success, so that a late
     /// copy of the request cannot commit after its client has been told that it did not.
     pub fn commit(&mut self, commit: Commit) -> Result<std::result::Result<Seq, ApiError>> {
-        let Commit { expect, writes, user, key } = commit;
-        let claim = key.as_ref().map(|key| Claim::new(&user, key, &("commit", &expect, &writes)));
+        let Commit { expect, writes, user, key, skips_triggers } = commit;
+        let kind = if skips_triggers { "commit without triggers" } else { "commit" };
+        let claim = key.as_ref().map(|key| Claim::new(&user, key, &(kind, &expect, &writes)));
         if let Some(seq) = self.earlier_answer(claim.as_ref())? {
             return Ok(Ok(seq));
         }
@@ -38,10 +39,16 @@ impl Edit<'_> {
         if writes.iter().any(|(_, value)| value.is_some()) {
             self.check_room()?;
         }
+        if skips_triggers {
+            self.skip_triggers()?;
+        }
         let seq = self.next_seq();
         let mut firings = Firings::default();
         for (id, value) in &writes {
-            self.write_value(id, value.clone().map(Ok), seq, Hops::NONE, &mut firings)?;
+            match skips_triggers {
+                true => self.store_value(id, value.clone().map(Ok), seq),
+                false => self.write_value(id, value.clone().map(Ok), seq, Hops::NONE, &mut firings)?,
+            }
         }
         firings.check_limit()?;
         if !firings.is_empty() {
@@ -73,7 +80,15 @@ impl Edit<'_> {
         hops: Hops,
         firings: &mut Firings,
     ) -> Result<()> {
-        self.match_triggers(id, value.as_ref(), hops, firings)?;
+        self.header.skips_triggers &= id.is_derived();
+        if !self.header.skips_triggers {
+            self.match_triggers(id, value.as_ref(), hops, firings)?;
+        }
+        self.store_value(id, value, version);
+        Ok(())
+    }
+
+    fn store_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
         let doc = value.map(|value| Versioned { version, value });
         match &doc {
             Some(doc) => self.put(values_of(id), id, doc),
@@ -82,6 +97,5 @@ impl Edit<'_> {
         if self.setting.is_watched {
             self.values.push((id.clone(), doc));
         }
-        Ok(())
     }
 }

@@ -25,6 +25,7 @@ const TRIGGER_BYTES: usize = 64;
 pub(in crate::rules) struct Triggers {
     programs: TargetMap<BTreeSet<(Text, Name)>>,
     count: usize,
+    on_derived_values: usize,
 }
 
 impl Triggers {
@@ -35,7 +36,9 @@ impl Triggers {
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
         for prefix in prefixes {
             let programs = self.programs.entry(&Target::Prefix(prefix.clone()));
-            self.count += usize::from(programs.insert((prefix.clone(), program.clone())));
+            let added = usize::from(programs.insert((prefix.clone(), program.clone())));
+            self.count += added;
+            self.on_derived_values += if prefix.starts_with('@') { added } else { 0 };
         }
     }
 
@@ -43,7 +46,9 @@ impl Triggers {
         for prefix in prefixes {
             let target = Target::Prefix(prefix.clone());
             let programs = self.programs.entry(&target);
-            self.count -= usize::from(programs.remove(&(prefix.clone(), program.clone())));
+            let removed = usize::from(programs.remove(&(prefix.clone(), program.clone())));
+            self.count -= removed;
+            self.on_derived_values -= if target.is_derived() { removed } else { 0 };
             if programs.is_empty() {
                 self.programs.remove(&target);
             }
@@ -151,6 +156,25 @@ impl Edit<'_> {
             let message = overflow_message() + "; this one and those after it did not run";
             self.fail_unqueued(event, EventError::new(EventErrorCode::LimitExceeded, message))?;
         }
+        Ok(())
+    }
+
+    /// Those of the documents whose change may fire a trigger. Any may be what a derived value reads.
+    pub fn with_triggers(&mut self, mut ids: Vec<DocId>) -> Result<Vec<DocId>> {
+        let triggers = self.triggers()?;
+        ids.retain(|id| triggers.on_derived_values > 0 || triggers.matching(id).next().is_some());
+        Ok(ids)
+    }
+
+    /// Derived values change in later waves, which do not say why. So their triggers stay off only while
+    /// nothing else can be the cause: from a state in which they are current, until any other write.
+    pub(super) fn skip_triggers(&mut self) -> Result<()> {
+        let is_catching_up = self.header.derived_change > 0 && !self.header.skips_triggers;
+        if is_catching_up && self.triggers()?.on_derived_values > 0 {
+            let message = "triggers cannot be skipped while derived values catch up with other writes";
+            return Err(Problem::refused(ErrorCode::Unavailable, message));
+        }
+        self.header.skips_triggers |= self.header.derived_values_are_current();
         Ok(())
     }
 

@@ -50,6 +50,7 @@ impl Shard {
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
                 verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)
             }
+            Request::Triggers(ids) => self.run(call, |edit| edit.with_triggers(ids).map(Response::Triggers)),
             Request::Guarded(write, guard) => self.write_guarded(call, *write, guard),
             Request::Deploy { .. }
             | Request::Upgrade { .. }
