@@ -9,6 +9,7 @@ type Failure = Record<"id" | "program" | "stream", string> & {
   attempt: number;
   failedAt: number;
   error: Problem;
+  replied: boolean;
 };
 type Page = { failures: Failure[]; next: number | null };
 
@@ -33,7 +34,7 @@ export const failures: View = (api, space) => {
   const outcome = h("span", { class: "muted", role: "status" });
   const panel = new Panel("Failures", outcome);
 
-  function actions({ id }: Failure) {
+  function actions({ id, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;
     const act = async (method: string, path: string, done: string) => {
       buttons.disabled = true;
@@ -43,7 +44,8 @@ export const failures: View = (api, space) => {
     };
     const dismiss = () => confirm(`Dismiss ${id}? It will never run.`) && act("DELETE", path, "Dismissed");
     const retry = () => act("POST", `${path}/retry`, "Queued again:");
-    const buttons = h("fieldset", {}, button("Retry", retry), button("Dismiss", dismiss));
+    const again = replied ? muted("Final: its sender was told") : button("Retry", retry);
+    const buttons = h("fieldset", {}, again, button("Dismiss", dismiss));
     return buttons;
   }
 

@@ -252,7 +252,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [id, program, stream, payload, attempt, failedAt, error]
+                      required: [id, program, stream, payload, attempt, failedAt, error, replied]
                       properties:
                         id: *text
                         target: *text
@@ -261,6 +261,9 @@ paths:
                         payload: {}
                         attempt: *count
                         failedAt: *count
+                        replied:
+                          type: boolean
+                          description: Its sender has had the error as its reply, so a retry gets 409 `already_replied`
                         error: &cause { $ref: "#/components/schemas/Error" }
         default: *error
 

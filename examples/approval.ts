@@ -49,7 +49,9 @@ export default program({
     // Give only approvers a token that may post to this stream.
     decide(ctx: Ctx, { id, approve }: { id: string; approve: boolean }) {
       const expense = load(ctx, id);
-      if (expense.state !== "waiting") ctx.reject("already_decided", { state: expense.state });
+      // The ledger's error is final, so an unpaid expense can safely be approved again.
+      const { state } = expense;
+      if (state !== "waiting" && state !== "unpaid") ctx.reject("already_decided", { state });
       ctx.cancel(id);
       if (approve) ctx.send(ctx.config.ledger, { amount: expense.amount }, { replyTo: "_paid", context: id });
       return save(ctx, id, { ...expense, state: approve ? "paying" : "declined" });
@@ -57,7 +59,7 @@ export default program({
 
     _remind(ctx: Ctx, { id }: { id: string }) {
       const expense = load(ctx, id);
-      // It may have fallen due just before it was cancelled.
+      // It may have fallen due just before the decision was accepted.
       if (expense.state !== "waiting") return;
       expense.reminders += 1;
       ask(ctx, id, expense);

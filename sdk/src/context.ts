@@ -36,7 +36,7 @@ export interface HandlerContext<Config = Untyped> extends Context<Config> {
   send(address: string, payload?: unknown, options?: SendOptions): void;
   /** Drops this program's delayed send with that key. */
   cancel(key: string): void;
-  /** Ends the run as a refusal: the poster gets the error `rejected`, and no failure is listed. */
+  /** Ends the run as a refusal: the poster or `replyTo` gets the error `rejected`. With neither, it is listed. */
   reject(code: string, data?: unknown): never;
   /** Sends an HTTP request at least once, with the effect's id as its `Idempotency-Key`. */
   request(url: string | Secret, options?: RequestOptions): void;
@@ -67,7 +67,7 @@ export type EventSource =
   | { readonly kind: "change" };
 
 export interface ReplyOptions {
-  /** The stream of this program that gets the outcome, exactly once. */
+  /** The stream of this program that gets the final outcome, exactly once. */
   replyTo?: string;
   /** Handed back with the outcome. */
   context?: unknown;

@@ -26,7 +26,7 @@ pub struct Failures {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Action {
-    /// Put it at the back of its queue, as its next attempt
+    /// Put it at the back of its queue, as its next attempt, unless its sender has had it as a reply
     Retry,
     /// Forget it
     Dismiss,

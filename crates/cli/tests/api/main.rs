@@ -18,6 +18,7 @@ mod operations;
 mod outsiders;
 mod programs;
 mod queue;
+mod replies;
 mod requests;
 mod retries;
 mod rights;

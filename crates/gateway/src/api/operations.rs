@@ -3,7 +3,7 @@
 use hyper::StatusCode;
 use serde::Serialize;
 use serde_json::json;
-use tidewell_model::event::{Failure, LogLevel};
+use tidewell_model::event::{ListedFailure, LogLevel};
 use tidewell_model::request::{LogEntry, Request, Response};
 use tidewell_model::{ApiError, Json, Name, Text, UnixMs};
 
@@ -25,10 +25,11 @@ struct ShownFailure<'a> {
     attempt: u32,
     failed_at: UnixMs,
     error: Json,
+    replied: bool,
 }
 
-impl<'a> From<&'a Failure> for ShownFailure<'a> {
-    fn from(failure: &'a Failure) -> Self {
+impl<'a> From<&'a ListedFailure> for ShownFailure<'a> {
+    fn from(ListedFailure { failure, replied, .. }: &'a ListedFailure) -> Self {
         Self {
             id: failure.id.to_string(),
             target: failure.target.as_ref(),
@@ -38,6 +39,7 @@ impl<'a> From<&'a Failure> for ShownFailure<'a> {
             attempt: failure.attempt,
             failed_at: failure.failed_at,
             error: failure.error.to_json(),
+            replied: *replied,
         }
     }
 }
@@ -64,7 +66,7 @@ pub async fn failures(scope: &Scope<'_>) -> Answer {
     let Response::Failures(page) = scope.ask(Request::Failures { after, limit }).await? else {
         return Err(wrong_response());
     };
-    Ok(page_reply("failures", &page, |(_, failure)| ShownFailure::from(failure), |(cursor, _)| *cursor))
+    Ok(page_reply("failures", &page, ShownFailure::from, |listed| listed.number))
 }
 
 pub async fn retry(scope: &Scope<'_>, id: &str) -> Answer {

@@ -217,18 +217,22 @@ impl Clients {
         answer
     }
 
-    /// Records the space's failures, then dismisses the undeliverable ones and retries the rest.
+    /// Records the space's failures, then retries those that a retry may mend and dismisses the rest.
     pub async fn sweep_failures(&self, space: &str, effort: Effort) {
         let sent = self.recorder.now();
         for failure in self.failures(space).await.unwrap_or_default() {
-            let request = match failure.code.as_str() {
-                "undeliverable" => {
-                    Request::in_space(Method::DELETE, space, format_args!("failures/{}", failure.id))
-                }
-                _ => Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id)),
-            };
+            let retry = Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id));
+            let dismiss = Request::in_space(Method::DELETE, space, format_args!("failures/{}", failure.id));
+            let is_hopeless = matches!(failure.code.as_str(), "undeliverable" | "rejected");
             self.recorder.record(space, sent, Entry::Failure(failure));
-            if self.exchange(&request, effort).await.is_none() {
+            if !is_hopeless {
+                // Only a failure that was its sender's reply may refuse.
+                let Some(response) = self.exchange(&retry, effort).await else { return };
+                if response.status != 409 {
+                    continue;
+                }
+            }
+            if self.exchange(&dismiss, effort).await.is_none() {
                 return;
             }
         }

@@ -14,6 +14,8 @@ use crate::check::script::{
 
 pub const ROOMS: [&str; 3] = ["a", "b", "c"];
 pub const LONGEST_DELAY_MS: u64 = 1_500;
+/// The key under which a program's runs cancel and replace each other's delayed sends.
+const SHARED_KEY: &str = "shared";
 const HOT_CELLS: u32 = 4;
 const WATCHED_CELLS: u32 = 2;
 const DERIVED: [&str; 5] = ["all", "parity", "chase", "either", "ring"];
@@ -108,6 +110,12 @@ impl<'a> Dice<'a> {
     pub fn script(&mut self, space: &str, room: &str, hop: u32) -> Script {
         let mut steps: Vec<_> =
             (0..self.rng.random_range(1..7)).map(|_| self.step(space, room, hop)).collect();
+        if self.percent(15) {
+            let own_key = steps
+                .iter()
+                .find_map(|step| if let Step::Send(send) = step { send.key.clone() } else { None });
+            steps.push(Step::Cancel(own_key.unwrap_or(SHARED_KEY.into())));
+        }
         while let Some(url) = self.clients.outside.clone().filter(|_| self.percent(8)) {
             steps.insert(self.rng.random_range(0..=steps.len()), Step::Request(self.call(url)));
         }
@@ -153,9 +161,13 @@ impl<'a> Dice<'a> {
         let program = if self.percent(2) { NOBODY.into() } else { self.program(room) };
         let mut send = Send::at_once(space, &program, self.script(space, room, hop + 1));
         send.wants_reply = self.percent(20);
-        if hop == 0 && self.percent(15) {
+        if hop == 0 && self.percent(30) {
             send.delay_ms = self.rng.random_range(1..=LONGEST_DELAY_MS);
-            send.cancelled = self.percent(20);
+            send.key = match self.rng.random_range(0..100) {
+                0..50 => Some(SHARED_KEY.into()),
+                50..85 => Some(send.script.tag.to_string().into()),
+                _ => None,
+            };
         }
         send
     }

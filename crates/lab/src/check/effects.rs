@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::Seq;
+use tidewell_model::{Seq, UnixMs};
 
 use super::events::Failures;
 use super::index::{Index, Plan, Run};
@@ -14,23 +14,72 @@ const CLOCK_SKEW_MS: u64 = 250;
 
 /// An effect of a committed run.
 #[derive(Clone, Copy, Debug)]
-pub struct Sent<'a> {
-    pub by: Run<'a>,
-    pub send: &'a Send,
+struct Sent<'a> {
+    by: Run<'a>,
+    send: &'a Send,
     /// The run's digest when it sent it. A run of the same script that was withdrawn has another.
-    pub stamp: u32,
+    stamp: u32,
+    /// The first run to cancel its key, or to use that for another.
+    cancelled_by: Option<Run<'a>>,
 }
 
-/// `sent` holds each space's effects in the order in which they were sent.
-pub fn check(index: &Index, sent: &[Sent], failures: &Failures, verdict: &mut Verdict) {
+impl Sent<'_> {
+    fn due(&self) -> UnixMs {
+        self.by.receipt.accepted_at + self.send.delay_ms
+    }
+
+    /// A later cancellation may count too, since a timer falls due only once a leader sees that it is.
+    fn is_cancelled_in_time(&self) -> bool {
+        self.cancelled_by.is_some_and(|run| {
+            run.committed == self.by.committed || run.receipt.accepted_at + CLOCK_SKEW_MS < self.due()
+        })
+    }
+}
+
+/// Each space's effects, in the order in which they were sent.
+#[derive(Default)]
+pub struct Sends<'a> {
+    all: Vec<Sent<'a>>,
+    /// By space, program and key: the place in `all` of the delayed send that has that key.
+    keys: BTreeMap<(&'a str, &'a str, &'a str), usize>,
+}
+
+impl<'a> Sends<'a> {
+    pub fn send(&mut self, by: Run<'a>, send: &'a Send, stamp: u32) {
+        if let Some(key) = &send.key {
+            self.cancel(by, key);
+            self.keys.insert((by.space, &by.receipt.program, key), self.all.len());
+        }
+        self.all.push(Sent { by, send, stamp, cancelled_by: None });
+    }
+
+    pub fn cancel(&mut self, by: Run<'a>, key: &'a str) {
+        if let Some(place) = self.keys.remove(&(by.space, by.receipt.program.as_str(), key)) {
+            self.all[place].cancelled_by = Some(by);
+        }
+    }
+}
+
+pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures, verdict: &mut Verdict) {
     let by_tag: BTreeMap<Tag, &Sent> = sent.iter().map(|sent| (sent.send.script.tag, sent)).collect();
     for (&tag, plan) in index.plans.iter().filter(|(_, plan)| plan.send.is_some()) {
-        if let Some(sent) = by_tag.get(&tag) {
-            check_arrival(index, plan, sent, failures, verdict);
-            check_reply(index, sent, verdict);
-        } else if !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag) {
-            let detail = format_args!("no committed run sent script {tag}; its runs: {:?}", index.runs(tag));
-            verdict.flag(Violation::PhantomEffect, plan.space, detail);
+        let has_left =
+            !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag);
+        match by_tag.get(&tag) {
+            Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
+            Some(sent) if sent.is_cancelled_in_time() => {
+                verdict.flag(Violation::CancelIgnored, sent.by.space, format_args!("{sent:?} was sent"));
+            }
+            Some(sent) => {
+                check_arrival(index, plan, sent, failures, verdict);
+                check_reply(index, sent, verdict);
+            }
+            None if has_left => {
+                let detail =
+                    format_args!("no committed run sent script {tag}; its runs: {:?}", index.runs(tag));
+                verdict.flag(Violation::PhantomEffect, plan.space, detail);
+            }
+            None => {}
         }
     }
     check_order(index, sent, verdict);
@@ -49,17 +98,17 @@ fn check_arrival(index: &Index, plan: &Plan, sent: &Sent, failures: &Failures, v
     if receipt.cause != (Cause::Script { tag, stamp: Some(sent.stamp) }) || receipt.sender != sender {
         verdict.flag(Violation::PhantomEffect, plan.space, format_args!("{receipt:?} is not {sent:?}"));
     }
-    let due = sent.by.receipt.accepted_at + sent.send.delay_ms;
+    let due = sent.due();
     if sent.send.delay_ms > 0 && receipt.accepted_at + CLOCK_SKEW_MS < due {
         verdict.flag(Violation::EffectEarly, plan.space, format_args!("{receipt:?} was due at {due}"));
     }
 }
 
-/// The reply carries the outcome of the effect's first attempt.
+/// The reply carries the effect's final outcome: a result if and only if a run of it committed.
 fn check_reply(index: &Index, sent: &Sent, verdict: &mut Verdict) {
     let tag = sent.send.script.tag;
-    let first_attempt = index.runs(tag).iter().find(|run| run.receipt.attempt == 1);
-    let cause = Cause::Reply { tag, result: first_attempt.map(|run| run_digest(tag, &run.receipt.saw)) };
+    let result = index.runs(tag).first().map(|run| run_digest(tag, &run.receipt.saw));
+    let cause = Cause::Reply { tag, result };
     let expected = sent.send.wants_reply.then_some((sent.by.space, &sent.by.receipt.program, &cause));
     let replies = index.replies(tag);
     replies.iter().for_each(|_| verdict.count("replies"));

@@ -13,6 +13,7 @@ use super::verdict::{Verdict, Violation};
 #[derive(Debug, Default)]
 pub struct Failures {
     ever: BTreeSet<Tag>,
+    rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
 }
 
@@ -21,15 +22,22 @@ impl Failures {
         self.ever.contains(&tag)
     }
 
-    /// Whether a script that has no committed run is accounted for. Clients retry every failure but
-    /// the undeliverable ones, which they dismiss.
+    /// Whether a script that has no committed run is accounted for. Clients dismiss the failures that
+    /// are undeliverable, rejected or replied to, and retry the rest.
     pub fn excuses(&self, plan: &Plan) -> bool {
         let tag = plan.script.tag;
         match plan.program {
             NOBODY => self.ever.contains(&tag),
-            _ => plan.script.end == End::Reject || self.at_the_end.contains(&tag),
+            _ if plan.script.end == End::Reject && is_heard(plan) => true,
+            _ if plan.send.is_some_and(|send| send.wants_reply) => self.ever.contains(&tag),
+            _ => self.rejected.contains(&tag) || self.at_the_end.contains(&tag),
         }
     }
+}
+
+/// Whether a client or a program gets the script's outcome. Otherwise its rejection is listed.
+fn is_heard(plan: &Plan) -> bool {
+    plan.send.is_none_or(|send| send.wants_reply)
 }
 
 pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
@@ -68,7 +76,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             _ => "other failures",
         });
         let is_explained = match failure.tag.and_then(|tag| index.plans.get(&tag)) {
-            Some(plan) => code != "rejected" && has_cause(index, plan, code, record),
+            Some(plan) => !(code == "rejected" && is_heard(plan)) && has_cause(index, plan, code, record),
             // Nothing else can fail a reply or a trigger.
             None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
         };
@@ -76,6 +84,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
         }
         failures.ever.extend(failure.tag);
+        failures.rejected.extend(failure.tag.filter(|_| code == "rejected"));
         if matches!(record.entry, Entry::FailureLeft(_)) {
             failures.at_the_end.extend(failure.tag);
         }

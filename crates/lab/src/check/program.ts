@@ -14,7 +14,7 @@ type Send = {
   space: string;
   program: string;
   delayMs: number;
-  cancelled: boolean;
+  key: string | null;
   wantsReply: boolean;
   script: Script;
 };
@@ -26,6 +26,7 @@ type Step =
   | { set: string }
   | { delete: string }
   | { send: Send }
+  | { cancel: string }
   | { request: Call };
 type Script = { tag: number; steps: Step[]; end: "return" | "reject" | "throwOnce"; stamp?: number };
 
@@ -70,16 +71,15 @@ function sign(
 
 function send(
   ctx: HandlerContext,
-  { space, program, delayMs, cancelled, wantsReply, script }: Send,
+  { space, program, delayMs, key, wantsReply, script }: Send,
   stamp: number,
 ): void {
-  const key = String(script.tag);
   const options = {
-    ...(delayMs > 0 && { delayMs, key }),
+    ...(delayMs > 0 && { delayMs }),
+    ...(key !== null && { key }),
     ...(wantsReply && { replyTo: "_reply", context: script.tag }),
   };
   ctx.send(`${space}/${program}/_run`, { ...script, stamp }, options);
-  if (cancelled) ctx.cancel(key);
 }
 
 function request(ctx: HandlerContext, call: Call, stamp: number): void {
@@ -109,6 +109,7 @@ function run(ctx: HandlerContext, { tag, steps, end, stamp }: Script): number {
       see(digestOf(values(ctx.list(prefix, { after: after ?? undefined, limit, reverse }))));
     } else if ("set" in step) ctx.set(step.set, digest);
     else if ("delete" in step) ctx.delete(step.delete);
+    else if ("cancel" in step) ctx.cancel(step.cancel);
     else if ("request" in step) request(ctx, step.request, digest);
     else send(ctx, step.send, digest);
   }

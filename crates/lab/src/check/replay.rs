@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::{Seq, Text};
 
-use super::effects::Sent;
+use super::effects::Sends;
 use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Watched};
 use super::index::{Index, Run};
 use super::releases::Releases;
@@ -43,7 +43,7 @@ struct Replay<'a, 'b> {
 /// What committed runs sent and requested, each space's in the order of its runs.
 #[derive(Default)]
 pub struct Output<'a> {
-    pub sent: Vec<Sent<'a>>,
+    pub sent: Sends<'a>,
     pub made: Vec<Made<'a>>,
 }
 
@@ -211,8 +211,8 @@ impl<'a> Replay<'a, '_> {
             match step {
                 Step::Set(id) => self.write(id, Some(digest)),
                 Step::Delete(id) => self.write(id, None),
-                Step::Send(send) if send.cancelled => {}
-                Step::Send(send) => self.output.sent.push(Sent { by: run, send, stamp: digest }),
+                Step::Send(send) => self.output.sent.send(run, send, digest),
+                Step::Cancel(key) => self.output.sent.cancel(run, key),
                 Step::Request(call) => self.output.made.push(Made { by: run, call, stamp: digest }),
                 Step::Get(_) | Step::GetMany(_) | Step::List(_) => {
                     self.verdict.count("reads by runs");

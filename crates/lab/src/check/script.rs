@@ -43,6 +43,7 @@ pub enum Step {
     Set(Text),
     Delete(Text),
     Send(Box<Send>),
+    Cancel(Text),
     Request(Call),
 }
 
@@ -66,8 +67,8 @@ pub struct Send {
     pub space: Text,
     pub program: Text,
     pub delay_ms: u64,
-    /// The sender cancels it again at once.
-    pub cancelled: bool,
+    /// Only a delayed send has one.
+    pub key: Option<Text>,
     pub wants_reply: bool,
     pub script: Script,
 }
@@ -75,7 +76,7 @@ pub struct Send {
 impl Send {
     pub fn at_once(space: &str, program: &str, script: Script) -> Self {
         let (space, program) = (space.into(), program.into());
-        Self { space, program, delay_ms: 0, cancelled: false, wants_reply: false, script }
+        Self { space, program, delay_ms: 0, key: None, wants_reply: false, script }
     }
 }
 

@@ -55,7 +55,7 @@ impl State {
             Step::Get(id) => Some(self.get(id)),
             Step::GetMany(ids) => Some(Some(self.digest(ids))),
             Step::List(range) => Some(Some(self.digest(self.list(range)))),
-            Step::Set(_) | Step::Delete(_) | Step::Send(_) | Step::Request(_) => None,
+            Step::Set(_) | Step::Delete(_) | Step::Send(_) | Step::Cancel(_) | Step::Request(_) => None,
         }
     }
 

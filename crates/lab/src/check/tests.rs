@@ -76,7 +76,7 @@ impl Story {
         let sends = [
             send(11, |send| send.wants_reply = true),
             send(12, |_| {}),
-            send(13, |send| send.delay_ms = 900),
+            send(13, |send| (send.delay_ms, send.key) = (900, Some("k".into()))),
         ];
         let steps = [Step::Get(HOT.into()), Step::Set(HOT.into())].into_iter().chain(sends).collect();
         let done = Outcome::Done { result: digest, committed: 5 };
@@ -228,6 +228,42 @@ fn lost_doubled_and_phantom_effects_are_found() {
     finds(Violation::EffectEarly, |story| story.receipt("delayed effect").accepted_at = 100);
     finds(Violation::UnstableId, |story| story.receipt("second effect").id = "two-2".into());
     finds(Violation::UnstableId, |story| story.receipt("run").id = "other".into());
+}
+
+#[test]
+fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
+    let replacement = send(21, |send| (send.delay_ms, send.key) = (900, Some("k".into())));
+    for steps in [vec![Step::Cancel("k".into())], vec![replacement, Step::Cancel("k".into())]] {
+        let violations = |accepted_at, arrives: bool| {
+            let mut story = Story::sound();
+            story.set("second post", post(script(20, steps.clone(), End::Return), 8, Outcome::Pending));
+            story.receipt("second run").accepted_at = accepted_at;
+            if !arrives {
+                story.remove("delayed effect");
+            }
+            story.violations()
+        };
+        assert_eq!(violations(100, true), [Violation::CancelIgnored]);
+        assert_eq!([violations(100, false), violations(901, true)], [[], []]);
+    }
+}
+
+#[test]
+fn an_effect_that_succeeds_after_its_sender_heard_of_an_error_is_found() {
+    finds(Violation::WrongReply, |story| {
+        story.receipt("reply").cause = Cause::Reply { tag: 11, result: None };
+        story.receipt("effect").attempt = 2;
+    });
+}
+
+#[test]
+fn a_rejected_effect_that_wants_no_reply_must_be_listed() {
+    let mut story = Story::sound();
+    let steps = vec![send(21, |send| send.script.end = End::Reject)];
+    story.set("second post", post(script(20, steps, End::Return), 8, Outcome::Pending));
+    assert_eq!(story.clone().violations(), [Violation::EffectLost]);
+    story.add("", "two", Entry::Failure(failure("two-8", 21, "rejected")));
+    assert_eq!(story.violations(), []);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub enum Violation {
     PhantomEffect,
     EffectOrder,
     EffectEarly,
+    /// A delayed effect arrived, though an event accepted before it was due cancelled or replaced it.
+    CancelIgnored,
     /// A committed run's HTTP request never reached the server, or was given up before it had an answer.
     RequestLost,
     /// The server got a request that no committed run made.

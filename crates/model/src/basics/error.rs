@@ -34,6 +34,8 @@ pub enum ErrorCode {
     KeyReused,
     /// The cluster cannot do without the node.
     NodeNeeded,
+    /// A failure that its sender has had as its reply.
+    AlreadyReplied,
     VersionMismatch,
     LimitExceeded,
     /// A derived value holds an error.
@@ -53,7 +55,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | NodeNeeded => 409,
+            KeyReused | NodeNeeded | AlreadyReplied => 409,
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::backlog::{Backlog, Waits};
-use crate::event::{EventId, EventStatus, Failure, LogLine};
+use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::OutboxRow;
@@ -229,7 +229,7 @@ pub enum Response {
     Programs(Page<(Name, Program)>),
     Graph(Page<(DocId, GraphNode)>),
     /// Each with the cursor that `after` takes.
-    Failures(Page<(Seq, Failure)>),
+    Failures(Page<ListedFailure>),
     Logs(Page<LogEntry>),
     Status(SpaceStatus),
     Backlog(Backlog),

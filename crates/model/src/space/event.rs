@@ -62,6 +62,8 @@ pub enum Source {
     Reply,
     /// The event's `stream` is then the `onChange` prefix that matched.
     Change,
+    /// Holds the place in its program's order at which some of its timers fell due. No handler runs for it.
+    Timers,
 }
 
 /// The sender's stream that gets an effect's outcome, and the value to hand back with it.
@@ -114,6 +116,15 @@ pub struct Failure {
     pub attempt: u32,
     pub failed_at: UnixMs,
     pub error: EventError,
+}
+
+/// An entry in a space's list of failures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedFailure {
+    pub number: u64,
+    pub failure: Failure,
+    /// Its sender's one reply was this error, so it cannot be retried.
+    pub replied: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

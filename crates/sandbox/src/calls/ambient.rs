@@ -61,6 +61,7 @@ pub fn describe(event: &Event) -> Json {
             Source::Effect { space, program } => ShownSource::Effect { space, program },
             Source::Reply => ShownSource::Reply,
             Source::Change => ShownSource::Change,
+            Source::Timers => unreachable!("no handler runs for a marker of timers"),
         },
     })
 }

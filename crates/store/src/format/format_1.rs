@@ -83,6 +83,8 @@ impl Row for Timer {
     }
 }
 
+impl Row for DueTimer {}
+
 impl Row for PendingRequest {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (program, request, hops, attempt, since, tries) =

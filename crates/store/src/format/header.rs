@@ -32,6 +32,7 @@ pub struct Header {
     pub triggering_programs: u64,
 
     pub outbox_rows: u64,
+    /// Those that are due and wait for their marker included.
     pub timers: u64,
     /// No timer is due before this.
     pub next_timer: Option<UnixMs>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::era::Era;
-use tidewell_model::event::{Event, EventId, Failure, Outcome, Source};
+use tidewell_model::event::{Event, EventId, Failure, ListedFailure, Outcome, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
@@ -40,6 +40,8 @@ pub const CHANGES: Family<Seq, Change> = Family::new(Queues, b'c', "change");
 /// By target and number.
 pub const OUTBOX: Family<(Name, u64), OutboxRow> = Family::new(Queues, b'o', "outbox row");
 pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed send");
+/// By the seq of the marker that they wait for, and their order behind it.
+pub const DUE_TIMERS: Family<(Seq, u64), DueTimer> = Family::new(Queues, b'u', "delayed send that is due");
 pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
 /// By a request's seq: the values of secrets that its attempts have carried.
 pub const CARRIED: Family<Seq, Vec<Secret>> = Family::new(Queues, b'w', "record of a request's secrets");
@@ -103,11 +105,29 @@ pub struct FailureRow {
     pub again: Again,
 }
 
+impl FailureRow {
+    pub fn listed(self, number: u64) -> ListedFailure {
+        ListedFailure { number, failure: self.failure, replied: matches!(self.again, Again::Never) }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Again {
-    Event { source: Source, key: Option<Text> },
-    Letter { sender: Name, target: Name, stream: Name },
-    Request { seq: Seq, request: Box<HttpRequest> },
+    Event {
+        source: Source,
+        key: Option<Text>,
+    },
+    Letter {
+        sender: Name,
+        target: Name,
+        stream: Name,
+    },
+    Request {
+        seq: Seq,
+        request: Box<HttpRequest>,
+    },
+    /// The failure was its sender's one reply.
+    Never,
 }
 
 /// When a request's next try is due, and the seq that names it.
@@ -134,6 +154,12 @@ pub struct Timer {
     pub key: Option<Text>,
     pub target: Name,
     pub letter: Letter,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DueTimer {
+    pub timer_key: TimerKey,
+    pub timer: Timer,
 }
 
 /// Names a timer among its program's: by the program's key, or else by its number.

@@ -117,7 +117,7 @@ impl Snapshot<'_> {
 
     pub(super) fn failures(&self, after: u64, limit: u32) -> Result<Response> {
         let page = self.page(&FAILURES, &Span::all().after(Some(&after)), limit, |key, row| {
-            Ok(number_in(key).zip(decode::<FailureRow>(row).map(|row| row.failure)))
+            Ok(number_in(key).zip(decode::<FailureRow>(row)).map(|(number, row)| row.listed(number)))
         });
         page.map(Response::Failures)
     }

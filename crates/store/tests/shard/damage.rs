@@ -151,6 +151,7 @@ fn a_malformed_timer_or_outbox_counter_is_listed_and_the_rest_is_sent() {
             vec![send("a", letter("p", "1")), send_later("1", 50, None), send_later("2", 50, None)],
         );
         world.drain("a", "a");
+        world.handle_next("a", Ok(json("1")), vec![]);
         spoil(world, Table::Queues, "a", 't');
         spoil(world, Table::Data, "a", 's');
         world.emit("a", vec![send("a", letter("p", "1")), send("b", letter("p", "1"))]);

@@ -2,7 +2,7 @@ use tidewell_model::event::{EventId, Source};
 use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
-use tidewell_model::{EventErrorCode, limits};
+use tidewell_model::{ErrorCode, EventErrorCode, limits};
 
 use crate::expect;
 use crate::shorthand::*;
@@ -55,14 +55,15 @@ fn a_stuck_target_does_not_hold_up_the_others() {
 }
 
 #[test]
-fn a_sender_gets_one_reply_even_if_the_failure_is_retried() {
+fn a_sender_gets_one_reply_and_a_failure_that_it_has_heard_of_is_final() {
     with_two_spaces(|world| {
         world.emit("a", vec![send("b", asking("p")), send("b", asking("p"))]);
         world.drain("a", "b");
         world.handle_next("b", Ok(json("42")), vec![]);
         let failure = world.handle_next("b", failed(EventErrorCode::HandlerThrew), vec![]);
-        world.ok("b", Request::RetryFailure(failure.id));
-        world.handle_next("b", Ok(json("43")), vec![]);
+        let retry = world.call("b", Request::RetryFailure(failure.id.clone()));
+        assert_eq!((code_of(retry), world.pending("b")), (ErrorCode::AlreadyReplied, vec![]));
+        world.ok("b", Request::DismissFailure(failure.id));
         world.drain("b", "a");
         let error = r#"{"context":7,"error":{"code":"handler_threw","message":"no","retryable":false}}"#;
         assert_eq!(payloads(world, "a"), [r#"{"context":7,"result":42}"#, error]);
@@ -73,9 +74,12 @@ fn a_sender_gets_one_reply_even_if_the_failure_is_retried() {
 }
 
 #[test]
-fn a_refused_effect_comes_back_as_a_failure_that_can_be_sent_afresh() {
+fn a_refused_effect_comes_back_as_a_failure_that_can_be_sent_afresh_unless_it_had_a_reply() {
     with_two_spaces(|world| {
-        world.emit("a", vec![send("b", asking("q")), send("b", letter("p", "2"))]);
+        world.emit(
+            "a",
+            vec![send("b", asking("q")), send("b", letter("p", "2")), send("b", letter("q", "3"))],
+        );
         world.drain("a", "b");
         world.drain("b", "a");
         let failure = world.failures("a").remove(0);
@@ -86,6 +90,8 @@ fn a_refused_effect_comes_back_as_a_failure_that_can_be_sent_afresh() {
         assert!(payloads(world, "a")[0].starts_with(r#"{"context":7,"error":{"code":"undeliverable""#));
 
         world.ok("b", deploy("q", code("q", &[], &[])));
+        assert_eq!(code_of(world.call("a", Request::RetryFailure(failure.id))), ErrorCode::AlreadyReplied);
+        let failure = world.failures("a").remove(1);
         let retried = expect!(Response::Event, world.ok("a", Request::RetryFailure(failure.id)));
         world.drain("a", "b");
         let arrived = world.pending("b").remove(1);

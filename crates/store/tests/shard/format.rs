@@ -25,11 +25,12 @@ fn write_outcomes_and_effects(world: &mut World) {
         world.handle_next("a", failed(code), vec![]);
     }
     world.emit("a", vec![http::request(), send("a", asking("p")), send("a", asking("gone"))]);
+    world.emit("a", vec![http::request_without_reply(), send("a", letter("gone", "1"))]);
     world.pass(10);
     world.drain("a", "a");
     world.drain("a", "a");
     http::set_secret(world);
-    let later = [send_later("1", 9_000, Some("key")), send_later("2", 9_000, None)];
+    let later = [send_later("1", 9_000, Some("key")), send_later("2", 9_000, None), send_later("3", 1, None)];
     let effects = [send("a", asking("gone")), send("a", asking("p")), http::request()];
     world.emit("a", effects.into_iter().chain(later).collect());
     let rows = world.outbox("a", "a");
@@ -76,7 +77,7 @@ fn the_stored_format_has_not_changed() {
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 23, "the header and every family of rows");
+    assert_eq!(families.len(), 24, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -18,6 +18,11 @@ pub fn request() -> Effect {
     }))
 }
 
+pub fn request_without_reply() -> Effect {
+    let request = crate::expect!(Effect::Request, request());
+    Effect::Request(Box::new(HttpRequest { reply_to: None, ..*request }))
+}
+
 pub fn set_secret(world: &mut World) {
     world.ok("a", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
 }
@@ -154,14 +159,17 @@ fn a_failing_server_is_retried_with_backoff_for_an_hour() {
 }
 
 #[test]
-fn a_request_without_its_secret_fails_visibly_and_can_be_retried() {
+fn a_request_without_its_secret_fails_visibly_and_can_be_retried_unless_it_had_a_reply() {
     in_every_mode(|world| {
         world.install("a");
-        world.emit("a", vec![request()]);
+        world.emit("a", vec![request_without_reply(), request()]);
         world.pass(10);
-        let failure = world.failures("a").remove(0);
+        let [failure, replied] = world.failures("a").try_into().unwrap();
         assert_eq!((failure.error.code, world.http.len()), (EventErrorCode::Undeliverable, 0));
         set_secret(world);
+        let refusal = code_of(world.call("a", Request::RetryFailure(replied.id.clone())));
+        assert_eq!(refusal, tidewell_model::ErrorCode::AlreadyReplied);
+        world.ok("a", Request::DismissFailure(replied.id));
         world.ok("a", Request::RetryFailure(failure.id.clone()));
         world.pass(10);
         let job = world.http.remove(0);

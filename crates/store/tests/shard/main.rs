@@ -12,6 +12,7 @@ mod loads;
 mod programs;
 mod random;
 mod shorthand;
+mod timers;
 mod triggers;
 mod watches;
 mod waves;

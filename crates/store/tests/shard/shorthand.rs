@@ -150,7 +150,7 @@ impl World {
 
     pub fn failures(&mut self, space: &str) -> Vec<Failure> {
         let page = expect!(Response::Failures, self.ok(space, Request::Failures { after: 0, limit: 100 }));
-        page.items.into_iter().map(|(_, failure)| failure).collect()
+        page.items.into_iter().map(|listed| listed.failure).collect()
     }
 
     pub fn load(&mut self, space: &str, loads: Vec<Load>) -> LoadReply {

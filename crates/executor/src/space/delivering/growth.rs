@@ -44,7 +44,7 @@ impl Growth {
         let timers =
             effects.iter().filter(|effect| matches!(effect, Effect::Send { delay_ms: 1.., .. })).count();
         let others = match event.source {
-            Source::User { .. } => return 0,
+            Source::User { .. } | Source::Timers => return 0,
             _ if event.hops.total() < FAR_HOPS => 0,
             Source::Change => effects.len() - timers + writes,
             Source::Effect { .. } | Source::Reply => effects.len() - timers,

@@ -203,6 +203,8 @@ impl Space {
         prefetch(event.payload.as_bytes());
         let exists = match event.source {
             Source::Change => program.manifest.triggers.contains(&event.stream),
+            // It need only be finished in its turn: the store ignores its outcome.
+            Source::Timers => false,
             _ => program.manifest.streams.iter().any(|stream| stream.as_str() == event.stream),
         };
         let no_stream = || missing(format!("the program {name:?} has no handler for {:?}", event.stream));

@@ -65,9 +65,9 @@ impl Edit<'_> {
             Parcel::Reply { program, reply_to, outcome } => {
                 self.accept_reply(Some(id), hops, program, reply_to, &outcome)
             }
-            Parcel::Bounce { number, sender, attempt, mut letter, reason } => {
+            Parcel::Bounce { number, sender, attempt, letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
-                let reply_to = letter.reply_to.take();
+                let reply_to = letter.reply_to.clone();
                 self.list_undeliverable(source, number, &sender, attempt, letter, error.clone());
                 let Some(reply_to) = reply_to else { return Ok(()) };
                 self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))

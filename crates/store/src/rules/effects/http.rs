@@ -203,10 +203,10 @@ impl Edit<'_> {
         }
     }
 
-    fn give_up_request(&mut self, key: RequestKey, mut pending: PendingRequest, cause: String) -> Result<()> {
+    fn give_up_request(&mut self, key: RequestKey, pending: PendingRequest, cause: String) -> Result<()> {
         let error = EventError::new(EventErrorCode::Undeliverable, cause);
         let (reply_to, program, hops) =
-            (pending.request.reply_to.take(), pending.program.clone(), pending.hops);
+            (pending.request.reply_to.clone(), pending.program.clone(), pending.hops);
         self.remove_request(key, Some(&pending.request));
         self.list_failed_request(key.1, pending, error.clone());
         let Some(reply_to) = reply_to else { return Ok(()) };

@@ -1,11 +1,18 @@
 //! Delayed sends. A timer is deleted by the write that puts its letter into the outbox, so it fires
 //! once; and the header says when the next is due, so a new leader finds those that are overdue.
+//!
+//! Falling due takes a place in the sending program's order. If events are pending, a marker joins the
+//! queue behind them as an event of that program, and the wave that finishes the marker fires the timer.
+//! So an event ahead of the marker can still cancel it, however late it runs, and none behind it can.
 
+use std::collections::BTreeMap;
+
+use tidewell_model::event::Source;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Name, Text, UnixMs, mark};
+use tidewell_model::{Json, Name, Seq, Text, UnixMs, mark};
 
-use crate::format::rows::{TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
+use crate::format::rows::{DUE_TIMERS, DueTimer, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
 use crate::format::{Span, decode, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
@@ -14,6 +21,8 @@ use crate::rules::Edit;
 const CANCELLED_AT_ONCE: usize = 50_000;
 /// A timer takes one from a tick's budget, and another for each of this many bytes.
 const BYTES_PER_STEP: usize = 4_096;
+/// What operators see as a marker's stream. No real stream can have this name.
+const MARKER_STREAM: &str = "(timers)";
 
 impl Edit<'_> {
     pub(in crate::rules) fn set_timer(&mut self, due: UnixMs, timer: &Timer) {
@@ -55,7 +64,7 @@ impl Edit<'_> {
     }
 
     fn delete_timer(&mut self, timer_key: TimerKey) -> Result<()> {
-        // A malformed timer leaves its key behind when it goes.
+        // A malformed timer leaves its key behind when it goes, and one that is due goes with its marker.
         let exists = absent_if_malformed(self.get(&TIMERS, &timer_key).map(|row| Some(row.is_some())))?;
         if exists != Some(false) {
             self.delete(&TIMERS, &timer_key);
@@ -71,7 +80,7 @@ impl Edit<'_> {
         }
     }
 
-    /// Sends the letters that are due, as far as `budget` goes.
+    /// Fires the timers that are due, or puts them behind a marker, as far as `budget` goes.
     pub fn fire_timers(&mut self, budget: &mut usize) -> Result<()> {
         let Some(floor) = self.header.next_timer else { return Ok(()) };
         let (mut due, mut next) = (Vec::new(), None);
@@ -84,12 +93,56 @@ impl Edit<'_> {
             Ok(next.is_none())
         })?;
         self.header.next_timer = next;
-        for (key, timer) in due {
+        let mut markers = BTreeMap::new();
+        for (place, (key, timer)) in (0..).zip(due) {
             self.delete_scanned(&TIMERS, &key);
+            let Some((timer, timer_key)) = timer.ok().zip(pair_in(&key)) else {
+                self.count_deleted_timer();
+                self.report_loss(TIMERS.kind)?;
+                continue;
+            };
+            if self.header.pending_events == 0 {
+                self.count_deleted_timer();
+                self.fire_timer(timer_key.1, timer)?;
+                continue;
+            }
+            if !markers.contains_key(&timer.sender) {
+                markers.insert(timer.sender.clone(), self.queue_marker(&timer.sender)?);
+            }
+            self.put(&DUE_TIMERS, &(markers[&timer.sender], place), &DueTimer { timer_key, timer });
+        }
+        Ok(())
+    }
+
+    fn queue_marker(&mut self, program: &Name) -> Result<Seq> {
+        let marker = self.new_event(program.clone(), MARKER_STREAM.into(), Json::NULL, Source::Timers);
+        let seq = marker.seq;
+        self.accept(marker).map(|()| seq)
+    }
+
+    /// Fires the timers behind this marker whose keys still name them.
+    pub(in crate::rules) fn fire_due_timers(&mut self, marker: Seq) -> Result<()> {
+        let mut due = Vec::new();
+        self.stored.scan(&DUE_TIMERS, &Span::under(&marker), |key, row| {
+            due.push((key.to_vec(), DUE_TIMERS.decode(row)));
+            Ok(true)
+        })?;
+        for (key, row) in due {
+            self.delete_scanned(&DUE_TIMERS, &key);
             self.count_deleted_timer();
-            match timer.ok().zip(pair_in(&key)) {
-                Some((timer, (_, number))) => self.fire_timer(number, timer)?,
-                None => self.report_loss(TIMERS.kind)?,
+            let Ok(DueTimer { timer_key, timer }) = row else {
+                self.report_loss(DUE_TIMERS.kind)?;
+                continue;
+            };
+            let name = (timer.sender.clone(), timer_name(timer.key.as_ref(), timer_key.1));
+            let stands = match self.get(&TIMER_KEYS, &name) {
+                Err(Problem::Malformed(_)) => true,
+                named => named? == Some(timer_key),
+            };
+            if stands {
+                self.fire_timer(timer_key.1, timer)?;
+            } else {
+                mark!("a timer that is due is cancelled by an earlier event");
             }
         }
         Ok(())

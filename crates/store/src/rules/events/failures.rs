@@ -1,12 +1,12 @@
 //! The list of failures. One stays until it is retried or dismissed.
 //!
-//! Nothing that is listed has a `reply_to` any more: its sender has had the one reply.
+//! A sender gets one reply, and acts on it. So whatever failed with a `reply_to` can only be dismissed.
 
 use serde::Serialize;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, MaybeSecret, Parcel};
-use tidewell_model::{EventError, Json, Millis, Name, Seq, Text};
+use tidewell_model::{ErrorCode, EventError, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::{is_foreign, user_of};
 use crate::format::rows::{
@@ -17,10 +17,11 @@ use crate::rules::Edit;
 
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
-        let Event { id, program, stream, payload, source, key, attempt, .. } = event.clone();
+        let Event { id, program, stream, payload, source, key, attempt, reply_to, .. } = event.clone();
         let (failed_at, error) = (self.setting.now.wall, error.clone());
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
-        self.list(&FailureRow { failure, again: Again::Event { source, key } });
+        let again = if reply_to.is_some() { Again::Never } else { Again::Event { source, key } };
+        self.list(&FailureRow { failure, again });
     }
 
     /// Lists the letter that was row `number` of the outbox for `target`, and came back.
@@ -30,11 +31,14 @@ impl Edit<'_> {
         number: u64,
         sender: &Name,
         attempt: u32,
-        Letter { program, stream, payload, .. }: Letter,
+        Letter { program, stream, payload, reply_to }: Letter,
         error: EventError,
     ) {
         let id = EventId::Effect { source: self.space().clone(), target: target.clone(), number };
-        let again = Again::Letter { sender: sender.clone(), target: target.clone(), stream: stream.clone() };
+        let again = match reply_to {
+            Some(_) => Again::Never,
+            None => Again::Letter { sender: sender.clone(), target: target.clone(), stream: stream.clone() },
+        };
         let (target, stream, failed_at) =
             (Some(target.clone()), stream.as_str().into(), self.setting.now.wall);
         self.list_effect(Failure { id, target, program, stream, payload, attempt, failed_at, error }, again);
@@ -60,7 +64,11 @@ impl Edit<'_> {
         let id = EventId::Local { space: self.space().clone(), seq };
         let (stream, failed_at) = (Text::default(), self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
-        self.list_effect(failure, Again::Request { seq, request: Box::new(request) });
+        let again = match request.reply_to {
+            Some(_) => Again::Never,
+            None => Again::Request { seq, request: Box::new(request) },
+        };
+        self.list_effect(failure, again);
     }
 
     fn list_effect(&mut self, failure: Failure, again: Again) {
@@ -99,6 +107,13 @@ impl Edit<'_> {
         let Failure { mut id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
         let seq = match again {
+            Again::Never => {
+                let message = format!(
+                    "the failure \"{id}\" is final, since its sender has had the error as its reply: \
+                     dismiss it, and have the sender send again"
+                );
+                return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
+            }
             Again::Event { source, key } => {
                 let event = self.new_event(program, stream, payload, source);
                 self.requeue(Event { id: id.clone(), key, attempt, ..event })?

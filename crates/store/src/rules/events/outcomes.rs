@@ -44,13 +44,17 @@ pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> 
 
 impl Edit<'_> {
     /// Gives an event that is not, or no longer, on the queue its outcome.
-    pub(super) fn conclude(&mut self, mut event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
-        if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.take(), &event.source) {
+    pub(super) fn conclude(&mut self, event: Event, outcome: Outcome, commit_seq: Seq) -> Result<()> {
+        if let (Some(reply_to), Source::Effect { space, program }) = (event.reply_to.clone(), &event.source) {
             let reply = Parcel::Reply { program: program.clone(), reply_to, outcome: outcome.clone() };
             self.send(space, event.hops.through_send(), reply)?;
         }
+        // A rejection is an answer like any other, if there is someone to hear it.
+        let is_heard = event.reply_to.is_some() || matches!(event.source, Source::User { .. });
         match &outcome {
-            Err(error) if error.code != EventErrorCode::Rejected => self.list_failed_event(&event, error),
+            Err(error) if error.code != EventErrorCode::Rejected || !is_heard => {
+                self.list_failed_event(&event, error)
+            }
             _ => self.counters.events_done += 1,
         }
         self.write_receipt(event.id, event.seq, user_of(&event.source), (outcome, commit_seq));

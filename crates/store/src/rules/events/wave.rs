@@ -4,7 +4,7 @@
 //! the queue, and only the current epoch may do that. A wave is judged once: its fate goes into the
 //! header, and a copy that arrives later finds its number used.
 
-use tidewell_model::event::Event;
+use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Effect, Parcel};
@@ -122,11 +122,16 @@ impl Edit<'_> {
 
     fn commit_run(&mut self, handled: &Handled, event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
+            // It may have been a marker.
+            self.fire_due_timers(event.seq)?;
             return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
         self.runs.events += 1;
         self.runs.longest_wait =
             self.setting.now.wall.saturating_sub(event.accepted_at).max(self.runs.longest_wait);
+        if event.source == Source::Timers {
+            return self.fire_due_timers(event.seq);
+        }
         self.log(&event.program, &event.id, &handled.logs);
         if handled.outcome.is_ok() {
             for effect in &handled.effects {

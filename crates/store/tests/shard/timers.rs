@@ -1,0 +1,121 @@
+//! The place that falling due takes among a program's events.
+
+use tidewell_model::EventErrorCode;
+use tidewell_model::event::Source;
+use tidewell_model::outbox::{Effect, Parcel};
+use tidewell_model::request::Request;
+use tidewell_model::storage::Table;
+
+use crate::damage::spoil;
+use crate::shorthand::*;
+use crate::world::*;
+
+fn cancel() -> Effect {
+    Effect::Cancel { key: "k".into() }
+}
+
+/// The timers `1`, under the key `k`, and `2` have fallen due while one event was pending.
+fn with_timers_due(scenario: impl Fn(&mut World)) {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 100, Some("k")), send_later("2", 100, None)]);
+        world.post("a");
+        world.pass(150);
+        assert_eq!(sent(world), [""; 0]);
+        scenario(world);
+        let rows = [(Table::Queues, 't'), (Table::Queues, 'u'), (Table::Data, 'k')];
+        assert!(rows.iter().all(|&(table, tag)| world.keys(table, "a", tag).is_empty()));
+        assert_eq!(world.load("a", vec![]).outbox_rows, sent(world).len() as u64, "a timer is still counted");
+        assert_eq!(world.failures("a"), []);
+    });
+}
+
+fn run_next(world: &mut World, effects: Vec<Effect>) {
+    assert_ne!(world.handle_next("a", Ok(json("1")), effects).source, Source::Timers);
+}
+
+fn finish_marker(world: &mut World) {
+    assert_eq!(world.handle_next("a", failed(EventErrorCode::NoHandler), vec![]).source, Source::Timers);
+}
+
+fn sent(world: &mut World) -> Vec<String> {
+    let payload = |parcel| match parcel {
+        Parcel::Letter { letter, .. } => letter.payload.to_string(),
+        other => panic!("{other:?} is no letter"),
+    };
+    world.outbox("a", "b").into_iter().map(|row| payload(row.parcel)).collect()
+}
+
+#[test]
+fn an_event_accepted_before_a_timer_fell_due_cancels_it() {
+    with_timers_due(|world| {
+        run_next(world, vec![cancel()]);
+        finish_marker(world);
+        assert_eq!(sent(world), ["2"]);
+    });
+}
+
+#[test]
+fn an_event_accepted_before_a_timer_fell_due_replaces_it() {
+    with_timers_due(|world| {
+        run_next(world, vec![send_later("3", 400, Some("k"))]);
+        finish_marker(world);
+        assert_eq!(sent(world), ["2"]);
+        world.pass(300);
+        assert_eq!(sent(world), ["2", "3"]);
+    });
+}
+
+#[test]
+fn one_wave_cancels_a_timer_only_with_an_event_that_was_accepted_in_time() {
+    for (canceller, expected) in [(0, &["2"][..]), (2, &["1", "2"])] {
+        with_timers_due(|world| {
+            world.post("a");
+            let mut runs: Vec<_> =
+                world.pending("a").iter().map(|event| handled(event.seq, vec![])).collect();
+            runs[canceller].effects.push(cancel());
+            world.commit_wave("a", |wave| wave.handled = runs);
+            assert_eq!(sent(world), expected);
+        });
+    }
+}
+
+#[test]
+fn a_retried_failure_counts_from_its_new_place() {
+    with_timers_due(|world| {
+        let event = world.handle_next("a", failed(EventErrorCode::HandlerThrew), vec![cancel()]);
+        world.ok("a", Request::RetryFailure(event.id));
+        finish_marker(world);
+        run_next(world, vec![cancel()]);
+        assert_eq!(sent(world), ["1", "2"]);
+    });
+}
+
+#[test]
+fn timers_that_are_due_end_with_their_program() {
+    with_timers_due(|world| {
+        run_next(world, vec![]);
+        world.ok("a", Request::RemoveProgram(name("p")));
+        world.install("a");
+        finish_marker(world);
+        assert_eq!(sent(world), [""; 0]);
+    });
+}
+
+#[test]
+fn a_malformed_marker_still_fires_its_timers_and_a_malformed_timer_is_listed() {
+    for (tag, expected) in [('e', &["1", "2"][..]), ('u', &["2"])] {
+        with_timers_due(|world| {
+            run_next(world, vec![]);
+            spoil(world, Table::Queues, "a", tag);
+            world.handle_next("a", failed(EventErrorCode::NoHandler), vec![]);
+            assert_eq!(sent(world), expected);
+            let failure = world.failures("a").remove(0);
+            world.ok("a", Request::DismissFailure(failure.id));
+            if tag == 'u' {
+                // Nothing tells any more which key was its own, so that stays for as long as the program.
+                world.ok("a", Request::RemoveProgram(name("p")));
+            }
+        });
+    }
+}
