@@ -6,7 +6,7 @@ use std::{env, fs};
 use walkdir::WalkDir;
 
 /// Where files come from, and where they go in a new project.
-const PLACES: [(&str, &str); 12] = [
+const PLACES: [(&str, &str); 13] = [
     ("template/tidewell.json", "tidewell.json"),
     ("template/package.json", "package.json"),
     ("template/tsconfig.json", "tsconfig.json"),
@@ -16,6 +16,7 @@ const PLACES: [(&str, &str); 12] = [
     ("template/web", "web"),
     ("../../sdk/package.json", "vendor/tidewell/package.json"),
     ("../../sdk/tsconfig.json", "vendor/tidewell/tsconfig.json"),
+    ("../../sdk/globals.d.ts", "vendor/tidewell/globals.d.ts"),
     ("../../sdk/README.md", "vendor/tidewell/README.md"),
     ("../../sdk/src", "vendor/tidewell/src"),
     ("../../sdk/LICENSE", "vendor/tidewell/LICENSE"),

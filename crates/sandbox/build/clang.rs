@@ -24,6 +24,9 @@ const FLAGS: &[&str] = &[
     "-msimd128",
 ];
 
+/// What `libraries.js` gives to each file in `guest/library/`.
+const FOR_LIBRARIES: &str = "host, Call, define, defineLazily, Library, utf8";
+
 pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let clang = ["clang-19", "clang"]
         .into_iter()
@@ -78,7 +81,7 @@ fn engine_sources(out: &Path) -> Result<PathBuf> {
     Ok(Path::new(path).with_file_name("quickjs"))
 }
 
-/// `abi.rs` for C, and the prelude as a string that starts with the numbers of the calls.
+/// `abi.rs` for C, and as strings the libraries and the prelude, which starts with the numbers of calls and libraries.
 fn header() -> Result<String> {
     let mut text = String::new();
     let mut prelude = String::from("const Call = {");
@@ -93,14 +96,30 @@ fn header() -> Result<String> {
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;
+    prelude += "}, Library = {";
+    let mut libraries = String::new();
+    for (number, name) in ["bytes", "intl", "locale", "url"].into_iter().enumerate() {
+        write!(prelude, "{name}:{number},")?;
+        let body = fs::read_to_string(format!("guest/library/{name}.js"))?;
+        let source = format!(
+            "(function (given) {{ 'use strict'; const {{ {FOR_LIBRARIES} }} = given; {body} return exported; }})"
+        );
+        write!(libraries, "{{{name:?}, {}}},", c_string(&source))?;
+    }
+    writeln!(text, "#define LIBRARIES {{{libraries}}}")?;
     prelude += "};";
-    for file in ["guest/clone.js", "guest/globals.js", "guest/context.js", "guest/run.js"] {
+    for file in
+        ["guest/clone.js", "guest/globals.js", "guest/libraries.js", "guest/context.js", "guest/run.js"]
+    {
         prelude += &fs::read_to_string(file)?;
     }
-    let prelude = format!("(function (host) {{ 'use strict'; {prelude} return hooks; }})");
-    let bytes: String = prelude.bytes().map(|byte| format!("\\{byte:03o}")).collect();
-    writeln!(text, "#define PRELUDE \"{bytes}\"")?;
+    let prelude = format!("(function (host, readLibrary, utf8) {{ 'use strict'; {prelude} return hooks; }})");
+    writeln!(text, "#define PRELUDE {}", c_string(&prelude))?;
     Ok(text)
+}
+
+fn c_string(text: &str) -> String {
+    format!("\"{}\"", String::from_iter(text.bytes().map(|byte| format!("\\{byte:03o}"))))
 }
 
 fn run(command: &mut Command) -> Result<Vec<u8>> {

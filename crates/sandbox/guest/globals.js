@@ -1,6 +1,6 @@
-// The globals that differ from a plain engine's. This file, context.js and run.js are the body of one
-// function, which gets `host` and `Call`. A program that tampers with what they use harms only its own
-// run, for the host checks everything.
+// The globals that differ from a plain engine's. The files of this folder are the body of one function,
+// the prelude, which gets `host` and `Call`. A program that tampers with what they use harms only its
+// own run, for the host checks everything.
 
 /** Adds properties the way built-ins have them: writable, and not enumerable. */
 function define(target, properties) {

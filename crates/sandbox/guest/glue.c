@@ -32,6 +32,7 @@ static const uint8_t *next_part(void);
 
 #include "tape_in.h"
 #include "tape_out.h"
+#include "libraries.h"
 
 #define EXPORT(name) __attribute__((export_name(#name))) void name(void)
 
@@ -189,8 +190,10 @@ EXPORT(initialize) {
     JS_AddIntrinsicWeakRef(ctx);
     JS_AddIntrinsicAToB(ctx);
 
-    JSValue host = JS_NewCFunction(ctx, bind_call, "host", 1);
-    JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, 1, vc(&host)));
+    compile_libraries();
+    JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, read_library, "", 1),
+                         JS_NewCFunction(ctx, encode_utf8, "", 1)};
+    JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
     define_on_context("space", CallSpace);
     define_on_context("program", CallProgram);

@@ -132,5 +132,15 @@ numbered! {
         Now,
         Random,
         Uuid,
+        RandomBytes,
+        // The globals in guest/library/ whose answers are the same for every run.
+        Intl,
+        Locale,
+        ChangeCase,
+        ParseUrl,
+        ChangeUrl,
+        ParseQuery,
+        NameEncoding,
+        Decode,
     }
 }

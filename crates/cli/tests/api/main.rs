@@ -9,6 +9,7 @@ mod derived;
 mod documents;
 mod effects;
 mod events;
+mod globals;
 mod guards;
 mod handlers;
 mod hops;

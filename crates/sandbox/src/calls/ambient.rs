@@ -1,6 +1,7 @@
 //! The event, the clock, random numbers and the console. All that a program learns here follows from
 //! its event, so running that again gives the same outcome.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLevel, LogLine, Source};
@@ -13,6 +14,8 @@ const LOG_LINE_BYTES: usize = 8 << 10;
 const LOG_BYTES: usize = 64 << 10;
 /// `Math.random` gets this many numbers at a time.
 const RANDOM_BATCH: usize = 32;
+/// As much as `crypto.getRandomValues` gives at a time.
+const RANDOM_BYTES: usize = 64 << 10;
 
 pub struct Ambient {
     secret: [u8; 32],
@@ -87,7 +90,23 @@ impl Run {
         Ok(())
     }
 
+    pub(super) fn random_bytes(
+        &mut self,
+        args: &mut Arguments<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Refusal> {
+        let mut bytes = vec![0; RANDOM_BYTES.min(args.amount("a length")? as usize)];
+        self.fill("crypto.getRandomValues", &mut bytes)?;
+        reply.string(&BASE64_STANDARD.encode(bytes));
+        Ok(())
+    }
+
     fn draw<const N: usize>(&mut self, feature: &str) -> Result<[u8; N], Refusal> {
+        let mut bytes = [0; N];
+        self.fill(feature, &mut bytes).map(|()| bytes)
+    }
+
+    fn fill(&mut self, feature: &str, bytes: &mut [u8]) -> Result<(), Refusal> {
         let mut stream = match self.ambient.random.take() {
             Some(stream) => stream,
             None => {
@@ -96,10 +115,9 @@ impl Run {
                 Box::new(seed.update(&self.ambient.secret).update(id.as_bytes()).finalize_xof())
             }
         };
-        let mut bytes = [0; N];
-        stream.fill(&mut bytes);
+        stream.fill(bytes);
         self.ambient.random = Some(stream);
-        Ok(bytes)
+        Ok(())
     }
 
     /// A module may use its event's time and random numbers as it is evaluated. A deploy has no event,

@@ -6,8 +6,11 @@
 mod ambient;
 mod documents;
 mod effects;
+mod intl;
 mod job;
 mod refusal;
+mod text;
+mod url;
 
 use std::mem;
 use std::sync::Arc;
@@ -45,6 +48,7 @@ pub struct Run {
     views: Views,
     effects: Vec<Effect>,
     ambient: ambient::Ambient,
+    decoders: text::Decoders,
 }
 
 impl Run {
@@ -61,6 +65,7 @@ impl Run {
             views: Views::default(),
             effects: Vec::new(),
             ambient: ambient::Ambient::new(secret),
+            decoders: Default::default(),
         }
     }
 
@@ -79,9 +84,12 @@ impl Run {
             Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
             Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
             _ => {
-                self.is_untouched = false;
                 let mut reply = Reply::new(tape);
-                match self.dispatch(call, &mut Arguments::new(arguments), &mut reply).await {
+                let answered = match self.admit(call, arguments) {
+                    Ok(()) => self.dispatch(call, &mut Arguments::new(arguments), &mut reply).await,
+                    refused => refused,
+                };
+                match answered {
                     Ok(()) => reply.close(Tag::End),
                     Err(refusal) => return self.refuse(refusal, tape),
                 }
@@ -142,8 +150,31 @@ impl Run {
             Call::Now => self.now(reply)?,
             Call::Random => self.random(reply)?,
             Call::Uuid => self.uuid(reply)?,
+            Call::RandomBytes => self.random_bytes(args, reply)?,
+            Call::Intl => intl::serve(args, reply)?,
+            Call::Locale => intl::describe_locale(args, reply)?,
+            Call::ChangeCase => intl::change_case(args, reply)?,
+            Call::ParseUrl => url::parse(args, reply)?,
+            Call::ChangeUrl => url::change(args, reply)?,
+            Call::ParseQuery => url::parse_query(args, reply)?,
+            Call::NameEncoding => text::name_encoding(args, reply)?,
+            Call::Decode => {
+                self.decoders.decode(args, reply)?;
+                // A snapshot would not hold an open stream.
+                self.is_untouched &= self.decoders.is_empty();
+            }
             Call::Input | Call::Bytecode | Call::TakeReply | Call::Stack => {}
         }
+        Ok(())
+    }
+
+    /// A module that only computes as it is evaluated, say to make a formatter, can still have a snapshot.
+    fn admit(&mut self, call: Call, arguments: &[u8]) -> Result<(), Refusal> {
+        use Call::*;
+        if let Intl | Locale | ChangeCase | ParseUrl | ChangeUrl | ParseQuery | NameEncoding | Decode = call {
+            return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
+        }
+        self.is_untouched = false;
         Ok(())
     }
 

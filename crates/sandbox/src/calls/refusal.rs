@@ -25,6 +25,11 @@ impl From<ApiError> for Refusal {
     }
 }
 
+/// `libraries.js` turns this into a `RangeError`.
+pub fn range_error(message: impl std::fmt::Display) -> Refusal {
+    Refusal::Raise(Json::of(&serde_json::json!({ "message": message.to_string(), "code": "RangeError" })))
+}
+
 pub fn exceeded(limit: String) -> Box<EventError> {
     Box::new(EventError::new(EventErrorCode::LimitExceeded, format!("the run exceeded its limit of {limit}")))
 }

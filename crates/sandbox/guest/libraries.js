@@ -1,0 +1,56 @@
+// The globals and methods that evaluate a file of library/ on their first use.
+
+/** As `host`, but an error that names its class becomes one of it. */
+function libraryHost(call) {
+  const ask = host(call);
+  return (...values) => {
+    try {
+      return ask(...values);
+    } catch (error) {
+      throw error.code === "RangeError" ? new RangeError(error.message) : error;
+    }
+  };
+}
+
+const libraries = [];
+const FOR_LIBRARIES = { host: libraryHost, Call, define, defineLazily, Library, utf8 };
+const library = (number) => (libraries[number] ??= readLibrary(number)(FOR_LIBRARIES));
+
+function defineLazily(target, number, names) {
+  for (const name of names) {
+    const set = (value) => Reflect.defineProperty(target, name, { value, writable: true });
+    const get = () => library(number)[name];
+    Object.defineProperty(target, name, { get, set, configurable: true });
+  }
+}
+
+/** Takes the name that `intl.js` exports for each method. */
+function defineByLocale(prototype, methods) {
+  for (const [name, exportedAs] of Object.entries(methods)) {
+    define(prototype, {
+      [name](...values) {
+        return library(Library.intl)[exportedAs](this, ...values);
+      },
+    });
+  }
+}
+
+defineLazily(globalThis, Library.bytes, ["TextEncoder", "TextDecoder"]);
+defineLazily(globalThis, Library.intl, ["Intl"]);
+defineLazily(globalThis, Library.url, ["URL", "URLSearchParams"]);
+crypto.getRandomValues = (array) => library(Library.bytes).getRandomValues(array);
+
+defineByLocale(String.prototype, {
+  localeCompare: "localeCompare",
+  toLocaleUpperCase: "upperCase",
+  toLocaleLowerCase: "lowerCase",
+});
+defineByLocale(Date.prototype, {
+  toLocaleString: "dateAndTime",
+  toLocaleDateString: "date",
+  toLocaleTimeString: "time",
+});
+defineByLocale(Number.prototype, { toLocaleString: "number" });
+defineByLocale(BigInt.prototype, { toLocaleString: "bigInt" });
+defineByLocale(Array.prototype, { toLocaleString: "list" });
+defineByLocale(Object.getPrototypeOf(Uint8Array.prototype), { toLocaleString: "list" });

@@ -1,0 +1,39 @@
+// The type check of a new project knows which globals a program has.
+import assert from "node:assert/strict";
+import { mkdirSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { BINARY, ROOT, run, scratchFolder } from "./support.js";
+
+const folder = join(scratchFolder(), "project");
+const tsc = (project: string) => run(join(ROOT, "node_modules/.bin/tsc"), ["-p", project], folder);
+
+const PROGRAM = `
+export const have = [
+  new URL("a:b").searchParams.get("c"),
+  new TextDecoder().decode(crypto.getRandomValues(new TextEncoder().encode(btoa("a")))),
+  new Intl.NumberFormat(new Intl.Locale("de"), { roundingMode: "halfEven" }).formatToParts(1).at(0),
+  console.log(structuredClone(crypto.randomUUID())),
+];
+${[
+  "fetch('/')",
+  "setTimeout(() => {})",
+  "document",
+  "process",
+  "crypto.subtle",
+  "new Intl.Segmenter()",
+  "new Intl.DisplayNames('en', { type: 'region' })",
+]
+  .map((missing) => `// @ts-expect-error\n${missing};`)
+  .join("\n")}`;
+
+test("programs have only the sandbox's globals, and the page has a browser's", async () => {
+  await run(BINARY, ["init", folder]);
+  mkdirSync(join(folder, "node_modules"));
+  symlinkSync(join(folder, "vendor/tidewell"), join(folder, "node_modules/tidewell"));
+  for (const name of ["jose", "lossless-json", "uuid"]) {
+    symlinkSync(join(ROOT, "node_modules", name), join(folder, "node_modules", name));
+  }
+  writeFileSync(join(folder, "programs/globals.ts"), PROGRAM);
+  for (const project of ["vendor/tidewell", ".", "web"]) assert.equal(await tsc(project), "", project);
+});
