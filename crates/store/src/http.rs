@@ -2,6 +2,8 @@
 
 use tidewell_model::request::Secret;
 use tidewell_model::{Name, Seq, Text, UnixMs};
+use url::Url;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One attempt at a request. The node must answer each with [`crate::Shard::on_http`], within a timeout
 /// of its own. It must reach only allowed hosts, and follow no redirect.
@@ -20,15 +22,40 @@ pub struct HttpJob {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HttpTicket {
     pub space: Name,
+    pub host: Host,
     pub(crate) key: (UnixMs, Seq),
+}
+
+/// A URL's host and port, as a hash, since the URL may be a secret. The default stands for any that is not valid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Host(u64);
+
+impl Host {
+    pub(crate) fn of(url: &str) -> Self {
+        let hash = |url: Url| {
+            Some(xxh3_64_with_seed(url.host_str()?.as_bytes(), url.port_or_known_default()?.into()))
+        };
+        Self(Url::parse(url).ok().and_then(hash).unwrap_or_default())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HttpResult {
-    /// Any status. The body has at most [`tidewell_model::limits::PAYLOAD_BYTES`].
-    Response { status: u16, headers: Vec<(String, String)>, body: String },
+    /// Any status.
+    Response { status: u16, headers: Vec<(String, String)>, body: HttpBody },
     /// A network error or a timeout: worth another attempt.
     Failed(String),
-    /// No attempt can succeed: the host is not allowed, the request is not valid or the body is too large.
+    /// No attempt can succeed: the host is not allowed, or the request or the response's head is not valid.
     Refused(String),
+}
+
+/// A response's body, or why there is none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HttpBody {
+    /// From at most [`tidewell_model::limits::PAYLOAD_BYTES`].
+    Text(String),
+    /// By a network error or a timeout.
+    CutOff(String),
+    /// What is wrong with it, to follow "a body".
+    Unusable(String),
 }

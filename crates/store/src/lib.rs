@@ -10,6 +10,7 @@ mod context;
 mod executors;
 mod format;
 mod http;
+mod places;
 mod problem;
 mod redaction;
 mod rules;
@@ -19,7 +20,8 @@ mod stats;
 
 pub use context::{Action, Config, Context, Output};
 pub use executors::Executors;
-pub use http::{HttpJob, HttpResult, HttpTicket};
+pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
+pub use places::Places;
 pub use serve::{Served, serve};
 pub use shard::Shard;
 pub use stats::{Counters, Stats};

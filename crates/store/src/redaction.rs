@@ -3,7 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use percent_encoding::percent_decode_str;
 use tidewell_model::request::Secret;
+use url::{Position, Url};
 
 const MASK: &str = "[secret]";
 /// A shorter part, such as the path `/api`, is more likely to be in an answer for another reason.
@@ -17,9 +21,14 @@ impl Redactor {
     pub fn new(secrets: &[Secret]) -> Self {
         let mut hidden = BTreeSet::new();
         for Secret(whole) in secrets.iter().filter(|secret| !secret.0.is_empty()) {
-            let parts = parts_of(whole).into_iter().filter(|part| part.len() >= SHORTEST_PART);
-            for text in parts.chain([whole.as_str()]) {
-                hidden.extend([text.to_owned(), Unescaped::of(text).text]);
+            let url = Url::parse(whole).ok().filter(Url::has_host);
+            let (basic, parts) = url.as_ref().map(forms_as_sent).unwrap_or_default();
+            let parts = parts.iter().map(String::as_str).chain(parts_of(whole));
+            let parts = parts.filter(|part| part.len() >= SHORTEST_PART);
+            for text in parts.chain([whole.as_str()]).chain(basic.as_deref()) {
+                // Many servers read a header's bytes as Latin-1.
+                let misread = text.bytes().map(char::from).collect();
+                hidden.extend([text.to_owned(), Unescaped::of(text).text, misread]);
             }
         }
         Self { hidden }
@@ -63,7 +72,24 @@ fn parts_of(secret: &str) -> Vec<&str> {
     vec![target, path, query]
 }
 
-/// A text whose ASCII characters are freed of the escapes of JSON and of URLs.
+/// A URL goes out normalised and percent-encoded, and its user and password as `Authorization`. Gives that header's
+/// value, and the parts that the server gets.
+fn forms_as_sent(url: &Url) -> (Option<String>, Vec<String>) {
+    let target = &url[Position::BeforePath..Position::AfterQuery];
+    let mut parts = [target, url.path(), url.query().unwrap_or_default()].map(String::from).to_vec();
+    if url.username().is_empty() && url.password().is_none() {
+        return (None, parts);
+    }
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let (user, password) = (decoded(url.username()), decoded(url.password().unwrap_or_default()));
+    let pair = format!("{user}:{password}");
+    let encoded = BASE64_STANDARD.encode(&pair);
+    let basic = format!("Basic {encoded}");
+    parts.extend([user, password, pair, encoded.trim_end_matches('=').into(), encoded]);
+    (Some(basic), parts)
+}
+
+/// A text whose characters are freed of the escapes of JSON and of URLs.
 struct Unescaped {
     text: String,
     /// Where each byte of it, and its end, lie in the original.
@@ -86,14 +112,22 @@ impl Unescaped {
 
 /// The character, and the length of its escape.
 fn escape_at_start_of(text: &str) -> Option<(char, usize)> {
-    let in_hex = |digits: Range<usize>| {
-        let length = digits.end;
-        let code = u8::from_str_radix(text.get(digits)?, 16).ok().filter(u8::is_ascii)?;
-        Some((code.into(), length))
+    // The numbers in the escapes of one kind that follow each other, as many as a character can have.
+    let units = |mark: &'static str, digits: usize| {
+        let width = mark.len() + digits;
+        let unit = move |at: usize| text.get(at * width..(at + 1) * width)?.strip_prefix(mark);
+        (0..4).map_while(move |at| u16::from_str_radix(unit(at)?, 16).ok())
     };
     match text.as_bytes() {
-        [b'%', ..] => in_hex(1..3),
-        [b'\\', b'u', ..] => in_hex(2..6),
+        [b'%', ..] => {
+            let bytes: Vec<_> = units("%", 2).map(|unit| unit as u8).collect();
+            let character = bytes.utf8_chunks().next()?.valid().chars().next()?;
+            Some((character, 3 * character.len_utf8()))
+        }
+        [b'\\', b'u', ..] => {
+            let character = char::decode_utf16(units("\\u", 4)).next()?.ok()?;
+            Some((character, 6 * character.len_utf16()))
+        }
         [b'\\', b't', ..] => Some(('\t', 2)),
         &[b'\\', quoted @ (b'"' | b'\\' | b'/'), ..] => Some((quoted.into(), 2)),
         _ => None,
@@ -133,6 +167,30 @@ mod tests {
             "hooks.test: [secret], [secret]"
         );
         assert_eq!(redact(&["https://hooks.test/api", "Bearer a"], "a page of /api"), "a page of /api");
+    }
+
+    #[test]
+    fn a_url_is_hidden_as_it_is_sent_and_as_a_server_decodes_that() {
+        let url = "https://key-of-ada:pass%20word@hooks.test/a/../clé 😀?q='é'";
+        for form in [
+            "Basic a2V5LW9mLWFkYTpwYXNzIHdvcmQ=",
+            "a2V5LW9mLWFkYTpwYXNzIHdvcmQ",
+            "a2V5LW9mLWFkYTpwYXNzIHdvcmQ%3D",
+            "key-of-ada",
+            "pass word",
+            "/cl%C3%A9%20%F0%9F%98%80?q=%27%C3%A9%27",
+            "%2Fcl%25C3%25A9%2520%25F0%259F%2598%2580",
+            "/cl%c3%a9%20%f0%9f%98%80",
+            r"\/cl\u00e9 \ud83d\ude00",
+        ] {
+            assert_eq!(redact(&[url], &format!("<{form}>")), "<[secret]>", "{form}");
+        }
+        assert_eq!(redact(&["https://a:b@hooks.test"], "Basic YTpi, a b"), "[secret], a b");
+    }
+
+    #[test]
+    fn a_header_is_hidden_when_its_bytes_are_read_as_latin_1() {
+        assert_eq!(redact(&["José"], r"JosÃ©, Jos\u00c3\u00a9, Jos\u00e9"), "[secret], [secret], [secret]");
     }
 
     #[test]

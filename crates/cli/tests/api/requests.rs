@@ -10,32 +10,49 @@ use tidewell_lab::local::LocalCluster;
 use crate::https::write_certificate;
 use crate::support::{Space, assert_contains, eventually, options};
 
-const CALLER: &str = "on: {
+pub const CALLER: &str = "on: {
     call(ctx, { url, secret, fail }) {
         const headers = secret ? { authorization: ctx.secret(secret) } : {};
         ctx.request(url, { headers, body: { n: 1 }, replyTo: '_got', context: url });
         if (fail) throw new Error('after sending');
     },
     poke(ctx, url) { ctx.request(url, { method: 'POST', replyTo: '_got' }); },
+    ask(ctx, { url, ...options }) { ctx.request(url, options); },
     hook(ctx) { ctx.request(ctx.secret('hook'), { replyTo: '_got' }); },
     _got(ctx, reply) { ctx.set('replies', [...(ctx.get('replies') ?? []), reply]); },
 }";
 
-/// Answers with the given heads in turn, and then always with the last. Its body ends with the first request
-/// under the same idempotency key, as if it were a stored reply.
-struct Server {
-    address: String,
+pub struct Server {
+    pub address: String,
     heads: Arc<Mutex<Vec<String>>>,
     requests: Arc<Mutex<Vec<String>>>,
 }
 
 impl Server {
-    fn start(heads: Vec<String>) -> Self {
+    /// Answers with the given heads in turn, and then always with the last. Its body ends with the first request
+    /// under the same idempotency key, as if it were a stored reply.
+    pub fn start(heads: Vec<String>) -> Self {
+        let heads = Arc::new(Mutex::new(heads));
+        let left = heads.clone();
+        let server = Self::answering(move |requests| {
+            let mut heads = left.lock().unwrap();
+            let head = if heads.len() > 1 { heads.remove(0) } else { heads[0].clone() };
+            let key = key_of(requests.last().unwrap());
+            let request = requests.iter().find(|first| key_of(first) == key).unwrap();
+            let (head, start) = head.split_once("\r\n\r\n").unwrap_or((&head, ""));
+            Some(response(head, format!("{start}{request}")))
+        });
+        Self { heads, ..server }
+    }
+
+    /// `answer` gets all requests so far. If it gives nothing, the last of them hangs.
+    pub fn answering(answer: impl Fn(&[String]) -> Option<Vec<u8>> + Send + 'static) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let server = Self { address, heads: Arc::new(heads.into()), requests: Arc::default() };
-        let (heads, requests) = (server.heads.clone(), server.requests.clone());
+        let server = Self { address, heads: Arc::default(), requests: Arc::default() };
+        let requests = server.requests.clone();
         std::thread::spawn(move || {
+            let mut hanging = Vec::new();
             for stream in listener.incoming() {
                 let mut stream = BufReader::new(stream.unwrap());
                 let mut request = String::new();
@@ -47,43 +64,45 @@ impl Server {
                 if request.is_empty() {
                     continue;
                 }
-                let mut heads = heads.lock().unwrap();
-                let head = if heads.len() > 1 { heads.remove(0) } else { heads[0].clone() };
                 let mut requests = requests.lock().unwrap();
-                requests.push(request.clone());
-                let request = requests.iter().find(|first| key_of(first) == key_of(&request)).unwrap();
-                let (head, start) = head.split_once("\r\n\r\n").unwrap_or((&head, ""));
-                let _ =
-                    write!(stream.get_mut(), "HTTP/1.1 {head}\r\nconnection: close\r\n\r\n{start}{request}");
+                requests.push(request);
+                match answer(&requests) {
+                    Some(bytes) => drop(stream.get_mut().write_all(&bytes)),
+                    None => hanging.push(stream),
+                }
             }
         });
         server
     }
 
-    fn go_on_with(&self, head: &str) {
+    pub fn go_on_with(&self, head: &str) {
         *self.heads.lock().unwrap() = vec![head.into()];
     }
 
-    fn url(&self) -> String {
+    pub fn url(&self) -> String {
         format!("http://{}/hook", self.address)
     }
 
-    fn requests(&self) -> Vec<String> {
+    pub fn requests(&self) -> Vec<String> {
         self.requests.lock().unwrap().clone()
     }
 }
 
-fn cluster_that_may_reach(server: &Server) -> LocalCluster {
+pub fn response(head: &str, body: impl AsRef<[u8]>) -> Vec<u8> {
+    [format!("HTTP/1.1 {head}\r\nconnection: close\r\n\r\n").as_bytes(), body.as_ref()].concat()
+}
+
+pub fn cluster_that_may_reach(server: &Server) -> LocalCluster {
     LocalCluster::start(options(&format!("--allow-host {}", server.address))).unwrap()
 }
 
-fn caller_on(cluster: LocalCluster) -> Space {
+pub fn caller_on(cluster: LocalCluster) -> Space {
     let space = Space::on(Arc::new(cluster), "caller");
     space.deploy("p", CALLER);
     space
 }
 
-fn key_of(request: &str) -> &str {
+pub fn key_of(request: &str) -> &str {
     request.lines().find_map(|line| line.strip_prefix("idempotency-key: ")).unwrap()
 }
 

@@ -52,7 +52,8 @@ impl Outside {
         };
         let fails = self.is_to_fail(&call);
         let mut rng = ChaCha8Rng::seed_from_u64(number.into());
-        let statuses = if fails { [None, Some(429), Some(503)] } else { [Some(200), Some(201), Some(404)] };
+        let statuses: &[_] =
+            if fails { &[None, Some(408), Some(429), Some(503)] } else { &[Some(200), Some(201), Some(404)] };
         let status = *statuses.choose(&mut rng).expect("there are statuses");
         let answer = status.filter(|_| !fails).map(|status| mix(status.into(), Some(number)));
         let attempt = Attempt {
@@ -61,6 +62,7 @@ impl Outside {
             key: key.into(),
             secret: secret.map(Into::into),
             answer,
+            is_refusal: status == Some(404),
         };
         recorder.record(&call.space, recorder.now(), Entry::Attempt(attempt));
         let slowest = if rng.random_ratio(1, 5) { SLOWEST_MS } else { 30 };

@@ -69,6 +69,9 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
     let mut failures = Failures::default();
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
+        if super::requests::refusal_in(failure).is_some() {
+            continue;
+        }
         let code = failure.code.as_str();
         verdict.count(match code {
             "load_failed" => "load failures",

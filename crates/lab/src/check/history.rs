@@ -165,6 +165,8 @@ pub struct Attempt {
     pub secret: Option<Text>,
     /// The digest of its status and body, unless it was made to fail. No two answers are alike.
     pub answer: Option<u32>,
+    /// Whether that answer is no success.
+    pub is_refusal: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

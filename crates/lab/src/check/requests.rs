@@ -1,12 +1,12 @@
 //! The HTTP requests that committed runs made, against what the outside server got and what came back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::Text;
 
-use super::history::{Attempt, Entry, Record};
+use super::history::{Attempt, Entry, Failure, Record};
 use super::index::{Index, Run};
-use super::script::{Call, Cause, Step, Tag};
+use super::script::{Call, Cause, Step, Tag, mix};
 use super::verdict::{Verdict, Violation};
 
 /// A request of a committed run.
@@ -36,18 +36,60 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
         }
         earlier.push(attempt);
     }
+    let mut listed = BTreeSet::new();
+    for Record { space, entry, .. } in history {
+        let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = entry else { continue };
+        listed.extend(refusal_in(failure).map(|answer| (space.as_str(), answer)));
+    }
     for plan in index.plans.values() {
         for step in &plan.script.steps {
             let Step::Request(Call { tag, .. }) = step else { continue };
             if let Some(made) = made.get(tag) {
                 let attempts = attempts.get(tag).map_or(&[][..], Vec::as_slice);
                 check_answer(index, made, attempts, verdict);
+                check_listing(made, attempts, &mut listed, verdict);
                 attempts.iter().for_each(|attempt| check_secret(index, made, attempt, verdict));
             } else if let Some(reply) = index.replies(*tag).first() {
                 let detail = format_args!("no committed run asked for {reply:?}");
                 verdict.flag(Violation::WrongReply, plan.space, detail);
             }
         }
+    }
+    for (space, answer) in listed {
+        let detail =
+            format_args!("a failure quotes the answer {answer}, which refused no request without a reply");
+        verdict.flag(Violation::NeedlessFailure, space, detail);
+    }
+}
+
+/// The digest of the answer that the failure of a refused request quotes. Any secret in it must be hidden.
+pub fn refusal_in(failure: &Failure) -> Option<u32> {
+    let (status, body) = failure.message.strip_prefix("the server answered ")?.split_once(": ")?;
+    let number = body.strip_suffix("[secret]").unwrap_or(body).parse().ok()?;
+    Some(mix(status.parse().ok()?, Some(number))).filter(|_| failure.code == "undeliverable")
+}
+
+/// A refusal that no program hears is listed. Takes it out of `listed`.
+fn check_listing<'a>(
+    made: &Made<'a>,
+    attempts: &[&Attempt],
+    listed: &mut BTreeSet<(&'a str, u32)>,
+    verdict: &mut Verdict,
+) {
+    if made.call.wants_reply {
+        return;
+    }
+    let (refusals, successes): (Vec<&Attempt>, Vec<_>) =
+        attempts.iter().filter(|attempt| attempt.answer.is_some()).partition(|attempt| attempt.is_refusal);
+    if refusals
+        .iter()
+        .filter_map(|attempt| attempt.answer)
+        .any(|answer| listed.remove(&(made.by.space, answer)))
+    {
+        verdict.count("refused requests");
+    } else if successes.is_empty() && !refusals.is_empty() {
+        let detail = format_args!("{made:?} came as {attempts:?}, and no failure was listed");
+        verdict.flag(Violation::RequestLost, made.by.space, detail);
     }
 }
 

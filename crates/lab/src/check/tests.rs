@@ -51,6 +51,7 @@ fn attempt(tag: Tag, key: &str, answer: Option<u32>) -> Entry {
         key: key.into(),
         secret: Some("second".into()),
         answer,
+        is_refusal: false,
     })
 }
 
@@ -369,7 +370,14 @@ fn lost_phantom_and_wrongly_answered_requests_are_found() {
     finds(Violation::PhantomRequest, |story| {
         story.set(
             "late attempt",
-            Entry::Attempt(Attempt { tag: 41, stamp: 0, key: "key".into(), secret: None, answer: None }),
+            Entry::Attempt(Attempt {
+                tag: 41,
+                stamp: 0,
+                key: "key".into(),
+                secret: None,
+                answer: None,
+                is_refusal: false,
+            }),
         );
     });
     finds(Violation::UnstableId, |story| story.set("late attempt", attempt(41, "other", None)));
@@ -378,6 +386,28 @@ fn lost_phantom_and_wrongly_answered_requests_are_found() {
     finds(Violation::WrongReply, |story| story.remove("attempt"));
     finds(Violation::WrongReply, |story| story.remove("caller"));
     finds(Violation::WrongReply, |story| story.run_again("answer", 8));
+}
+
+#[test]
+fn a_refused_request_that_is_not_listed_or_wrongly_listed_is_found() {
+    fn refuse(story: &mut Story) {
+        let call = Call { tag: 43, url: "".into(), mishaps: 0, wants_reply: false, with_secret: false };
+        story.add("", "one", post(script(42, vec![Step::Request(call)], End::Return), 21, Outcome::Pending));
+        story.run("", "one", 21, 8, Cause::Script { tag: 42, stamp: None }).release = installation(1, 2);
+        let (stamp, answer) = (run_digest(42, &[]), Some(super::script::mix(404, Some(9))));
+        let attempt = Attempt { tag: 43, stamp, key: "other".into(), secret: None, answer, is_refusal: true };
+        story.add("", "one", Entry::Attempt(attempt));
+    }
+    fn list(story: &mut Story) {
+        let message = "the server answered 404: 9".into();
+        story.add(
+            "",
+            "one",
+            Entry::Failure(Failure { tag: None, message, ..failure("one:22", 0, "undeliverable") }),
+        );
+    }
+    finds(Violation::RequestLost, refuse);
+    finds(Violation::NeedlessFailure, list);
 }
 
 #[test]

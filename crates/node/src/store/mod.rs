@@ -3,6 +3,8 @@
 pub mod inbox;
 mod readers;
 mod requests;
+mod resolver;
+mod responses;
 mod rounds;
 
 use std::sync::Arc;

@@ -6,18 +6,21 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use encoding_rs::{Encoding, UTF_8};
-use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap};
-use reqwest::{Client, Method, Response, StatusCode, Url, redirect};
-use tidewell_model::limits;
-use tidewell_store::{HttpJob, HttpResult};
+use parking_lot::Mutex;
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Client, Method, Url, redirect};
+use tidewell_store::{HttpJob, HttpResult, Places};
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 
 use super::inbox::{Input, StoreInbox};
+use super::resolver::Resolver;
+use super::responses;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_IN_FLIGHT: usize = 1_024;
+/// For all shards. One host gets half of them at most.
+const PLACES: usize = 2_048;
+const RESPONSE_HEADERS: usize = 1_000;
 
 /// A host, on one port or on any.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,24 +56,27 @@ pub(super) struct Requester {
     allowed: Vec<AllowedHost>,
     /// Made at the first request, because loading the system's certificates is slow.
     client: OnceCell<Client>,
-    room: Semaphore,
+    places: Mutex<Places>,
     runtime: Handle,
 }
 
 impl Requester {
     pub fn new(allowed: Vec<AllowedHost>) -> Arc<Self> {
-        let room = Semaphore::new(MAX_IN_FLIGHT);
-        Arc::new(Self { allowed, client: OnceCell::new(), room, runtime: Handle::current() })
+        let places = Mutex::new(Places::new(PLACES));
+        Arc::new(Self { allowed, client: OnceCell::new(), places, runtime: Handle::current() })
     }
 
     pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
+        let (host, mut places) = (job.ticket.host, self.places.lock());
+        if places.room(host) == 0 {
+            let result = HttpResult::Failed("the node has too many requests in flight to that host".into());
+            return inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
+        }
+        places.take(host);
         let (requester, inbox) = (self.clone(), inbox.clone());
         self.runtime.spawn(async move {
-            let result = requester.attempt(&job).await.unwrap_or_else(|error| {
-                let is_final = error.is_builder();
-                let cause = format!("{:#}", anyhow::Error::new(error.without_url()));
-                if is_final { HttpResult::Refused(cause) } else { HttpResult::Failed(cause) }
-            });
+            let result = requester.attempt(&job).await.unwrap_or_else(responses::missing);
+            requester.places.lock().give_back(host);
             inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });
     }
@@ -82,9 +88,6 @@ impl Requester {
         if !self.allowed.iter().any(|host| host.allows(&url)) {
             return Ok(HttpResult::Refused("the URL's host is not among the nodes' --allow-host".into()));
         }
-        let Ok(_place) = self.room.try_acquire() else {
-            return Ok(HttpResult::Failed("the node has too many requests in flight".into()));
-        };
         let expects_body = [Method::POST, Method::PUT, Method::PATCH].contains(&method);
         let mut request = match self.client.get_or_try_init(async || new_client()).await {
             Ok(client) => client.request(method, url),
@@ -102,7 +105,8 @@ impl Requester {
             {
                 return Ok(HttpResult::Refused(format!("a program cannot set the header {name}")));
             }
-            request = request.header(name.as_str(), &value.0);
+            // As bytes, since a string may hold only ASCII.
+            request = request.header(name.as_str(), value.0.as_bytes());
         }
         match job.body.as_ref().filter(|body| !body.is_empty()) {
             Some(body) => request = request.body(body.clone()),
@@ -110,43 +114,23 @@ impl Requester {
             None if expects_body => request = request.header(CONTENT_LENGTH, 0),
             None => {}
         }
-        read(request.send().await?).await
+        Ok(responses::read(request.send().await?).await)
     }
 }
 
 fn new_client() -> reqwest::Result<Client> {
     crate::install_cryptography();
-    Client::builder().redirect(redirect::Policy::none()).no_proxy().timeout(TIMEOUT).build()
-}
-
-async fn read(mut response: Response) -> reqwest::Result<HttpResult> {
-    let (status, mut body) = (response.status(), Vec::new());
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > limits::PAYLOAD_BYTES {
-            return Ok(too_large(status));
-        }
-        body.extend_from_slice(&chunk);
-    }
-    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-    let headers = response.headers().iter().map(|(name, value)| (name.to_string(), text(value.as_bytes())));
-    Ok(HttpResult::Response {
-        status: status.as_u16(),
-        headers: headers.collect(),
-        body: charset(response.headers()).unwrap_or(UTF_8).decode(&body).0.into_owned(),
-    })
-}
-
-fn charset(headers: &HeaderMap) -> Option<&'static Encoding> {
-    let media_type: mime::Mime = headers.get(CONTENT_TYPE)?.to_str().ok()?.parse().ok()?;
-    Encoding::for_label_no_replacement(media_type.get_param(mime::CHARSET)?.as_str().as_bytes())
-}
-
-/// A large error page is no reason to stop trying.
-fn too_large(status: StatusCode) -> HttpResult {
-    let (code, limit) = (status.as_u16(), limits::PAYLOAD_BYTES);
-    let cause = format!("the server answered {code}, with a body over the limit of {limit} bytes");
-    let may_pass = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
-    if may_pass { HttpResult::Failed(cause) } else { HttpResult::Refused(cause) }
+    Client::builder()
+        .redirect(redirect::Policy::none())
+        .no_proxy()
+        .timeout(TIMEOUT)
+        .dns_resolver(Resolver::of_the_system())
+        // A head that cannot be read is final, so take all that browsers do.
+        .http1_max_headers(RESPONSE_HEADERS)
+        .http1_allow_obsolete_multiline_headers_in_responses(true)
+        .http1_allow_spaces_after_header_name_in_responses(true)
+        .http1_ignore_invalid_headers_in_responses(true)
+        .build()
 }
 
 #[cfg(test)]

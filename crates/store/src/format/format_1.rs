@@ -89,7 +89,8 @@ impl Row for PendingRequest {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (program, request, hops, attempt, since, tries) =
             whole::<(Name, HttpRequest, u8, u32, UnixMs, u32)>(bytes)?;
-        Some(Self { program, request, hops: hops_of(hops), attempt, since, tries })
+        // The seq in its key stands in for `queued_at`.
+        Some(Self { program, request, hops: hops_of(hops), attempt, since, tries, wait: 0, queued_at: 0 })
     }
 }
 

@@ -142,6 +142,10 @@ pub struct PendingRequest {
     pub attempt: u32,
     pub since: UnixMs,
     pub tries: u32,
+    /// How long after its last try this one is due.
+    pub wait: Millis,
+    /// The space's seq when it was made, or its failure retried. A program deployed later is another.
+    pub queued_at: Seq,
 }
 
 /// When a timer is due, and its number.

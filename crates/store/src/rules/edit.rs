@@ -17,6 +17,7 @@ use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
 use super::Cache;
 use super::effects::outbox::Outgoing;
 use super::writes::Writes;
+use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::problem::{Problem, Result};
 use crate::{Counters, Executors};
@@ -68,6 +69,8 @@ pub struct Edit<'a> {
     pub applicant: Option<Ticket>,
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,
+    /// The first of the HTTP requests that it has queued.
+    pub first_request: Option<RequestKey>,
     before: Header,
     pub(super) writes: Writes,
 }
@@ -108,6 +111,7 @@ impl<'a> Edit<'a> {
             runs: Finished::default(),
             applicant: None,
             needs_count: false,
+            first_request: None,
             before: header,
             writes: Writes::new(),
         }

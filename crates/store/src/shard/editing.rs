@@ -39,6 +39,9 @@ impl Shard {
         if edit.needs_count {
             self.counts.ask_for(space);
         }
+        if let Some(key) = edit.first_request {
+            self.outbound.on_queued(space, key);
+        }
         let (runs, applicant, is_watched) = (edit.runs, edit.applicant, setting.is_watched);
         let (value, edited) = match result {
             Ok(value) => (value, edit.finish()),

@@ -1,6 +1,9 @@
-//! Starting programs' HTTP requests, a bounded number at a time.
+//! Starting programs' HTTP requests, so that a slow host delays only those that go to it.
+//!
+//! A request that falls due joins the lane of its space and host, of which only the keys are in memory. Hosts take
+//! turns, and so do the lanes of each host.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewell_model::Name;
 
@@ -8,67 +11,178 @@ use super::Shard;
 use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
-use crate::{Action, Context, HttpResult, HttpTicket};
+use crate::rules::Due;
+use crate::{Action, Context, Host, HttpResult, HttpTicket, Places};
 
-const IN_FLIGHT_FOR_A_SPACE: usize = 16;
-const IN_FLIGHT_FOR_A_SHARD: usize = 256;
-const SPACES_PER_TICK: usize = 64;
+const IN_FLIGHT_FOR_A_LANE: usize = 16;
+/// One host gets half of them at most.
+const PLACES: usize = 512;
+const TURNS_PER_TICK: usize = 64;
+const FOUND_PER_TURN: usize = 64;
+
+#[derive(Debug)]
+pub struct Outbound {
+    /// By the monotonic clock: the spaces in which a request may fall due.
+    pub agenda: Agenda,
+    spaces: BTreeMap<Name, Lanes>,
+    /// For each host, the spaces whose lanes have a request to start. `hosts` has its keys, in the order of their turns.
+    ready: BTreeMap<Host, VecDeque<Name>>,
+    hosts: VecDeque<Host>,
+    places: Places,
+}
 
 #[derive(Debug, Default)]
-pub struct Outbound {
-    /// By the monotonic clock: the spaces that may have a request to start.
-    pub agenda: Agenda,
-    in_flight: BTreeMap<Name, BTreeSet<RequestKey>>,
-    count: usize,
+struct Lanes {
+    by_host: BTreeMap<Host, Lane>,
+    /// The requests in any of them.
+    known: BTreeSet<RequestKey>,
+    /// All requests before it are known.
+    cursor: RequestKey,
+}
+
+#[derive(Debug, Default)]
+struct Lane {
+    waiting: VecDeque<RequestKey>,
+    in_flight: BTreeSet<RequestKey>,
+    is_ready: bool,
+}
+
+impl Default for Outbound {
+    fn default() -> Self {
+        let (agenda, spaces, ready, hosts) = Default::default();
+        Self { agenda, spaces, ready, hosts, places: Places::new(PLACES) }
+    }
 }
 
 impl Outbound {
     /// The ends of those spaces' attempts will be told to their new shard.
     pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
         self.agenda.remove_where(&departs);
-        self.in_flight.retain(|space, _| !departs(space));
-        self.count = self.in_flight.values().map(BTreeSet::len).sum();
+        for (_, lanes) in self.spaces.extract_if(.., |space, _| departs(space)) {
+            for (host, lane) in lanes.by_host {
+                lane.in_flight.iter().for_each(|_| self.places.give_back(host));
+            }
+        }
+        self.ready.retain(|_, spaces| {
+            spaces.retain(|space| !departs(space));
+            !spaces.is_empty()
+        });
+        self.hosts.retain(|host| self.ready.contains_key(host));
+    }
+
+    /// A row that is not known may now lie at this key or after it.
+    pub fn on_queued(&mut self, space: &Name, key: RequestKey) {
+        if let Some(lanes) = self.spaces.get_mut(space) {
+            lanes.cursor = lanes.cursor.min(key);
+        }
+    }
+
+    /// Changes a lane, and then gives it a turn or drops it, as it needs.
+    fn with_lane<T>(
+        &mut self,
+        space: &Name,
+        host: Host,
+        change: impl FnOnce(&mut Lane, &mut BTreeSet<RequestKey>, &mut Places) -> T,
+    ) -> T {
+        let lanes = self.spaces.entry(space.clone()).or_default();
+        let lane = lanes.by_host.entry(host).or_default();
+        let value = change(lane, &mut lanes.known, &mut self.places);
+        if !lane.is_ready && !lane.waiting.is_empty() && lane.in_flight.len() < IN_FLIGHT_FOR_A_LANE {
+            lane.is_ready = true;
+            let spaces = self.ready.entry(host).or_default();
+            self.hosts.extend(spaces.is_empty().then_some(host));
+            spaces.push_back(space.clone());
+        }
+        if lane.waiting.is_empty() && lane.in_flight.is_empty() {
+            lanes.by_host.remove(&host);
+        }
+        if lanes.by_host.is_empty() {
+            self.spaces.remove(space);
+        }
+        value
+    }
+
+    /// Whose turn it is, and the requests that it may start. They stay in their lane.
+    fn next_turn(&mut self) -> Option<(Name, Host, Vec<RequestKey>)> {
+        // If this many have no room, so many hold a place that no other gets one.
+        let index = self.hosts.iter().take(PLACES + 1).position(|&host| self.places.room(host) > 0)?;
+        self.hosts.rotate_left(index);
+        let host = self.hosts.pop_front()?;
+        let spaces = self.ready.get_mut(&host).expect("a host with a turn has ready lanes");
+        let space = spaces.pop_front()?;
+        if spaces.is_empty() {
+            self.ready.remove(&host);
+        } else {
+            self.hosts.push_back(host);
+        }
+        let lane = &self.spaces[&space].by_host[&host];
+        let room = self.places.room(host).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
+        Some((space, host, lane.waiting.iter().take(room).copied().collect()))
     }
 }
 
 impl Shard {
     pub(super) fn start_http(&mut self, context: &mut Context<'_>) {
-        let now = context.now.mono;
-        for _ in 0..SPACES_PER_TICK {
-            let has_room = self.outbound.count < IN_FLIGHT_FOR_A_SHARD;
-            let Some(space) = self.outbound.agenda.first_due(now).filter(|_| has_room) else { return };
-            let mut in_flight = self.outbound.in_flight.remove(&space).unwrap_or_default();
-            let room = IN_FLIGHT_FOR_A_SPACE - in_flight.len();
-            let mut next_due = Some(now + RETRY_AFTER);
-            if let Some(attempts) = self.chore(context, &space, |edit| edit.start_requests(&in_flight, room))
-            {
-                self.outbound.count += attempts.jobs.len();
-                in_flight.extend(attempts.jobs.iter().map(|job| job.ticket.key));
-                context.out.held.extend(attempts.jobs.into_iter().map(|job| Action::Http(Box::new(job))));
-                // A space at its bound is looked at again when an attempt ends.
-                next_due = attempts
-                    .next_in
-                    .filter(|_| in_flight.len() < IN_FLIGHT_FOR_A_SPACE)
-                    .map(|wait| now + wait);
+        for _ in 0..TURNS_PER_TICK {
+            let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
+            self.line_up_requests(context, &space);
+        }
+        for _ in 0..TURNS_PER_TICK {
+            let Some((space, host, keys)) = self.outbound.next_turn() else { break };
+            let jobs = self.chore(context, &space, |edit| edit.start_requests(host, &keys));
+            self.outbound.with_lane(&space, host, |lane, known, places| {
+                lane.is_ready = false;
+                lane.waiting.drain(..keys.len()).for_each(|key| _ = known.remove(&key));
+                for key in jobs.iter().flatten().map(|job| job.ticket.key) {
+                    known.insert(key);
+                    lane.in_flight.insert(key);
+                    places.take(host);
+                }
+            });
+            match jobs {
+                Some(jobs) => {
+                    context.out.held.extend(jobs.into_iter().map(|job| Action::Http(Box::new(job))))
+                }
+                None => {
+                    self.outbound.on_queued(&space, RequestKey::default());
+                    self.outbound.agenda.set(&space, Some(context.now.mono + RETRY_AFTER));
+                }
             }
-            self.outbound.agenda.set(&space, next_due);
-            if !in_flight.is_empty() {
-                self.outbound.in_flight.insert(space, in_flight);
-            }
+        }
+    }
+
+    fn line_up_requests(&mut self, context: &mut Context<'_>, space: &Name) {
+        let mut lanes = self.outbound.spaces.remove(space).unwrap_or_default();
+        let due = self
+            .chore(context, space, |edit| edit.find_due_requests(&lanes.known, lanes.cursor, FOUND_PER_TURN));
+        let due =
+            due.unwrap_or(Due { requests: Vec::new(), cursor: lanes.cursor, next_in: Some(RETRY_AFTER) });
+        self.outbound.agenda.set(space, due.next_in.map(|wait| context.now.mono + wait));
+        lanes.cursor = due.cursor;
+        if !lanes.known.is_empty() || !due.requests.is_empty() {
+            self.outbound.spaces.insert(space.clone(), lanes);
+        }
+        for (key, host) in due.requests {
+            self.outbound.with_lane(space, host, |lane, known, _| {
+                known.insert(key);
+                lane.waiting.push_back(key);
+            });
         }
     }
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
     pub fn on_http(&mut self, context: &mut Context<'_>, ticket: HttpTicket, result: HttpResult) {
-        let HttpTicket { space, key } = ticket;
-        if let Some(in_flight) = self.outbound.in_flight.get_mut(&space) {
-            self.outbound.count -= usize::from(in_flight.remove(&key));
-            if in_flight.is_empty() {
-                self.outbound.in_flight.remove(&space);
+        let HttpTicket { space, host, key } = ticket;
+        self.outbound.with_lane(&space, host, |lane, known, places| {
+            if lane.in_flight.remove(&key) {
+                known.remove(&key);
+                places.give_back(host);
             }
-        }
+        });
         if self.range.contains(space.space_hash()) {
-            self.chore(context, &space, |edit| edit.finish_request(key, result));
+            if self.chore(context, &space, |edit| edit.finish_request(key, result)).is_none() {
+                self.outbound.on_queued(&space, key);
+            }
             self.outbound.agenda.set(&space, Some(context.now.mono));
         }
     }

@@ -2,7 +2,7 @@ use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::{EventErrorCode, SpaceHash};
-use tidewell_store::{HttpJob, HttpResult};
+use tidewell_store::{HttpBody, HttpJob, HttpResult};
 
 use crate::damage::spoil;
 use crate::shorthand::*;
@@ -38,7 +38,7 @@ fn requesting(count: usize) -> World {
 
 fn answer(world: &mut World, job: HttpJob, status: u16) {
     let headers = vec![("Echo".into(), "hunter2".into()), ("echo".into(), "2".into())];
-    let result = HttpResult::Response { status, headers, body: "got hunter2".into() };
+    let result = HttpResult::Response { status, headers, body: HttpBody::Text("got hunter2".into()) };
     world.drive(|shard, context| shard.on_http(context, job.ticket, result));
 }
 
@@ -111,7 +111,8 @@ fn the_secret_of_a_later_attempt_stays_hidden_in_a_slow_answer() {
     world.reopen();
     world.pass(10);
     let slow = world.http.remove(0);
-    let result = HttpResult::Response { status: 200, headers: vec![], body: "got another".into() };
+    let result =
+        HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text("got another".into()) };
     world.drive(|shard, context| shard.on_http(context, slow.ticket, result));
     assert!(only_reply(world).ends_with(r#""body":"got [secret]"}"#));
 }
@@ -237,4 +238,105 @@ fn a_retry_does_not_wait_for_the_time_of_a_clock_that_was_wrong() {
     world.now.wall -= 86_400_000;
     world.pass(1_000);
     assert_eq!(world.http.len(), 1);
+}
+
+fn answer_with(world: &mut World, status: u16, headers: &[(&str, &str)], body: HttpBody) {
+    let headers = headers.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    let (job, result) = (world.http.remove(0), HttpResult::Response { status, headers, body });
+    world.drive(|shard, context| shard.on_http(context, job.ticket, result));
+}
+
+#[test]
+fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
+    let (now, later) = ("Fri, 15 Jan 2027 08:00:00 GMT", "Fri, 15 Jan 2027 08:05:00 GMT");
+    let forms: [(&[_], u64); _] = [
+        (&[("retry-after", "120")], 120_000),
+        (&[("retry-after", "1.5")], 1_500),
+        (&[("retry-after", later)], 300_000),
+        (&[("retry-after", now), ("date", "Fri, 15 Jan 2027 07:59:50 GMT")], 10_000),
+        (&[("retry-after", now)], 250),
+        (&[("retry-after", "soon")], 250),
+    ];
+    for (headers, wait) in forms {
+        let world = &mut requesting(1);
+        answer_with(world, 503, headers, HttpBody::Unusable("too large".into()));
+        world.reopen();
+        world.pass(wait - 50);
+        assert_eq!(world.http.len(), 0, "{headers:?}");
+        world.pass(60);
+        assert_eq!(world.http.len(), 1, "{headers:?}");
+    }
+    let world = &mut requesting(1);
+    answer_with(world, 429, &[("retry-after", "1e99")], HttpBody::Text(String::new()));
+    assert!(world.failures("a")[0].error.message.contains("over an hour"));
+}
+
+/// Without a reply.
+fn request_to(url: MaybeSecret) -> Effect {
+    let request = crate::expect!(Effect::Request, request_without_reply());
+    Effect::Request(Box::new(HttpRequest { url, ..*request }))
+}
+
+#[test]
+fn a_listed_refusal_shows_no_part_of_a_secret_where_its_body_is_cut() {
+    for padding in 150..162 {
+        let world = &mut requesting(0);
+        world.emit("a", vec![request_to(MaybeSecret::Plain("http://hooks.test/".into()))]);
+        world.pass(10);
+        answer_with(world, 401, &[], HttpBody::Text(".".repeat(padding) + "hunter2"));
+        let message = &world.failures("a")[0].error.message;
+        assert!(message.starts_with("the server answered 401: ...") && !message.contains(".h"), "{message}");
+    }
+}
+
+#[test]
+fn a_removed_programs_requests_are_not_sent_again_and_bring_no_reply() {
+    for is_deployed_again in [false, true] {
+        let world = &mut requesting(20);
+        world.ok("a", Request::RemoveProgram(name("p")));
+        if is_deployed_again {
+            world.install("a");
+        }
+        for (job, status) in std::mem::take(&mut world.http).into_iter().zip([200, 503].into_iter().cycle()) {
+            answer(world, job, status);
+        }
+        world.pass(1_000);
+        assert_eq!((world.http.len(), world.pending("a").len(), world.failures("a").len()), (0, 0, 12));
+        assert_eq!(world.status("a").pending_effects, 0);
+    }
+}
+
+#[test]
+fn hosts_that_hang_delay_no_request_to_another() {
+    in_every_mode(|world| {
+        let to = |host: &str| request_to(MaybeSecret::Plain(format!("http://{host}/")));
+        let set = |world: &mut World, space: &str, secret, value: &str| {
+            world.ok(space, Request::SetSecret { name: name(secret), value: Some(Secret(value.into())) });
+        };
+        // Enough to take a shard's places several times over, for one host and for many.
+        for number in 0..120 {
+            let space = &format!("s{number}");
+            world.install(space);
+            set(world, space, "token", "hunter2");
+            world.emit(space, vec![to(&format!("slow.test:{}", number.max(60))); 20]);
+        }
+        set(world, "s0", "hook", "http://slow.test:60/hook");
+        world.emit("s0", vec![request_to(MaybeSecret::Secret(name("hook"))); 500]);
+        world.pass(100);
+        for space in ["s0", "s119"] {
+            world.emit(space, vec![to("quick.test"); 3]);
+            for _ in 0..3 {
+                world.pass(100);
+                let quick: Vec<_> = world.http.extract_if(.., |job| job.url.0.contains("quick")).collect();
+                quick.into_iter().for_each(|job| answer(world, job, 200));
+            }
+        }
+        assert_eq!((world.status("s0").pending_effects, world.status("s119").pending_effects), (520, 20));
+
+        while !world.http.is_empty() {
+            std::mem::take(&mut world.http).into_iter().for_each(|job| answer(world, job, 200));
+            world.pass(100);
+        }
+        assert_eq!(world.shard.stats().pending_effects, 0);
+    });
 }

@@ -15,7 +15,7 @@ use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
-use tidewell_store::{HttpJob, HttpResult, HttpTicket};
+use tidewell_store::{HttpBody, HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
 use super::disk::Disk;
@@ -163,7 +163,9 @@ impl SimStore {
         let outside = self.port.world.outside.get().expect("programs know of no other server");
         let treatment = outside.treat(header, job.body.unwrap_or_default().as_bytes());
         let result = match treatment.status {
-            Some(status) => HttpResult::Response { status, headers: Vec::new(), body: treatment.body },
+            Some(status) => {
+                HttpResult::Response { status, headers: Vec::new(), body: HttpBody::Text(treatment.body) }
+            }
             None => HttpResult::Failed("the server hung up".into()),
         };
         let done_at = self.port.world.elapsed() + treatment.delay.as_millis() as Millis;

@@ -4,20 +4,19 @@
 //! an answer is recorded, so it is sent at least once; and the write that deletes the row queues the
 //! reply, so that happens once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use serde::Serialize;
-use tidewell_model::event::{EventId, Source};
+use tidewell_model::event::EventId;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq};
+use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq};
 
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
-use crate::{HttpJob, HttpResult, HttpTicket};
+use crate::{Host, HttpJob, HttpTicket};
 
 const FIRST_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 8;
@@ -25,10 +24,14 @@ const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
-/// The attempts to start now, and how soon to look for more.
+/// A request takes one from a budget, and another for each of this many bytes.
+const BYTES_PER_STEP: usize = 4_096;
+
+/// Requests that have fallen due, and where and how soon to look for more.
 #[derive(Default)]
-pub struct Attempts {
-    pub jobs: Vec<HttpJob>,
+pub struct Due {
+    pub requests: Vec<(RequestKey, Host)>,
+    pub cursor: RequestKey,
     pub next_in: Option<Millis>,
 }
 
@@ -42,61 +45,99 @@ impl Edit<'_> {
         hops: Hops,
         attempt: u32,
     ) {
-        let now = self.setting.now.wall;
+        let (now, queued_at) = (self.setting.now.wall, self.header.seq);
         self.header.requests += 1;
         self.schedule_request(
             (now, seq),
-            &PendingRequest { program, request, hops, attempt, since: now, tries: 0 },
+            &PendingRequest { program, request, hops, attempt, since: now, tries: 0, wait: 0, queued_at },
         );
     }
 
     fn schedule_request(&mut self, key: RequestKey, pending: &PendingRequest) {
         self.header.request_floor = self.header.request_floor.min(key.0);
+        self.first_request = Some(self.first_request.map_or(key, |first| first.min(key)));
         self.put(&REQUESTS, &key, pending);
     }
 
-    fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
+    pub(super) fn remove_request(&mut self, key: RequestKey, request: Option<&HttpRequest>) {
         self.forget_carried(key.1, request);
         self.header.requests = self.header.requests.saturating_sub(1);
         self.delete(&REQUESTS, &key);
     }
 
-    /// Prepares up to `room` requests that are due and not `in_flight`.
-    pub fn start_requests(&mut self, in_flight: &BTreeSet<RequestKey>, room: usize) -> Result<Attempts> {
-        let (mut attempts, mut due, mut floor) = (Attempts::default(), Vec::new(), None);
+    /// Finds the requests that are due and not `known`, as far as `budget` goes. All before `cursor` are known.
+    pub fn find_due_requests(
+        &mut self,
+        known: &BTreeSet<RequestKey>,
+        cursor: RequestKey,
+        mut budget: usize,
+    ) -> Result<Due> {
+        let mut due = Due { cursor: cursor.max((self.header.request_floor, 0)), ..Due::default() };
         if self.header.requests == 0 {
-            return Ok(attempts);
+            return Ok(due);
         }
-        self.stored.scan(&REQUESTS, &Span::all().from(&self.header.request_floor), |key, row| {
+        let (mut found, mut first) = (Vec::new(), None);
+        self.stored.scan(&REQUESTS, &Span::all().from(&due.cursor), |key, row| {
             let Some(key) = pair_in(key) else { return Ok(true) };
-            floor.get_or_insert(key.0);
-            if in_flight.contains(&key) {
+            first.get_or_insert(key);
+            due.cursor = key;
+            if known.contains(&key) {
                 return Ok(true);
             }
-            // No backoff is that long, so the time came from a clock that was ahead of this one.
-            let wait = Some(key.0.saturating_sub(self.setting.now.wall))
-                .filter(|&wait| wait <= LONGEST_BACKOFF)
-                .unwrap_or(0);
-            attempts.next_in = Some(wait).filter(|&wait| wait > 0 || due.len() == room);
-            due.extend(attempts.next_in.is_none().then(|| (key, REQUESTS.decode(row))));
-            Ok(attempts.next_in.is_none())
+            let (pending, left) = (REQUESTS.decode(row).ok(), key.0.saturating_sub(self.setting.now.wall));
+            // If more is left than was ever meant, the time came from a clock that was ahead of this one.
+            let longest = pending.as_ref().map_or(0, |pending| pending.wait).max(LONGEST_BACKOFF);
+            let left = if left > longest { 0 } else { left };
+            if left > 0 || budget == 0 {
+                due.next_in = Some(left);
+                return Ok(false);
+            }
+            budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
+            found.push((key, pending.map(|pending| pending.request.url)));
+            Ok(true)
         })?;
-        self.header.request_floor = floor.unwrap_or(self.header.request_floor);
-        for (key, pending) in due {
-            let Ok(pending) = pending else {
-                self.remove_request(key, None);
-                self.report_loss(REQUESTS.kind)?;
-                continue;
+        let floor = first.iter().chain(known.first()).min();
+        self.header.request_floor = floor.map_or(self.header.request_floor, |key| key.0);
+        for (key, url) in found {
+            // Whatever is wrong with one is dealt with when it is started.
+            let host = match url {
+                Some(MaybeSecret::Plain(url)) => Some(Host::of(&url)),
+                Some(MaybeSecret::Secret(name)) => self.secret(&name).ok().map(|url| Host::of(&url.0)),
+                None => None,
             };
-            match self.prepare(key, &pending.request) {
-                Ok(job) => attempts.jobs.push(job),
+            due.requests.push((key, host.unwrap_or_default()));
+        }
+        Ok(due)
+    }
+
+    /// Prepares an attempt at each of these that is still to be made.
+    pub fn start_requests(&mut self, host: Host, keys: &[RequestKey]) -> Result<Vec<HttpJob>> {
+        let mut jobs = Vec::new();
+        for &key in keys {
+            let pending = match self.stored.get(&REQUESTS, &key) {
+                Err(Problem::Malformed(kind)) => {
+                    self.remove_request(key, None);
+                    self.report_loss(kind).map(|()| None)?
+                }
+                row => row?,
+            };
+            let Some(mut pending) = pending else { continue };
+            if self.is_orphan(key, &pending)? {
+                pending.request.reply_to = None;
+                let cause =
+                    format!("the program {:?} was removed before its request succeeded", pending.program);
+                self.give_up_request(key, pending, cause)?;
+                continue;
+            }
+            match self.prepare(host, key, &pending.request) {
+                Ok(job) => jobs.push(job),
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
         }
-        Ok(attempts)
+        Ok(jobs)
     }
 
-    fn prepare(&mut self, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
+    fn prepare(&mut self, host: Host, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
         let mut secrets = Vec::new();
         let mut fill = |part: &MaybeSecret| match part {
             MaybeSecret::Plain(text) => Ok(Secret(text.clone())),
@@ -111,49 +152,25 @@ impl Edit<'_> {
         }
         let url = fill(&request.url)?;
         self.record_carried(key.1, secrets)?;
-        let ticket = HttpTicket { space: self.space().clone(), key };
+        let ticket = HttpTicket { space: self.space().clone(), host, key };
         Ok(HttpJob { ticket, method: request.method.clone(), url, headers, body: request.body.clone() })
     }
 
-    /// Records how an attempt ended, unless another's end has been recorded first.
-    pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
-        let Some(pending) = self.stored.get(&REQUESTS, &key)? else { return Ok(()) };
-        let redactor = match self.redactor(key.1, &pending.request) {
-            Ok(redactor) => redactor,
-            Err(problem) => return self.give_up_unless_disk_failed(key, pending, problem),
-        };
-        let redact = |text| redactor.redact(text);
-        let cause = |message| match &pending.request.url {
-            MaybeSecret::Secret(name) => format!("the request to the secret URL {name:?} failed"),
-            MaybeSecret::Plain(_) => redact(message),
-        };
-        match result {
-            HttpResult::Refused(message) => {
-                let cause = cause(message);
-                self.give_up_request(key, pending, cause)
-            }
-            HttpResult::Failed(message) => {
-                let cause = cause(message);
-                self.retry_request(key, pending, &cause)
-            }
-            HttpResult::Response { status: status @ (429 | 500..), .. } => {
-                self.retry_request(key, pending, &format!("the server answered {status}"))
-            }
-            HttpResult::Response { status, headers, body } => {
-                let mut joined = BTreeMap::<String, String>::new();
-                for (name, value) in headers {
-                    let all = joined.entry(redact(name).to_ascii_lowercase()).or_default();
-                    *all += if all.is_empty() { "" } else { ", " };
-                    *all += &redact(value);
-                }
-                self.remove_request(key, Some(&pending.request));
-                self.answer_request(&pending, status, &joined, &redact(body))
-            }
+    /// `asked` is how long the server wants to be left alone.
+    pub(super) fn retry_request(
+        &mut self,
+        key: RequestKey,
+        mut pending: PendingRequest,
+        cause: &str,
+        asked: Millis,
+    ) -> Result<()> {
+        if asked > GIVE_UP_AFTER {
+            let cause =
+                format!("{cause}, and asked for a wait of {} s, which is over an hour", asked / 1_000);
+            return self.give_up_request(key, pending, cause);
         }
-    }
-
-    fn retry_request(&mut self, key: RequestKey, mut pending: PendingRequest, cause: &str) -> Result<()> {
-        let due = self.setting.now.wall + (FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS));
+        pending.wait = asked.max(FIRST_BACKOFF << pending.tries.min(MAX_DOUBLINGS));
+        let due = self.setting.now.wall + pending.wait;
         // The count of tries keeps a jump of the wall clock from ending them early.
         if pending.tries > MAX_DOUBLINGS && due > pending.since + GIVE_UP_AFTER {
             return self.give_up_request(
@@ -168,30 +185,15 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn answer_request(
-        &mut self,
-        pending: &PendingRequest,
-        status: u16,
-        headers: &BTreeMap<String, String>,
-        body: &str,
-    ) -> Result<()> {
-        #[derive(Serialize)]
-        struct Payload<'a> {
-            #[serde(skip_serializing_if = "Option::is_none")]
-            context: Option<&'a Json>,
-            status: u16,
-            headers: &'a BTreeMap<String, String>,
-            body: &'a str,
+    /// Whether its program has been removed, even if another has taken the name since.
+    pub(super) fn is_orphan(&mut self, key: RequestKey, pending: &PendingRequest) -> Result<bool> {
+        match self.program(&pending.program) {
+            Err(Problem::Malformed(_)) => Ok(false),
+            row => Ok(row?.is_none_or(|row| row.since > pending.queued_at.max(key.1))),
         }
-        let Some(reply_to) = &pending.request.reply_to else { return Ok(()) };
-        let payload = Json::of(&Payload { context: reply_to.context.as_ref(), status, headers, body });
-        let mut event =
-            self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
-        event.hops = pending.hops;
-        self.accept(event)
     }
 
-    fn give_up_unless_disk_failed(
+    pub(super) fn give_up_unless_disk_failed(
         &mut self,
         key: RequestKey,
         pending: PendingRequest,
@@ -203,7 +205,12 @@ impl Edit<'_> {
         }
     }
 
-    fn give_up_request(&mut self, key: RequestKey, pending: PendingRequest, cause: String) -> Result<()> {
+    pub(super) fn give_up_request(
+        &mut self,
+        key: RequestKey,
+        pending: PendingRequest,
+        cause: String,
+    ) -> Result<()> {
         let error = EventError::new(EventErrorCode::Undeliverable, cause);
         let (reply_to, program, hops) =
             (pending.request.reply_to.clone(), pending.program.clone(), pending.hops);

@@ -1,7 +1,8 @@
-//! A handler's effects: `timers`, `outbox` and `deliver` for sends, and `http` and `secrets` for requests.
+//! A handler's effects: `timers`, `outbox` and `deliver` for sends, and `http`, `responses` and `secrets` for requests.
 
 mod deliver;
-mod http;
+pub mod http;
 pub mod outbox;
+mod responses;
 mod secrets;
 mod timers;

@@ -1,0 +1,87 @@
+//! Resolves the names of the hosts that programs call.
+//!
+//! The system's resolver blocks, and cannot be cancelled. So each name has one look-up at a time, which all its requests
+//! share, on a thread of its own rather than in the runtime's blocking pool. Only allowed hosts get here, which bounds the threads.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tokio::sync::broadcast;
+
+type Found = Result<Vec<SocketAddr>, Arc<io::Error>>;
+
+#[derive(Clone)]
+pub(super) struct Resolver {
+    look_up: fn(&str) -> io::Result<Vec<SocketAddr>>,
+    under_way: Arc<Mutex<HashMap<String, broadcast::Sender<Found>>>>,
+}
+
+impl Resolver {
+    pub fn of_the_system() -> Self {
+        Self { look_up: |name| Ok((name, 0).to_socket_addrs()?.collect()), under_way: Arc::default() }
+    }
+
+    fn join_or_start(&self, name: &str) -> io::Result<broadcast::Receiver<Found>> {
+        let mut under_way = self.under_way.lock();
+        let entry = match under_way.entry(name.to_owned()) {
+            Entry::Occupied(entry) => return Ok(entry.get().subscribe()),
+            Entry::Vacant(entry) => entry,
+        };
+        let (resolver, name) = (self.clone(), name.to_owned());
+        std::thread::Builder::new().name("resolver".into()).spawn(move || {
+            let found = (resolver.look_up)(&name).map_err(Arc::new);
+            let sender = resolver.under_way.lock().remove(&name).expect("only this thread removes it");
+            // All its requests may have timed out.
+            let _ = sender.send(found);
+        })?;
+        Ok(entry.insert(broadcast::Sender::new(1)).subscribe())
+    }
+}
+
+impl Resolve for Resolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let receiver = self.join_or_start(name.as_str());
+        Box::pin(async move { Ok(Box::new(receiver?.recv().await??.into_iter()) as Addrs) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::sync::atomic::{AtomicU16, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn a_slow_name_has_one_look_up_and_holds_up_neither_other_names_nor_the_blocking_pool() {
+        static GATE: Barrier = Barrier::new(2);
+        static SLOW_LOOK_UPS: AtomicU16 = AtomicU16::new(0);
+        let look_up = |name: &str| match name {
+            "slow.test" => {
+                let number = SLOW_LOOK_UPS.fetch_add(1, Ordering::Relaxed);
+                if number == 0 {
+                    GATE.wait();
+                }
+                Ok(vec![([127, 0, 0, 1], number).into()])
+            }
+            _ => Err(io::Error::other("no such name")),
+        };
+        let resolver = Resolver { look_up, under_way: Arc::default() };
+        let resolve = |name: &str| resolver.resolve(name.parse().unwrap());
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        runtime.block_on(async {
+            let slow: Vec<_> = (0..1_000).map(|_| resolve("slow.test")).collect();
+            assert_eq!(resolve("other.test").await.err().unwrap().to_string(), "no such name");
+            tokio::task::spawn_blocking(|| GATE.wait()).await.unwrap();
+            for found in slow {
+                assert_eq!(found.await.unwrap().next().unwrap().port(), 0);
+            }
+            assert_eq!(resolve("slow.test").await.unwrap().next().unwrap().port(), 1, "nothing is cached");
+        });
+    }
+}

@@ -1,0 +1,116 @@
+//! What the end of an attempt means for its request: a reply, another attempt or a failure.
+
+use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
+
+use serde::Serialize;
+use tidewell_model::event::Source;
+use tidewell_model::ids::excerpt;
+use tidewell_model::outbox::MaybeSecret;
+use tidewell_model::{Json, Millis, UnixMs};
+
+use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
+use crate::problem::Result;
+use crate::rules::Edit;
+use crate::{HttpBody, HttpResult};
+
+impl Edit<'_> {
+    /// Records how an attempt ended, unless another's end has been recorded first.
+    pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
+        let Some(mut pending) = self.stored.get(&REQUESTS, &key)? else { return Ok(()) };
+        if self.is_orphan(key, &pending)? {
+            pending.request.reply_to = None;
+        }
+        let redactor = match self.redactor(key.1, &pending.request) {
+            Ok(redactor) => redactor,
+            Err(problem) => return self.give_up_unless_disk_failed(key, pending, problem),
+        };
+        let redact = |text| redactor.redact(text);
+        // The network's errors may name the host.
+        let network_error = |pending: &PendingRequest, message| match &pending.request.url {
+            MaybeSecret::Secret(name) => format!("the request to the secret URL {name:?} failed"),
+            MaybeSecret::Plain(_) => redact(message),
+        };
+        let (status, headers, body) = match result {
+            HttpResult::Response { status, headers, body } => (status, headers, body),
+            HttpResult::Refused(message) => return self.give_up_request(key, pending, redact(message)),
+            HttpResult::Failed(message) => {
+                let cause = network_error(&pending, message);
+                return self.retry_request(key, pending, &cause, 0);
+            }
+        };
+        let answered = || format!("the server answered {status}");
+        if matches!(status, 408 | 429 | 500..) {
+            let asked = retry_after(&headers, self.setting.now.wall).unwrap_or(0);
+            return self.retry_request(key, pending, &answered(), asked);
+        }
+        match (pending.request.reply_to.is_some(), body) {
+            (true, HttpBody::Text(body)) => {
+                let mut joined = BTreeMap::<String, String>::new();
+                for (name, value) in headers {
+                    let all = joined.entry(redact(name).to_ascii_lowercase()).or_default();
+                    *all += if all.is_empty() { "" } else { ", " };
+                    *all += &redact(value);
+                }
+                self.remove_request(key, Some(&pending.request));
+                self.answer_request(&pending, status, &joined, &redact(body))
+            }
+            (true, HttpBody::CutOff(message)) => {
+                let cause = network_error(&pending, message);
+                self.retry_request(key, pending, &cause, 0)
+            }
+            (true, HttpBody::Unusable(fault)) => {
+                self.give_up_request(key, pending, format!("{}, with a body {}", answered(), redact(fault)))
+            }
+            (false, _) if (200..300).contains(&status) => {
+                self.remove_request(key, Some(&pending.request));
+                Ok(())
+            }
+            // Redacted before it is cut, since the start of a secret would not be found.
+            (false, HttpBody::Text(body)) if !body.trim().is_empty() => self.give_up_request(
+                key,
+                pending,
+                format!("{}: {}", answered(), excerpt(redact(body).trim())),
+            ),
+            (false, _) => self.give_up_request(key, pending, answered()),
+        }
+    }
+
+    fn answer_request(
+        &mut self,
+        pending: &PendingRequest,
+        status: u16,
+        headers: &BTreeMap<String, String>,
+        body: &str,
+    ) -> Result<()> {
+        #[derive(Serialize)]
+        struct Payload<'a> {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            context: Option<&'a Json>,
+            status: u16,
+            headers: &'a BTreeMap<String, String>,
+            body: &'a str,
+        }
+        let Some(reply_to) = &pending.request.reply_to else { return Ok(()) };
+        let payload = Json::of(&Payload { context: reply_to.context.as_ref(), status, headers, body });
+        let mut event =
+            self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
+        event.hops = pending.hops;
+        self.accept(event)
+    }
+}
+
+/// The wait that `Retry-After` asks for, in seconds or until a date.
+fn retry_after(headers: &[(String, String)], now: UnixMs) -> Option<Millis> {
+    let header = |wanted| Some(headers.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted))?.1.trim());
+    let date = |text| {
+        Some(httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as UnixMs)
+    };
+    let value = header("retry-after")?;
+    match value.parse::<f64>() {
+        // Some servers give fractions.
+        Ok(seconds) => Some((seconds * 1e3).ceil() as Millis),
+        // The server's own clock says how far off that is.
+        Err(_) => Some(date(value)?.saturating_sub(header("date").and_then(date).unwrap_or(now))),
+    }
+}
