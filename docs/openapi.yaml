@@ -394,8 +394,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, shards, underReplicated, changing]
+                required: [id, nodes, shards, underReplicated, changing]
                 properties:
+                  id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
                   nodes:
                     type: array
                     items:
@@ -426,6 +427,12 @@ paths:
         "200": &object { description: A JSON object, content: { application/json: { schema: { type: object } } } }
         "202": *object
         default: *error
+
+  /v1/cluster/init:
+    post:
+      operationId: initCluster
+      summary: Found the cluster, once, if every seed is empty
+      responses: { "200": *object, default: *error }
 
   /v1/cluster/recover:
     post:

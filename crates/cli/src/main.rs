@@ -78,6 +78,8 @@ enum Cluster {
     Up(local::Up),
     /// Start one more node of a running local cluster, in the background
     Add(local::Add),
+    /// Found a real cluster, once, after its seeds have started with empty folders
+    Init(members::Init),
     /// Move a node's work to the others, and retire it for good
     Remove(members::Remove),
     /// Bring back groups that have lost most of their copies. This may lose acknowledged writes
@@ -141,6 +143,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Up(command)) => command.run(),
         Command::Cluster(Cluster::Add(command)) => command.run(),
         Command::Cluster(Cluster::Remove(command)) => command.run(),
+        Command::Cluster(Cluster::Init(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
         Command::Node(options) => run_node(options),
     }

@@ -1,5 +1,6 @@
 //! Real processes join, drain, die and are replaced, while the checker's clients are at work.
 
+use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
@@ -250,6 +251,48 @@ fn the_survivor_of_a_lost_majority_takes_over_only_on_the_operators_word() {
         cluster.add(Role::Store)?;
         cluster.add(Role::Store)?;
         lost.iter().try_for_each(|store| cluster.remove(store))?;
+        settle(&client).await?;
+        cluster.kill(&survivor)?;
+        ensure!(client.get("shop", "n").await? == 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_stores_that_were_only_stalled_are_fenced_until_they_start_empty() {
+    with_cluster(3, async |cluster| {
+        let client = client_of(cluster)?;
+        deploy_counter(&client, "shop").await?;
+        client.post_and_wait(&add_one("shop", "first")).await?;
+        let survivor = client.status("shop").await?.leader;
+        let lost: Vec<_> = cluster.names(Role::Store).into_iter().filter(|name| *name != survivor).collect();
+        lost.iter().for_each(|store| cluster.pause(store));
+        let (both, url) = (lost.join(","), cluster.node(&survivor).url.clone());
+        let recover = ["recover", "--lost", &both, "--url", &url, "--token", &cluster.token];
+        let all_stranded = async || Ok(cluster.operate(&recover)?.matches("would go on").count() == 7);
+        until("all seven groups", all_stranded).await?;
+        let said = cluster.operate(&[&recover[..], &["--accept-data-loss"]].concat())?;
+        client.post_and_wait(&add_one("shop", "second")).await?;
+
+        let await_end = async |cluster: &LocalCluster, times: usize| {
+            let has_said =
+                |store| Ok(fs::read_to_string(cluster.log_path(store))?.matches("never serve").count());
+            let has_ended = |store: &String| !cluster.is_running(store);
+            until("the lost stores to stop", async || Ok(lost.iter().all(has_ended))).await?;
+            ensure!(lost.iter().map(|store| has_said(store)).collect::<Result<Vec<_>>>()? == [times; 2]);
+            Ok(())
+        };
+        lost.iter().for_each(|store| cluster.resume(store));
+        await_end(cluster, 1).await?;
+        ensure!(said.replace('\n', " ").contains("Until then only you can keep it off"), "{said}");
+
+        // They remember it with nobody to tell them.
+        cluster.kill_all()?;
+        lost.iter().try_for_each(|store| cluster.restart(store))?;
+        await_end(cluster, 2).await?;
+
+        lost.iter().try_for_each(|store| cluster.wipe(store))?;
+        cluster.restart_killed()?;
         settle(&client).await?;
         cluster.kill(&survivor)?;
         ensure!(client.get("shop", "n").await? == 2);

@@ -4,10 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{CONTROL_GROUP, MapChange, NodeInfo};
+use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, MapChange, NodeInfo};
 use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::badge::Fence;
 
 /// The control group has yet to publish anything.
 pub(crate) const GENESIS_VERSION: u64 = 1;
@@ -20,6 +22,7 @@ pub(crate) enum Key {
     Shard(ShardId),
     Control,
     ControlGeneration,
+    Cluster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +37,7 @@ pub(crate) enum Entry {
     Retired(NodeId),
     /// Always stored together with `Control`.
     ControlGeneration(u64),
+    Cluster(ClusterId),
 }
 
 impl Entry {
@@ -44,6 +48,7 @@ impl Entry {
             Self::Shard(route) => Key::Shard(route.shard),
             Self::Control(_) => Key::Control,
             Self::ControlGeneration(_) => Key::ControlGeneration,
+            Self::Cluster(_) => Key::Cluster,
         }
     }
 
@@ -63,6 +68,14 @@ pub(crate) struct Delta {
     pub entries: Vec<(u64, Entry)>,
 }
 
+impl Delta {
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.entries
+            .iter()
+            .find_map(|(_, entry)| if let Entry::Cluster(id) = entry { Some(*id) } else { None })
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum AtlasError {
     #[error("the cluster map has format {0}, which this version of tidewell does not know")]
@@ -79,12 +92,16 @@ pub struct Atlas {
     entries: BTreeMap<Key, (u64, Entry)>,
     by_version: BTreeSet<(u64, Key)>,
     node_count: usize,
+    /// Saved with the map but under no version, since they spread without the control group.
+    pub(crate) fences: Vec<Fence>,
+    /// Its holder has met the fence around itself.
+    pub(crate) is_fenced: bool,
 }
 
 impl Atlas {
     /// With a checksum: a wrong version or generation would outrank every true one, and spread to other nodes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = encode(&self.since(0));
+        let mut bytes = encode(&(self.since(0), &self.fences, self.is_fenced));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -93,13 +110,23 @@ impl Atlas {
         let checked = bytes.split_last_chunk().filter(|(map, sum)| xxh3_64(map).to_le_bytes() == **sum);
         let (bytes, _) = checked.ok_or(AtlasError::WrongChecksum)?;
         let mut atlas = Self::default();
-        atlas.apply(decode(bytes)?);
+        let (delta, rest) = decode_first(bytes)?;
+        atlas.apply(delta);
+        // A map that was saved before there were fences ends here.
+        if !rest.is_empty() {
+            (atlas.fences, atlas.is_fenced) = postcard::from_bytes(rest)?;
+        }
         Ok(atlas)
     }
 
     /// 0 for a node that has no map yet.
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// `None` for a cluster that has yet to get an id.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        if let Some(Entry::Cluster(id)) = self.get(Key::Cluster) { Some(*id) } else { None }
     }
 
     pub fn node(&self, node: NodeId) -> Option<&NodeInfo> {
@@ -192,6 +219,7 @@ impl Atlas {
                 Entry::Shard(route) => change.routes.push(route),
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
+                Entry::Cluster(_) => {}
             }
         }
         change
@@ -225,8 +253,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<T, AtlasError> {
+    decode_first(bytes).map(|(value, _)| value)
+}
+
+fn decode_first<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Result<(T, &[u8]), AtlasError> {
     match postcard::take_from_bytes(bytes)? {
-        (FORMAT, rest) => Ok(postcard::from_bytes(rest)?),
+        (FORMAT, rest) => Ok(postcard::take_from_bytes(rest)?),
         (format, _) => Err(AtlasError::UnknownFormat(format)),
     }
 }

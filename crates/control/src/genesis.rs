@@ -1,8 +1,8 @@
-//! The first map of a cluster. Every founder works it out alone, and all arrive at the same one.
+//! The first map of a cluster. Any node that works it out from the same founders arrives at the same layout.
 
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::NodeInfo;
+use tidewell_model::cluster::{ClusterId, NodeInfo};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{NodeId, SpaceHash};
@@ -10,12 +10,13 @@ use tidewell_model::{NodeId, SpaceHash};
 use crate::atlas::{Atlas, Entry, GENESIS_VERSION};
 use crate::{COPIES, SHARDS_PER_STORE};
 
-pub(crate) fn lay_out(founders: &[NodeInfo]) -> Atlas {
+pub(crate) fn lay_out(founders: &[NodeInfo], id: Option<ClusterId>) -> Atlas {
     let mut founders = founders.to_vec();
     founders.sort_by(|a, b| a.name.cmp(&b.name));
     founders.dedup();
     let mut atlas = Atlas::default();
     atlas.insert(GENESIS_VERSION, Entry::Control(copies_from(&founders, 0, false)));
+    id.into_iter().for_each(|id| atlas.insert(GENESIS_VERSION, Entry::Cluster(id)));
     let count = founders.len() * SHARDS_PER_STORE;
     let first_hash = |index: usize| ((index as u128) << SpaceHash::BITS) / count as u128;
     for index in 0..count {

@@ -6,6 +6,7 @@
 //! controller's orders into steps for the groups that the store leads. None of them does I/O.
 
 mod atlas;
+mod badge;
 mod controller;
 mod foreman;
 mod genesis;
@@ -17,6 +18,7 @@ mod roll;
 mod salvage;
 
 pub use atlas::{Atlas, AtlasError};
+pub use badge::{Badge, Objection};
 pub use controller::{Controller, redirect};
 pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};

@@ -1,18 +1,21 @@
 //! What members, foremen and the controller say to each other.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{Answer, ClusterMessage, NodeInfo, Question};
+use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question};
 use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
+use crate::badge::Fence;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
     /// From a node without a map to its seeds. A seed with a small map answers with `News`.
     Hello,
     /// The seed knows of no cluster.
-    NoCluster(NodeInfo),
+    NoCluster(Unmapped),
     /// The seed's map is too large to send to every newcomer. This node has it too.
     Referral(NodeInfo),
     Fetch {
@@ -38,6 +41,23 @@ pub(crate) enum ToMember {
         number: u64,
         answer: Result<Answer, ApiError>,
     },
+    /// All that the sender knows.
+    Fences(Vec<Fence>),
+    /// For the foreman, once the fences are saved.
+    TakeOver {
+        fences: Vec<Fence>,
+        group: ShardId,
+        survivors: Vec<NodeId>,
+    },
+}
+
+/// A node that has no map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unmapped {
+    pub info: NodeInfo,
+    /// `None` until it has reached them all.
+    pub seeds: Option<BTreeSet<NodeId>>,
+    pub holds_copies: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +65,7 @@ pub(crate) enum ToController {
     Report {
         info: NodeInfo,
         boot: BootId,
+        cluster: Option<ClusterId>,
         /// This start has yet to learn which version is current.
         is_first: bool,
         map_version: u64,

@@ -8,19 +8,26 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, Role, Stranded};
-use tidewell_model::{ApiError, ErrorCode, Message, Millis, Name, NodeId, ShardId};
+use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
 use crate::atlas::Atlas;
-use crate::protocol::{Holding, ToForeman};
+use crate::protocol::Holding;
 
 /// How long stores have to answer.
 const SURVEY_TIME: Millis = 2_000;
+
+/// A survivor that is to take a group over.
+pub(crate) struct Heir {
+    pub store: NodeId,
+    pub group: ShardId,
+    pub survivors: Vec<NodeId>,
+}
 
 #[derive(Debug)]
 pub(crate) struct Salvage {
     /// The number of the latest question, which is the one to answer.
     pub number: u64,
-    lost: BTreeSet<NodeId>,
+    pub lost: BTreeSet<NodeId>,
     takes_over: bool,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
@@ -50,7 +57,7 @@ impl Salvage {
         now >= self.deadline
     }
 
-    pub fn conclude(self, atlas: &Atlas, orders: &mut Vec<(NodeId, Message)>) -> Result<Answer, ApiError> {
+    pub fn conclude(&self, atlas: &Atlas, heirs: &mut Vec<Heir>) -> Result<Answer, ApiError> {
         let names =
             |nodes: &[NodeId]| nodes.iter().filter_map(|&it| Some(atlas.node(it)?.name.clone())).collect();
         if let Some(running) = self.lost.iter().find(|node| self.holdings.contains_key(node)) {
@@ -76,8 +83,8 @@ impl Salvage {
             let silent: Vec<_> =
                 members.iter().copied().filter(|it| is_silent(it) && !atlas.is_retired(*it)).collect();
             stranded.push(Stranded { group, survivors: names(&survivors), silent: names(&silent) });
-            if let Some(&heir) = survivors.first().filter(|_| self.takes_over && silent.is_empty()) {
-                orders.push((heir, ToForeman::TakeOver { group, survivors }.into()));
+            if let Some(&store) = survivors.first().filter(|_| self.takes_over && silent.is_empty()) {
+                heirs.push(Heir { store, group, survivors });
             }
         }
         Ok(Answer::Stranded(stranded))

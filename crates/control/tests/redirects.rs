@@ -1,5 +1,5 @@
 use tidewell_control::{Activity, Atlas, Member, MemberAction, redirect};
-use tidewell_model::cluster::{ClusterMessage, NodeInfo, Role};
+use tidewell_model::cluster::{ClusterMessage, NodeInfo, Question, Role};
 use tidewell_model::{Message, NodeId};
 
 fn store(number: usize) -> NodeInfo {
@@ -7,23 +7,28 @@ fn store(number: usize) -> NodeInfo {
     NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() }
 }
 
-/// The first of three founders, once it has heard that the others know no cluster.
+/// The first of three founders, once all have said that they are empty.
 fn founder() -> Member {
-    let mut member = Member::new(store(0), 3, Atlas::default(), 1);
-    (0..3).for_each(|seed| member.seed_found(seed, store(seed).id()));
-    for action in member.take_actions() {
-        let MemberAction::Send(to, Message::Cluster(ClusterMessage::ToMember(hello))) = action else {
-            continue;
-        };
-        let mut seed =
-            Member::new((0..3).map(store).find(|it| it.id() == to).unwrap(), 3, Atlas::default(), 2);
+    let empty = |number| {
+        let mut member = Member::new(store(number), 3, Atlas::default(), false, 1);
+        (0..3).for_each(|seed| member.seed_found(seed, store(seed).id()));
+        member
+    };
+    let sent_by = |member: &mut Member| {
+        member.take_actions().into_iter().filter_map(|action| match action {
+            MemberAction::Send(_, Message::Cluster(ClusterMessage::ToMember(bytes))) => Some(bytes),
+            _ => None,
+        })
+    };
+    let mut member = empty(0);
+    member.ask(0, 0, Question::Found);
+    let hello = sent_by(&mut member).next().unwrap();
+    for number in 0..3 {
+        let mut seed = empty(number);
         seed.receive(0, store(0).id(), &hello);
-        for answer in seed.take_actions() {
-            if let MemberAction::Send(_, Message::Cluster(ClusterMessage::ToMember(bytes))) = answer {
-                member.receive(0, to, &bytes);
-            }
-        }
+        member.receive(0, store(number).id(), &sent_by(&mut seed).next_back().unwrap());
     }
+    member.tick(0, Activity::default);
     member
 }
 

@@ -64,7 +64,7 @@ impl Backend for Cluster {
 
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
-        let status = ClusterStatus { nodes, shards: 1, under_replicated: 0, changing: 0 };
+        let status = ClusterStatus { id: None, nodes, shards: 1, under_replicated: 0, changing: 0 };
         Box::pin(async { Ok(Answer::Status(status)) })
     }
 

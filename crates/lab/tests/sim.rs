@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewell_lab::sim::{Batch, Passed, Summary, run_seed, run_strained_seed};
+use tidewell_lab::sim::{Batch, Passed, Summary, run_lost_majority, run_seed, run_strained_seed};
 
 #[global_allocator]
 static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
@@ -37,6 +37,11 @@ fn the_seeds_that_once_failed_pass() {
 #[test]
 fn the_strained_seeds_that_once_kept_a_slow_client_out_pass() {
     run_all(ONCE_FAILED_STRAINED.iter().copied(), run_strained_seed);
+}
+
+#[test]
+fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() {
+    run_all(0..40, run_lost_majority);
 }
 
 #[test]

@@ -37,6 +37,7 @@ impl Node {
             advertise: None,
             secret: vec![1; 32],
             wire_version: 1,
+            badge: Vec::new(),
             max_message_bytes: 1 << 20,
         };
         let arrivals = Arc::new(Arrivals(Semaphore::new(0)));

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Frames;
@@ -17,7 +18,7 @@ use crate::peer::Peer;
 use crate::pulse::{Pulse, Verdict};
 use crate::stream::Stream;
 use crate::transport::Shared;
-use crate::{Error, frame};
+use crate::{Admission, Error, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,7 +46,7 @@ pub fn start(shared: &Arc<Shared>, session: Session) {
     shared.counters.connections_made.add(1);
     shared.counters.open_connections.add(1);
     connection.peer.connected(shared, &connection, session.peer.boot);
-    shared.spawn(connection.run(session.handshake_time));
+    shared.spawn(connection.run(session.handshake_time, session.badge, session.peer.badge));
 }
 
 impl Connection {
@@ -64,9 +65,10 @@ impl Connection {
         }
     }
 
-    async fn run(self: Arc<Self>, handshake_time: Duration) {
+    async fn run(self: Arc<Self>, handshake_time: Duration, ours: watch::Receiver<Vec<u8>>, theirs: Vec<u8>) {
         let result = tokio::select! {
             biased;
+            error = self.judge_again(ours, &theirs) => Err(error),
             result = async { tokio::try_join!(self.read(), self.write()) } => result,
             error = self.watch(handshake_time) => Err(error),
         };
@@ -75,6 +77,18 @@ impl Connection {
             self.peer.fail(&self.shared, Some(&self), &error);
         }
         self.shared.counters.open_connections.subtract(1);
+    }
+
+    /// Ends once a new badge of this node's rules the peer out.
+    async fn judge_again(&self, mut ours: watch::Receiver<Vec<u8>>, theirs: &[u8]) -> Error {
+        loop {
+            ours.changed().await.expect("the connection keeps the sender alive");
+            match self.shared.handler.admit(self.peer.id, theirs) {
+                Admission::Lasting => {}
+                Admission::Provisional => self.close(),
+                Admission::Refused(reason) => return Error::Refused(reason),
+            }
+        }
     }
 
     async fn read(&self) -> Result<(), Error> {

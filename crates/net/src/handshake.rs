@@ -5,16 +5,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::frame::{self, Frames};
 use crate::socket::Socket;
 use crate::transport::Shared;
-use crate::{Error, PeerId};
+use crate::{Admission, Error, PeerId};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
-const GREETING_BYTES: usize = 1024;
+const GREETING_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
@@ -24,12 +25,15 @@ pub struct Greeting {
     pub address: String,
     /// Whom a dialling node means to reach, if it knows.
     pub wanted: Option<PeerId>,
+    pub badge: Vec<u8>,
 }
 
 /// A connection to a node that has proved to be of this cluster.
 pub struct Session {
     pub stream: Box<TlsStream<Socket>>,
     pub peer: Greeting,
+    /// Has seen the badge that this node showed.
+    pub badge: watch::Receiver<Vec<u8>>,
     /// At least one round trip.
     pub handshake_time: Duration,
 }
@@ -46,8 +50,10 @@ pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Resu
     // Boxed, so that the task of a long-lived connection keeps no room for its handshake.
     let handshake = Box::pin(async {
         let mut stream = Box::new(encrypt(shared, socket, side).await?);
-        let peer = greet(shared, &mut stream, side).await?;
-        Ok(Session { stream, peer, handshake_time: started.elapsed() })
+        let mut badge = shared.badge.subscribe();
+        let shown = badge.borrow_and_update().clone();
+        let peer = greet(shared, &mut stream, side, shown).await?;
+        Ok(Session { stream, peer, badge, handshake_time: started.elapsed() })
     });
     timeout(TIMEOUT, handshake).await?
 }
@@ -65,13 +71,19 @@ async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsSt
 }
 
 /// Both sides speak before they judge, so both can say why a connection was refused.
-async fn greet(shared: &Shared, stream: &mut TlsStream<Socket>, side: Side) -> Result<Greeting, Error> {
+async fn greet(
+    shared: &Shared,
+    stream: &mut TlsStream<Socket>,
+    side: Side,
+    badge: Vec<u8>,
+) -> Result<Greeting, Error> {
     let ours = Greeting {
         wire_version: shared.config.wire_version,
         id: shared.config.id,
         boot: shared.config.boot,
         address: shared.advertised.clone(),
         wanted: if let Side::Dialling { wanted } = side { wanted } else { None },
+        badge,
     };
     let encoded = postcard::to_stdvec(&ours)?;
     let mut frames = Frames::default();
@@ -82,14 +94,19 @@ async fn greet(shared: &Shared, stream: &mut TlsStream<Socket>, side: Side) -> R
     stream.flush().await?;
 
     let encoded = frame::read(stream, GREETING_BYTES, || ()).await?.ok_or(Error::Silent)?;
-    let theirs: Greeting = postcard::from_bytes(&encoded)?;
-    if theirs.wire_version != ours.wire_version {
-        return Err(Error::WireVersion { ours: ours.wire_version, theirs: theirs.wire_version });
+    // All that follows the version may differ with it.
+    let (wire_version, _) = postcard::take_from_bytes(&encoded)?;
+    if wire_version != ours.wire_version {
+        return Err(Error::WireVersion { ours: ours.wire_version, theirs: wire_version });
     }
+    let theirs: Greeting = postcard::from_bytes(&encoded)?;
     for (wanted, found) in [(ours.wanted, theirs.id), (theirs.wanted, ours.id)] {
         if let Some(wanted) = wanted.filter(|wanted| *wanted != found) {
             return Err(Error::WrongPeer { wanted, found });
         }
     }
-    Ok(theirs)
+    match shared.handler.admit(theirs.id, &theirs.badge) {
+        Admission::Refused(reason) => Err(Error::Refused(reason)),
+        Admission::Lasting | Admission::Provisional => Ok(theirs),
+    }
 }

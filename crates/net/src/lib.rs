@@ -41,12 +41,26 @@ pub struct Config {
     pub secret: Vec<u8>,
     /// Peers with another version are refused.
     pub wire_version: u16,
+    /// Shown to each peer's [`Handler::admit`], until [`Transport::set_badge`] replaces it.
+    pub badge: Vec<u8>,
     /// The most that one [`Transport::send`] may append. The same on all nodes.
     pub max_message_bytes: usize,
 }
 
+pub enum Admission {
+    Lasting,
+    /// When this node's badge changes, the connection is closed in good order, so that both show theirs again.
+    Provisional,
+    Refused(String),
+}
+
 /// Called on the runtime's threads, so it must not block.
 pub trait Handler: Send + Sync + 'static {
+    /// Judges a peer by the badge of its handshake: before any frame, and again when this node's own changes.
+    fn admit(&self, _peer: PeerId, _badge: &[u8]) -> Admission {
+        Admission::Lasting
+    }
+
     /// `frame` is what one or more of the peer's calls of [`Transport::send`] appended, back to back.
     fn on_frame(&self, from: PeerId, frame: Vec<u8>);
 
@@ -73,6 +87,8 @@ pub enum Error {
     WireVersion { ours: u16, theirs: u16 },
     #[error("the address belongs to node {found:016x}, not {wanted:016x}")]
     WrongPeer { wanted: PeerId, found: PeerId },
+    #[error("{0}")]
+    Refused(String),
     #[error("the peer's greeting is malformed")]
     Greeting(#[from] postcard::Error),
     #[error("a frame of {0} bytes is over the limit")]

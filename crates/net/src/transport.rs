@@ -27,6 +27,7 @@ pub struct Shared {
     pub config: Config,
     pub advertised: String,
     pub handler: Arc<dyn Handler>,
+    pub badge: watch::Sender<Vec<u8>>,
     pub tls: Tls,
     pub counters: Counters,
     pub started_at: Instant,
@@ -48,6 +49,7 @@ impl Transport {
         let shared = Arc::new(Shared {
             advertised: config.advertise.clone().unwrap_or_else(|| bound.to_string()),
             tls: Tls::new(&config.secret),
+            badge: watch::Sender::new(config.badge.clone()),
             config,
             handler,
             counters: Counters::default(),
@@ -83,6 +85,11 @@ impl Transport {
     /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
     pub fn set_address(&self, peer: PeerId, address: &str) {
         self.0.peer(peer).set_address(address);
+    }
+
+    /// Has every open connection judged again.
+    pub fn set_badge(&self, badge: Vec<u8>) {
+        self.0.badge.send_replace(badge);
     }
 
     /// Finds out which node listens at `address`, and which start of it. It can be sent to afterwards.

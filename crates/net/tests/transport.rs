@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewell_net::{Config, Error, Handler, PeerId, Transport};
+use tidewell_net::{Admission, Config, Error, Handler, PeerId, Transport};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -16,10 +16,20 @@ struct Inbox {
     bytes: Mutex<Vec<u8>>,
     senders: Mutex<Vec<PeerId>>,
     links_down: Mutex<Vec<PeerId>>,
+    badge: Mutex<Vec<u8>>,
     absent: Mutex<Vec<PeerId>>,
 }
 
 impl Handler for Inbox {
+    /// An empty badge goes with any other.
+    fn admit(&self, _: PeerId, theirs: &[u8]) -> Admission {
+        match &self.badge.lock()[..] {
+            _ if theirs.is_empty() => Admission::Provisional,
+            ours if ours.is_empty() || ours == theirs => Admission::Lasting,
+            _ => Admission::Refused("another badge".into()),
+        }
+    }
+
     fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
         self.senders.lock().push(from);
         self.bytes.lock().extend(frame);
@@ -48,6 +58,11 @@ impl Node {
     fn with(config: Config) -> Node {
         let inbox = Arc::new(Inbox::default());
         Node { id: config.id, net: Transport::start(config, inbox.clone()).unwrap(), inbox }
+    }
+
+    fn wear(&self, badge: &[u8]) {
+        *self.inbox.badge.lock() = badge.into();
+        self.net.set_badge(badge.into());
     }
 
     fn address(&self) -> String {
@@ -84,6 +99,7 @@ fn config(id: PeerId) -> Config {
         advertise: None,
         secret: b"the secret of the test cluster".to_vec(),
         wire_version: 1,
+        badge: Vec::new(),
         max_message_bytes: MAX_MESSAGE_BYTES,
     }
 }
@@ -313,6 +329,22 @@ async fn an_address_that_changed_hands_is_refused() {
     one.send(3, &[1]);
     until(|| one.saw_down(3) && two.net.counters().connections_refused.get() == 1).await;
     assert!(!two.has(1));
+}
+
+#[tokio::test]
+async fn a_link_is_judged_again_when_a_badge_changes() {
+    let (one, two) = pair();
+    one.send(2, &[1]);
+    until(|| two.has(1)).await;
+    one.wear(b"a");
+    until(|| one.net.counters().open_connections.get() == 0).await;
+    one.send(2, &[2]);
+    until(|| two.has(2)).await;
+    assert!(!one.saw_down(2));
+
+    two.wear(b"b");
+    until(|| one.saw_down(2)).await;
+    assert!(matches!(one.net.identify(&two.address()).await, Err(Error::Refused(_))));
 }
 
 #[tokio::test]

@@ -38,7 +38,9 @@ impl Backend for NodeBackend {
 
     fn readiness(&self) -> Result<(), String> {
         if self.name_of(self.me).is_none() {
-            return Err("this node has not joined a cluster yet".into());
+            return Err(
+                "this node has not joined a cluster yet; a new one needs `tidewell cluster init`".into()
+            );
         }
         match &self.switchboard.parts().duty {
             Duty::Store(inbox) => inbox.readiness(self.clock.now().mono),

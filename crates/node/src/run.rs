@@ -97,10 +97,11 @@ impl Node {
             self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
         let map_file =
             options.data.as_ref().filter(|_| options.role == Role::Store).map(|data| data.join(MAP_FILE));
+        let holds_copies = matches!(&duty, Duty::Store(inbox) if inbox.held_copies);
         let (membership, membership_task) =
-            MembershipTask::new(self.info.clone(), self.boot, options.seeds.len(), map_file);
+            MembershipTask::new(self.info.clone(), self.boot, options.seeds.len(), map_file, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
-        let transport = self.start_transport()?;
+        let transport = self.start_transport(membership.badge().to_bytes())?;
         switchboard.plug_in(Parts {
             transport,
             gateway: gateway.clone(),
@@ -208,7 +209,7 @@ impl Node {
         Gateway::new(config, Arc::new(backend), registry)
     }
 
-    fn start_transport(&self) -> Result<Transport, tidewell_net::Error> {
+    fn start_transport(&self, badge: Vec<u8>) -> Result<Transport, tidewell_net::Error> {
         let config = tidewell_net::Config {
             id: self.info.id().0,
             boot: self.boot,
@@ -216,6 +217,7 @@ impl Node {
             advertise: Some(self.info.address.to_string()),
             secret: self.secret.clone(),
             wire_version: wire::VERSION,
+            badge,
             max_message_bytes: limits::MESSAGE_BYTES,
         };
         Transport::start(config, self.switchboard.clone())

@@ -7,7 +7,7 @@ use tidewell_gateway::Gateway;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{Message, NodeId};
-use tidewell_net::{Handler, PeerId, Transport};
+use tidewell_net::{Admission, Handler, PeerId, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
 use crate::executor::inbox::ExecutorThreads;
@@ -122,8 +122,15 @@ pub(crate) fn open(from: NodeId, sealed: Sealed) -> Option<Message> {
 }
 
 impl Handler for Switchboard {
+    fn admit(&self, peer: PeerId, badge: &[u8]) -> Admission {
+        match self.parts.get() {
+            Some(parts) => parts.membership.admit(self.me, NodeId(peer), badge),
+            None => Admission::Refused("this node is starting".into()),
+        }
+    }
+
     fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
-        let Some(parts) = self.parts.get() else { return };
+        let Some(parts) = self.parts.get().filter(|parts| !parts.membership.is_fenced()) else { return };
         let (from, bytes, mut for_duty) = (NodeId(from), frame.len(), Vec::new());
         for sealed in wire::split(frame.into()) {
             match sealed {

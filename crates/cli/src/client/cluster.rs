@@ -5,6 +5,7 @@ use serde::Deserialize;
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Cluster {
+    pub id: Option<String>,
     pub nodes: Vec<Node>,
     pub shards: u64,
     pub under_replicated: u64,

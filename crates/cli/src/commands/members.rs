@@ -1,9 +1,9 @@
-//! `tidewell cluster remove` and `tidewell cluster recover`, for local and real clusters alike.
+//! `tidewell cluster init`, `remove` and `recover`, for local and real clusters alike.
 
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::Name;
@@ -14,7 +14,39 @@ use crate::client::Request;
 use crate::client::cluster::Cluster;
 use crate::{local, output};
 
-const DRAIN_POLL: Duration = Duration::from_millis(250);
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It is refused unless every seed answers that it is empty. If a cluster was here before, \
+    do not run it: mount its stores' data folders."
+)]
+pub struct Init {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.open()?;
+        client.call(&Request::new(Method::POST, "/v1/cluster/init").repeatable())?;
+        let (id, nodes) = loop {
+            let reply = client.call(&Request::new(Method::GET, "/v1/cluster").repeatable());
+            let cluster: Cluster =
+                reply.context("the founding has begun, and needs all seeds running")?.parse()?;
+            match cluster.id {
+                Some(id) => break (id, cluster.nodes),
+                None => sleep(POLL),
+            }
+        };
+        if self.connection.json {
+            return output::line(json!({ "id": id }).to_string());
+        }
+        let mut stores = Vec::from_iter(nodes.into_iter().filter(|it| it.role == "store").map(|it| it.name));
+        stores.sort();
+        output::line(format!("Founded the cluster {id}, with {}.", stores.join(", ")))
+    }
+}
 
 #[derive(clap::Args)]
 #[command(
@@ -41,7 +73,7 @@ impl Remove {
                 break reply;
             }
             progress.set_position(progress.elapsed().as_secs());
-            sleep(DRAIN_POLL);
+            sleep(POLL);
         };
         drop(progress);
         if let Some(dir) = self.connection.local_dir() {
@@ -54,8 +86,12 @@ impl Remove {
 const WHAT_MAY_BE_LOST: &str = "\
 Whatever only the lost copies had is gone: as a rule the last moments before the failure, but all that a
 survivor missed if it was behind. That may include acknowledged events, writes and idempotency keys, and
-effects to or from those spaces may be repeated, dropped or held up. Never start the lost stores again
-with their old data: retire them with `tidewell cluster remove`.";
+effects to or from those spaces may be repeated, dropped or held up.
+
+Make sure that the lost stores are off, and stay so. One that is only stalled or cut off is fenced, with all
+its data, from its first contact with the recovered cluster, which keeps trying to reach it. Until then only
+you can keep it off: such stores may acknowledge writes that then vanish. Afterwards retire them with
+`tidewell cluster remove`.";
 
 #[derive(clap::Args)]
 #[command(after_help = WHAT_MAY_BE_LOST)]
@@ -91,6 +127,9 @@ impl Recover {
         let Survey { groups } = reply.parse()?;
         if self.connection.json {
             output::line(reply.text)?;
+            if !groups.is_empty() {
+                eprintln!("{WHAT_MAY_BE_LOST}");
+            }
         } else if groups.is_empty() {
             output::line("No group has lost its majority.")?;
         } else {

@@ -32,6 +32,10 @@ impl Folder {
         self.0.join(node)
     }
 
+    pub fn has_data(&self, node: &str) -> bool {
+        fs::read_dir(self.data_path(node)).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
     pub fn log_path(&self, node: &str) -> PathBuf {
         self.0.join(format!("{node}.log"))
     }

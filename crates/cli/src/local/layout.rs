@@ -21,6 +21,9 @@ pub struct Layout {
     pub stores: u16,
     pub executors: u16,
     pub port: u16,
+    /// Once a cluster has served, empty stores mean that their data is missing.
+    #[serde(default)]
+    pub awaits_founding: bool,
     pub added: Vec<String>,
     pub retired: Vec<String>,
     /// What every node is given besides its own name and addresses.
@@ -33,6 +36,7 @@ impl Default for Layout {
             stores: 3,
             executors: 2,
             port: 7400,
+            awaits_founding: true,
             added: Vec::new(),
             retired: Vec::new(),
             flags: Vec::new(),

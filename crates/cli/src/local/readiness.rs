@@ -21,11 +21,18 @@ const START_POLL: Duration = Duration::from_millis(25);
 /// Also returns as soon as `stopped` is true.
 pub fn wait_until_ready(
     cluster: &ClusterFile,
+    awaits_founding: bool,
     processes: &mut Processes,
     stopped: &dyn Fn() -> bool,
 ) -> Result<()> {
-    wait_for_nodes(&cluster.nodes, &cluster.token, processes, stopped)?;
     let client = Client::new(cluster.urls(), &cluster.token)?;
+    if awaits_founding {
+        let deadline = Instant::now() + START_TIMEOUT;
+        wait_for("the founding is not done", deadline, processes, stopped, || {
+            found(&client, &cluster.nodes[0])
+        })?;
+    }
+    wait_for_nodes(&cluster.nodes, &cluster.token, processes, stopped)?;
     if cluster.nodes.iter().filter(|node| node.role == Role::Store).count() >= COPIES {
         wait_for_copies(&client, &cluster.nodes[0], stopped);
     }
@@ -42,21 +49,37 @@ pub fn wait_for_nodes(
     let progress = output::progress("Starting nodes", Some(nodes.len()));
     let deadline = Instant::now() + START_TIMEOUT;
     for node in progress.wrap_iter(nodes.iter()) {
-        while let Err(cause) = check_ready(&client, node) {
-            let ended = processes.take_ended()?;
-            if stopped() {
-                return Ok(());
-            }
-            if let Some(ended) = ended {
-                bail!("{ended}, which ends with:\n{}", ended.log_tail());
-            }
-            if Instant::now() >= deadline {
-                return Err(cause.context(format!("{} is not ready after {START_TIMEOUT:?}", node.name)));
-            }
-            sleep(START_POLL);
-        }
+        let lack = format!("{} is not ready", node.name);
+        wait_for(&lack, deadline, processes, stopped, || check_ready(&client, node))?;
     }
     Ok(())
+}
+
+fn wait_for(
+    lack: &str,
+    deadline: Instant,
+    processes: &mut Processes,
+    stopped: &dyn Fn() -> bool,
+    attempt: impl Fn() -> Result<()>,
+) -> Result<()> {
+    while !stopped()
+        && let Err(cause) = attempt()
+    {
+        if let Some(ended) = processes.take_ended()?.filter(|_| !stopped()) {
+            bail!("{ended}, which ends with:\n{}", ended.log_tail());
+        }
+        if Instant::now() >= deadline {
+            return Err(cause.context(format!("{lack} after {START_TIMEOUT:?}")));
+        }
+        sleep(START_POLL);
+    }
+    Ok(())
+}
+
+/// A run that was interrupted may have done it already.
+fn found(client: &Client, node: &Node) -> Result<()> {
+    let reply = client.attempt(&node.url, &Request::new(Method::POST, "/v1/cluster/init"))?;
+    if reply.status == 409 { Ok(()) } else { reply.success().map(drop) }
 }
 
 /// A cluster is announced once it can lose a node, unless a copy takes long to catch up.

@@ -12,6 +12,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidewell_gateway::{AllowedOrigin, Claims};
+use tidewell_model::cluster::Role;
 
 use super::cluster_file::{ClusterFile, Node};
 use super::folder::{DEFAULT_DIR, Folder};
@@ -73,21 +74,29 @@ impl Up {
         }
         let folder = Folder::new(&self.dir)?;
         let _lock = folder.lock()?;
-        let cluster = self.prepare(&folder)?;
-        self.supervise(&folder, cluster, &|| stop.load(Ordering::Relaxed))
+        let (layout, cluster) = self.prepare(&folder)?;
+        self.supervise(&folder, layout, cluster, &|| stop.load(Ordering::Relaxed))
     }
 
     /// Changes nothing in the folder until it is sure that no earlier nodes still run.
-    fn prepare(&self, folder: &Folder) -> Result<ClusterFile> {
+    fn prepare(&self, folder: &Folder) -> Result<(Layout, ClusterFile)> {
         let earlier = Layout::read(folder)?;
         let layout = self.layout(earlier.clone())?;
         earlier.map_or(Ok(()), |_| folder.check_no_nodes_run())?;
         layout.check_ports(|_| true)?;
+        let nodes = layout.nodes(folder)?;
+        ensure!(
+            layout.awaits_founding
+                || nodes.iter().any(|node| node.role == Role::Store && folder.has_data(&node.name)),
+            "the stores' folders in {} are empty or missing: put their data back, or delete that whole \
+             folder to begin a new cluster",
+            self.dir.display()
+        );
         folder.remove_cluster_file()?;
         folder.ensure_secret()?;
         layout.write(folder)?;
         let token = read_key(&folder.secret_path())?.sign(&Claims::admin(expiry(ADMIN_TOKEN_LIFETIME)?));
-        Ok(ClusterFile { token, nodes: layout.nodes(folder)? })
+        Ok((layout, ClusterFile { token, nodes }))
     }
 
     fn layout(&self, earlier: Option<Layout>) -> Result<Layout> {
@@ -131,13 +140,20 @@ impl Up {
         command
     }
 
-    fn supervise(&self, folder: &Folder, mut cluster: ClusterFile, stopped: &dyn Fn() -> bool) -> Result<()> {
+    fn supervise(
+        &self,
+        folder: &Folder,
+        layout: Layout,
+        mut cluster: ClusterFile,
+        stopped: &dyn Fn() -> bool,
+    ) -> Result<()> {
         let mut processes = Processes::default();
         for node in &mut cluster.nodes {
             node.pid = processes.start(node, folder.log_path(&node.name))?;
         }
-        readiness::wait_until_ready(&cluster, &mut processes, stopped)?;
+        readiness::wait_until_ready(&cluster, layout.awaits_founding, &mut processes, stopped)?;
         if !stopped() {
+            Layout { awaits_founding: false, ..layout }.write(folder)?;
             folder.write_cluster_file(&cluster)?;
             self.announce(&cluster)?;
         }

@@ -64,6 +64,8 @@ fn clients_that_trust_the_certificate_are_served_and_no_others() {
         command.env("SSL_CERT_FILE", trusted).env("TIDEWELL_TOKEN", &token).env("TIDEWELL_SPACE", "a");
         command.env("TIDEWELL_URL", format!("https://127.0.0.1:{port}")).output().unwrap()
     };
+    let init = || ask("trusted.crt", &["cluster", "init"]).status.success().then_some(());
+    eventually("the cluster to be founded", init);
     eventually("the node to serve", || ask("trusted.crt", &["put", "x", "1"]).status.success().then_some(()));
     assert_eq!(stdout(&ask("trusted.crt", &["get", "x"])).trim(), "1");
     assert_contains(stdout(&ask("trusted.crt", &["status", "--json"])), "https://127.0.0.1");

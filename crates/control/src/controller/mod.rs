@@ -8,7 +8,7 @@
 mod retire;
 
 use tidewell_model::cluster::{
-    Answer, CONTROL_GROUP, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
+    Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
 };
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, Message, Millis, NodeId};
@@ -102,16 +102,25 @@ impl Controller {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
                     // The node that is asked sees to this itself.
-                    Question::Recover { .. } => return None,
+                    Question::Found | Question::Recover { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
                 };
                 ToMember::Answer { number, answer }
             }
-            ToController::Report { info, boot, is_first, map_version, relay_is_silent, activity } => {
+            ToController::Report {
+                info,
+                boot,
+                cluster,
+                is_first,
+                map_version,
+                relay_is_silent,
+                activity,
+            } => {
                 self.next_version = self.next_version.max(map_version.saturating_add(1));
                 match self.objection_to(&info) {
                     Some(reason) => ToMember::Denied(reason),
                     None => {
+                        self.settle_id(txn, cluster, boot);
                         self.hear(now, txn, info, activity);
                         let answer = self.acknowledge(now, from, boot, map_version, relay_is_silent);
                         if !is_first && map_version == self.atlas.version() && now < self.confirm_at {
@@ -137,6 +146,15 @@ impl Controller {
             self.outgoing.push((leader, ToForeman::Order(group, order).into()));
         }
         self.retire_drained(now, txn);
+    }
+
+    /// The first report brings the id that was proposed at the founding. Without one, its boot id is random enough.
+    fn settle_id(&mut self, txn: &mut dyn Txn, proposed: Option<ClusterId>, boot: BootId) {
+        if self.atlas.cluster().is_none() {
+            let id = proposed.unwrap_or(ClusterId::of_an_old_cluster(boot));
+            tracing::info!(%id, "the cluster has an id");
+            self.store(txn, Entry::Cluster(id));
+        }
     }
 
     fn objection_to(&self, info: &NodeInfo) -> Option<String> {
@@ -245,6 +263,7 @@ impl Controller {
         let is_whole = |group| self.planner.sound_copies(now, &self.roll, group) >= COPIES;
         let groups = self.atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
         ClusterStatus {
+            id: self.atlas.cluster(),
             nodes: self.atlas.nodes().map(node_status).collect(),
             shards: self.atlas.routes().count() as u64,
             under_replicated: (groups.filter(|&group| !is_whole(group)).count() + self.atlas.seams()) as u64,

@@ -31,9 +31,16 @@ impl Member {
 
     pub(super) fn learn(&mut self, news: Option<Delta>) {
         let known = self.atlas.version();
-        if !news.is_some_and(|news| self.atlas.apply(news)) {
+        // A node that had no map may have asked nodes of two clusters for one.
+        let settled = self.shown_badge.cluster.filter(|_| known > GENESIS_VERSION);
+        let is_ours =
+            |news: &Delta| settled.zip(news.cluster()).is_none_or(|(ours, it)| ours.agrees_with(it));
+        if !news.filter(is_ours).is_some_and(|news| self.atlas.apply(news)) {
             return;
         }
+        let badge = self.badge();
+        self.atlas.fences.retain(|fence| badge.is_within(fence));
+        self.show_badge();
         if known == 0 {
             (self.unanswered, self.send_at) = (0, 0);
         }
@@ -112,7 +119,7 @@ mod tests {
         let (name, machine) = ("store-1".parse().unwrap(), "m".into());
         let info =
             NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() };
-        let mut member = Member::new(info, 1, Atlas::default(), BOOT);
+        let mut member = Member::new(info, 1, Atlas::default(), false, BOOT);
         let news = |version| {
             ToMember::News(Some(Delta {
                 since: 0,

@@ -3,20 +3,24 @@
 //! In a large cluster no node sends the map to many others. A seed refers each newcomer to a random
 //! node, and the controller gives each node a relay to fetch changes from.
 
+mod fencing;
+mod founding;
 mod joining;
 mod map;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, ShardId};
 
+use self::founding::Canvass;
 use crate::atlas::Atlas;
+use crate::badge::Badge;
 use crate::pace::{SMALL_CLUSTER, report_interval};
-use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
-use crate::salvage::Salvage;
+use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember, Unmapped};
+use crate::salvage::{Heir, Salvage};
 
 /// After this many fetches without an answer, the controller is asked for the changes.
 const SILENT_FETCHES: u32 = 6;
@@ -33,6 +37,8 @@ pub enum MemberAction {
     Meet(NodeInfo),
     /// A store saves the atlas before it goes on to the next action.
     Save,
+    /// Links are checked against this from now on, also those that are open.
+    Badge(Badge),
     Map(MapChange),
     Answer {
         number: u64,
@@ -42,6 +48,8 @@ pub enum MemberAction {
     Drain,
     /// This node has left the cluster, and stops.
     Retired,
+    /// The cluster has been recovered without this store, which must stop at once.
+    Fenced,
     /// This node must stop, for the given reason.
     Stop(String),
 }
@@ -62,7 +70,14 @@ pub struct Member {
     seed_addresses: usize,
     /// The node at each seed address that has been reached.
     seeds: BTreeMap<usize, NodeId>,
-    seeds_without_map: BTreeMap<NodeId, NodeInfo>,
+    seeds_without_map: BTreeMap<NodeId, Unmapped>,
+    /// Its disk had copies of groups at the start.
+    holds_copies: bool,
+    canvass: Option<Canvass>,
+    shown_badge: Badge,
+    /// The fences, by store and stamp, whose stores have since started empty.
+    harmless: BTreeSet<(NodeId, u64)>,
+    seek_at: Millis,
     controller: Option<NodeId>,
     /// Reports sent since `controller` was chosen or last answered.
     tries: u32,
@@ -88,7 +103,13 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(info: NodeInfo, seed_addresses: usize, saved: Atlas, boot: BootId) -> Self {
+    pub fn new(
+        info: NodeInfo,
+        seed_addresses: usize,
+        saved: Atlas,
+        holds_copies: bool,
+        boot: BootId,
+    ) -> Self {
         let mut member = Self {
             info,
             boot,
@@ -100,6 +121,11 @@ impl Member {
             seed_addresses,
             seeds: BTreeMap::new(),
             seeds_without_map: BTreeMap::new(),
+            holds_copies,
+            canvass: None,
+            shown_badge: Badge::default(),
+            harmless: BTreeSet::new(),
+            seek_at: 0,
             controller: None,
             tries: 0,
             unanswered: 0,
@@ -113,6 +139,7 @@ impl Member {
             salvage: None,
             actions: Vec::new(),
         };
+        member.shown_badge = member.badge();
         if member.has_map() {
             member.announce(0);
         }
@@ -134,7 +161,11 @@ impl Member {
 
     /// The question or its answer may be lost: ask again.
     pub fn ask(&mut self, now: Millis, number: u64, question: Question) {
-        if let Question::Recover { lost, accepts_loss } = &question {
+        if question == Question::Found {
+            self.canvass(now, number);
+        } else if !self.has_map() {
+            self.actions.push(MemberAction::Answer { number, answer: Err(self.lack_of_a_cluster()) });
+        } else if let Question::Recover { lost, accepts_loss } = &question {
             self.survey(Salvage::new(now, number, lost, *accepts_loss), lost);
         } else if let Some(controller) = self.controller {
             self.send(controller, ToController::Ask { number, question });
@@ -153,21 +184,28 @@ impl Member {
         let requests =
             salvage.unheard(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
         self.actions.extend(requests);
-        self.salvage = self.has_map().then_some(salvage);
+        self.salvage = Some(salvage);
     }
 
     fn conclude_salvage(&mut self, now: Millis) {
         let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
-        let (number, mut orders) = (salvage.number, Vec::new());
-        let answer = salvage.conclude(&self.atlas, &mut orders);
-        orders.into_iter().for_each(|(to, order)| self.send(to, order));
+        let (number, mut heirs) = (salvage.number, Vec::new());
+        let answer = salvage.conclude(&self.atlas, &mut heirs);
+        if !heirs.is_empty() {
+            self.fence(salvage.lost.into_iter());
+        }
+        for Heir { store, group, survivors } in heirs {
+            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), group, survivors });
+        }
         self.actions.push(MemberAction::Answer { number, answer });
     }
 
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {
         self.save_if_due(now);
         self.vouch_for_map();
+        self.conclude_canvass(now);
         self.conclude_salvage(now);
+        self.seek_the_fenced(now);
         if let Some(relay) = self.relay.filter(|_| now >= self.fetch_at) {
             self.fetch(now, relay);
         }
@@ -191,9 +229,9 @@ impl Member {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
         match message {
             ToMember::Hello => self.welcome(from),
-            ToMember::NoCluster(info) => {
-                self.seeds_without_map.insert(from, info);
-                self.found_if_all_are_new();
+            ToMember::NoCluster(seed) => {
+                self.seeds_without_map.insert(from, seed);
+                self.redraw_lost_map();
             }
             ToMember::Referral(info) => {
                 self.seeds_without_map.remove(&from);
@@ -224,6 +262,8 @@ impl Member {
                 }
             }
             ToMember::AskInstead(_) => {}
+            ToMember::Fences(fences) => self.hear_of_fences(&fences),
+            ToMember::TakeOver { fences, group, survivors } => self.take_over(&fences, group, survivors),
             ToMember::Holdings(holdings) => self.salvage.as_mut().map_or((), |it| it.hear(from, holdings)),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),
         }
@@ -267,10 +307,10 @@ impl Member {
         let Some(controller) = self.controller else { return };
         let (info, boot, map_version) = (self.info.clone(), self.boot, self.atlas.version());
         let relay_is_silent = self.unanswered_fetches >= SILENT_FETCHES;
-        let is_first = self.current_version.is_none();
+        let (cluster, is_first) = (self.atlas.cluster(), self.current_version.is_none());
         self.send(
             controller,
-            ToController::Report { info, boot, is_first, map_version, relay_is_silent, activity },
+            ToController::Report { info, boot, cluster, is_first, map_version, relay_is_silent, activity },
         );
     }
 

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_control::{Atlas, Member};
+use tidewell_model::cluster::NodeInfo;
 
 use crate::model::{Cluster, info};
 
@@ -9,6 +10,7 @@ fn founders_agree_on_shards_that_cover_every_hash_with_copies_on_separate_machin
     let machines = ["a", "a", "b", "b", "c", "c", "d"];
     let mut cluster = Cluster::with_seeds(&machines);
     (0..7).for_each(|n| cluster.start(&info(&format!("store-{n}"), machines[n])));
+    cluster.init(info("store-3", "").id());
     cluster.run(500);
     assert_eq!(cluster.genesis.nodes.len(), 7);
     let mut next_hash = 0u64;
@@ -26,8 +28,67 @@ fn nothing_is_founded_while_a_seed_is_silent() {
     let mut cluster = Cluster::with_seeds(&["a", "b", "c"]);
     cluster.start(&info("store-0", "a"));
     cluster.start(&info("store-1", "b"));
+    cluster.init(info("store-0", "").id());
     cluster.run(10_000);
-    assert!(cluster.members.values().all(|member| member.atlas().version() == 0));
+    assert!(has_no_map(&cluster));
+    assert_eq!(refusal(&mut cluster), "only 2 of the 3 seeds answer, and founding needs them all");
+}
+
+fn has_no_map(cluster: &Cluster) -> bool {
+    cluster.members.values().all(|member| member.atlas().version() == 0)
+}
+
+fn refusal(cluster: &mut Cluster) -> String {
+    cluster.answer.take().unwrap().unwrap_err().message
+}
+
+fn empty_seeds() -> (Cluster, [NodeInfo; 3]) {
+    let mut cluster = Cluster::with_seeds(&["a", "b", "c"]);
+    let seeds = [info("store-0", "a"), info("store-1", "b"), info("store-2", "c")];
+    seeds.iter().for_each(|seed| cluster.start(seed));
+    (cluster, seeds)
+}
+
+#[test]
+fn empty_seeds_found_nothing_by_themselves_and_one_cluster_if_all_are_asked_at_once() {
+    let (mut cluster, seeds) = empty_seeds();
+    cluster.run(60_000);
+    assert!(has_no_map(&cluster));
+    seeds.iter().for_each(|seed| cluster.init(seed.id()));
+    cluster.run(3_000);
+    let id = cluster.status().id.unwrap();
+    assert!(cluster.members.values().all(|member| member.atlas().cluster() == Some(id)));
+
+    cluster.start(&seeds[1]);
+    cluster.init(seeds[1].id());
+    cluster.run(500);
+    assert_eq!(refusal(&mut cluster), format!("the cluster has been founded already, with the id {id}"));
+}
+
+#[test]
+fn nothing_is_founded_beside_a_seed_that_has_lost_its_map_and_kept_its_copies() {
+    let (mut cluster, seeds) = empty_seeds();
+    let mut member = Member::new(seeds[2].clone(), 3, Atlas::default(), true, 7);
+    seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
+    cluster.members.insert(seeds[2].id(), member);
+    cluster.init(seeds[0].id());
+    cluster.run(3_000);
+    assert!(has_no_map(&cluster));
+    assert!(refusal(&mut cluster).contains("store-2 is not empty"));
+}
+
+#[test]
+fn a_node_that_knows_one_of_three_seeds_founds_no_cluster_of_one() {
+    let (mut cluster, seeds) = empty_seeds();
+    let executor = info("executor-1", "a");
+    cluster.start(&executor);
+    let mut member = Member::new(executor.clone(), 1, Atlas::default(), false, 7);
+    member.seed_found(0, seeds[0].id());
+    cluster.members.insert(executor.id(), member);
+    cluster.init(executor.id());
+    cluster.run(3_000);
+    assert!(has_no_map(&cluster));
+    assert!(refusal(&mut cluster).contains("store-0 has other seeds than executor-1"));
 }
 
 #[test]
@@ -93,7 +154,7 @@ fn the_control_group_confirms_few_answers_in_an_idle_cluster_but_always_a_starts
     }
     let store = info("store-1", "b");
     let saved = Atlas::from_bytes(&cluster.members[&store.id()].atlas().to_bytes()).unwrap();
-    cluster.members.insert(store.id(), Member::new(store, 3, saved, 7));
+    cluster.members.insert(store.id(), Member::new(store, 3, saved, true, 7));
     cluster.run(2_000);
     assert_eq!(cluster.batches, batches + 2);
 }

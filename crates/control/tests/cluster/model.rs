@@ -69,7 +69,7 @@ pub struct Cluster {
     tables: MemoryTables,
     /// With its term.
     controller: Option<(u64, Controller)>,
-    answer: Option<Result<Answer, ApiError>>,
+    pub answer: Option<Result<Answer, ApiError>>,
 }
 
 impl Cluster {
@@ -86,13 +86,19 @@ impl Cluster {
 
     pub fn found(&mut self, length: Millis) {
         self.seeds.clone().iter().for_each(|seed| self.start(seed));
+        self.init(self.seeds[0].id());
         self.run(length);
+    }
+
+    /// Its answer is in `answer` once the cluster has run.
+    pub fn init(&mut self, asked: NodeId) {
+        self.members.get_mut(&asked).unwrap().ask(self.now, 0, Question::Found);
     }
 
     /// Always with an empty disk.
     pub fn start(&mut self, node: &NodeInfo) {
         let mut member =
-            Member::new(node.clone(), self.seeds.len(), Atlas::default(), node.id().0 ^ self.now);
+            Member::new(node.clone(), self.seeds.len(), Atlas::default(), false, node.id().0 ^ self.now);
         self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
         self.members.insert(node.id(), member);
         self.foremen.insert(node.id(), Foreman::default());
@@ -256,8 +262,8 @@ impl Cluster {
             MemberAction::Stop(reason) => self.stopped.push(reason),
             MemberAction::Answer { answer, .. } => self.answer = Some(answer),
             MemberAction::Drain => drop(self.draining.insert(node)),
-            MemberAction::Retired => self.kill(node),
-            MemberAction::Map(_) | MemberAction::Meet(_) | MemberAction::Save => {}
+            MemberAction::Retired | MemberAction::Fenced => self.kill(node),
+            MemberAction::Map(_) | MemberAction::Badge(_) | MemberAction::Meet(_) | MemberAction::Save => {}
         }
     }
 

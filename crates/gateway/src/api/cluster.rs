@@ -56,11 +56,20 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         })
     };
     Ok(ok(&json!({
+        "id": status.id.map(|id| id.to_string()),
         "nodes": status.nodes.iter().map(show).collect::<Vec<_>>(),
         "shards": status.shards,
         "underReplicated": status.under_replicated,
         "changing": status.changing,
     })))
+}
+
+pub async fn found(gateway: &Gateway, claims: &Claims) -> Answer {
+    claims.require_admin()?;
+    match ask(gateway, Question::Found).await? {
+        cluster::Answer::Founded => Ok(ok(&json!({ "status": "founded" }))),
+        _ => Err(wrong_response()),
+    }
 }
 
 pub async fn retire(gateway: &Gateway, claims: &Claims, name: &str) -> Answer {

@@ -153,6 +153,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
         Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
+        Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,

@@ -1,14 +1,19 @@
 //! The operator's calls.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use serde::Deserialize;
 use tidewell_model::cluster::Role;
 
 use super::{Client, Method, Request};
 
+const FOUNDING_POLL: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ClusterView {
+    pub id: Option<String>,
     pub nodes: Vec<NodeView>,
     pub shards: u64,
     pub under_replicated: u64,
@@ -39,6 +44,19 @@ impl ClusterView {
 }
 
 impl Client {
+    /// Asks one node after another to found the cluster, until its control group answers. A founder may lose its
+    /// disk before any other has heard, so one success is not enough.
+    pub async fn found(&self) {
+        let (init, status) = (Request::new(Method::POST, "/v1/cluster/init"), Request::get("/v1/cluster"));
+        for node in (0..self.node_count()).cycle() {
+            let is_founded = self.send(node, &init).await.is_ok_and(|reply| !reply.is_retryable());
+            if is_founded && self.send(node, &status).await.is_ok_and(|reply| reply.status == 200) {
+                return;
+            }
+            tokio::time::sleep(FOUNDING_POLL).await;
+        }
+    }
+
     pub async fn cluster(&self) -> Result<ClusterView> {
         self.call(&Request::get("/v1/cluster")).await
     }

@@ -129,9 +129,9 @@ impl Layout {
     }
 
     /// A store on each of the first machines.
-    pub fn seeds(&self) -> Result<Vec<String>> {
+    pub fn seeds(&self) -> Result<Vec<Seat<'_>>> {
         ensure!(self.machines() >= SEEDS, "a fleet needs at least {SEEDS} hosts");
-        Ok((0..SEEDS).flat_map(|machine| self.seats(machine).next()).map(|seat| seat.address()).collect())
+        Ok((0..SEEDS).flat_map(|machine| self.seats(machine).next()).collect())
     }
 
     /// An executor on each of a few machines from this one on, as places in [`Self::all_seats`].

@@ -27,7 +27,7 @@ type UnixMs = u64;
 pub enum Command {
     /// Starts this machine's nodes, restarts any that ends, and records what they use
     Nodes(nodes::Machine),
-    /// Waits until all nodes have joined and the shards have spread. Run it on one machine
+    /// Founds the cluster if its seeds are empty, and waits until all nodes have joined and the shards have spread. Run it on one machine
     Wait(status::Wait),
     /// Loads this generator's documents and programs, so that `load` can start soon
     Prepare(load::Generator),

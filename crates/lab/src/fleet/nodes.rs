@@ -134,7 +134,7 @@ impl Machine {
             ("--http", http),
             ("--listen", listen),
             ("--advertise", seat.address()),
-            ("--seed", self.layout.seeds()?.join(",")),
+            ("--seed", Vec::from_iter(self.layout.seeds()?.iter().map(Seat::address)).join(",")),
             ("--secret-file", self.layout.secret_file.display().to_string()),
             ("--threads", settings.cores.to_string()),
             ("--memory", settings.memory.clone()),

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::Role;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::layout::Layout;
+use super::layout::{Layout, Seat};
 use super::{UnixMs, now};
 use crate::client::{Client, Limits, Request};
 
@@ -115,6 +115,9 @@ impl Wait {
             self.layout.machines().saturating_sub(self.missing) * usize::from(self.layout.crew.size());
         let is_settled = |it: &Status| it.up >= nodes && it.under_replicated + it.changing == 0;
         let (began, mut settled_polls, mut next_line) = (Instant::now(), 0, Duration::ZERO);
+        let seeds =
+            Client::new(&Vec::from_iter(self.layout.seeds()?.iter().map(Seat::url)), &self.layout.token()?)?;
+        timeout(self.timeout, seeds.found()).await.context("the seeds have founded no cluster")?;
         loop {
             let status = observer.ask().await;
             settled_polls = if status.as_ref().is_ok_and(is_settled) { settled_polls + 1 } else { 0 };

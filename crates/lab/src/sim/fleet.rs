@@ -12,7 +12,7 @@ use tidewell_model::{Millis, NodeId};
 use tokio::time::sleep;
 
 use super::machine::Machine;
-use super::trial::{Passed, connect, run_alone};
+use super::trial::{Passed, connect, found, run_alone};
 use super::world::World;
 use super::world::knobs::Knobs;
 use crate::chaos::{Load, Recorder, Trial};
@@ -66,6 +66,7 @@ impl Fleet {
     }
 
     async fn start(&mut self) -> Result<()> {
+        found(&connect(self.hosts.first().and_then(|nodes| nodes.first()))?);
         let mut order: Vec<_> = (0..self.hosts.len()).collect();
         order.shuffle(&mut *self.world.rng());
         for (started, &host) in (1..).zip(&order) {

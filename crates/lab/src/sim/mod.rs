@@ -8,6 +8,7 @@
 mod batch;
 mod faults;
 mod fleet;
+mod lost_majority;
 mod machine;
 mod summary;
 mod trial;
@@ -23,6 +24,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::fleet::run_fleet;
+pub use self::lost_majority::run_lost_majority;
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed, run_strained_seed};
 

@@ -73,6 +73,12 @@ pub(super) fn connect<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Re
     Client::through(machines.into_iter().map(Machine::connector).collect(), &token)
 }
 
+/// As an operator does, while the nodes start.
+pub(super) fn found(client: &Client) {
+    let operator = client.apart();
+    tokio::task::spawn_local(async move { operator.found().await });
+}
+
 pub(super) fn run_alone(simulation: impl Future<Output = Result<Passed>>) -> Result<Passed> {
     let runtime = clock::start()?;
     collect_panics();
@@ -115,6 +121,7 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     let mut machines = Machine::all(&world);
     machines.iter_mut().for_each(Machine::start);
     let client = connect(&machines)?;
+    found(&client);
 
     let mut injector = Injector::new(&world, machines);
     injector.play(world.knobs.faults_at_founding).await?;

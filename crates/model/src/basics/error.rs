@@ -44,6 +44,8 @@ pub enum ErrorCode {
     /// No copy can read the document.
     LoadFailed,
     Unavailable,
+    /// Some seed has a cluster's map or data.
+    AlreadyFounded,
 }
 
 impl ErrorCode {
@@ -55,7 +57,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | NodeNeeded | AlreadyReplied => 409,
+            KeyReused | NodeNeeded | AlreadyReplied | AlreadyFounded => 409,
             VersionMismatch => 412,
             LimitExceeded => 413,
             DerivedError => 422,

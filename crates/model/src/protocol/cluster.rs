@@ -1,5 +1,7 @@
 //! Nodes, and the map of shards that the control group keeps and every node caches.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::routing::Route;
@@ -7,6 +9,34 @@ use crate::{Name, NodeId, ShardId, Text};
 
 /// The Raft group that holds the map.
 pub const CONTROL_GROUP: ShardId = 0;
+
+/// Tells clusters apart that have the same secret and the same names for their nodes.
+///
+/// A cluster that is older than ids has the default one, 0, until its control group draws an even one. New clusters
+/// have odd ones, so a node that has yet to learn its old cluster's id is never taken for one of theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(u64);
+
+impl ClusterId {
+    pub fn of_a_new_cluster(random: u64) -> Self {
+        Self(random | 1)
+    }
+
+    pub fn of_an_old_cluster(random: u64) -> Self {
+        Self((random & !1).max(2))
+    }
+
+    pub fn agrees_with(self, other: Self) -> bool {
+        let (low, high) = (self.0.min(other.0), self.0.max(other.0));
+        low == high || low == 0 && high.is_multiple_of(2)
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -55,6 +85,8 @@ pub struct MapChange {
 /// The cluster as the control group last heard of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// `None` until the control group has had its first report.
+    pub id: Option<ClusterId>,
     pub nodes: Vec<NodeStatus>,
     pub shards: u64,
     /// Groups without three caught-up copies: shards, and the control group.
@@ -83,6 +115,8 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     Status,
+    /// Founds the cluster, if every seed is empty.
+    Found,
     /// Drains the node, and then takes it off the map.
     Retire(Name),
     /// Finds the groups that cannot go on without the lost stores, and may have survivors take them over.
@@ -95,6 +129,7 @@ pub enum Question {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Status(ClusterStatus),
+    Founded,
     Draining,
     Retired,
     Stranded(Vec<Stranded>),

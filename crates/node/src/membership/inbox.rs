@@ -7,9 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tidewell_control::Badge;
 use tidewell_model::cluster::{Answer, MapChange, Question};
 use tidewell_model::{ApiError, ErrorCode, HashMap, Name, NodeId, Text};
+use tidewell_net::Admission;
 use tokio::sync::{mpsc, oneshot};
 
 const INBOX_SLOTS: usize = 4_096;
@@ -21,6 +23,7 @@ pub(super) type Asker = oneshot::Sender<Result<Answer, ApiError>>;
 pub(super) enum Input {
     Message(NodeId, Bytes),
     Contact(NodeId),
+    Shown(NodeId, Badge),
     SeedFound(usize, NodeId),
     Ask(Question, Asker),
 }
@@ -30,14 +33,20 @@ pub(crate) struct Membership {
     /// Every node's name and address.
     directory: RwLock<HashMap<NodeId, (Name, Text)>>,
     has_map: AtomicBool,
+    pub(super) badge: RwLock<Badge>,
+    /// Set in the handshake itself, so that nothing commits while the member saves it.
+    is_fenced: AtomicBool,
+    /// Why each node was last refused, which is logged once.
+    refusals: Mutex<HashMap<NodeId, String>>,
     pub(super) is_in_touch: AtomicBool,
 }
 
 impl Membership {
-    pub(super) fn new() -> (Arc<Self>, mpsc::Receiver<Input>) {
+    pub(super) fn new(badge: Badge) -> (Arc<Self>, mpsc::Receiver<Input>) {
         let (inbox, inputs) = mpsc::channel(INBOX_SLOTS);
-        let (directory, has_map, is_in_touch) = Default::default();
-        (Arc::new(Self { inbox, directory, has_map, is_in_touch }), inputs)
+        let (directory, has_map, is_fenced, refusals, is_in_touch) = Default::default();
+        let badge = RwLock::new(badge);
+        (Arc::new(Self { inbox, directory, has_map, badge, is_fenced, refusals, is_in_touch }), inputs)
     }
 
     pub(super) fn on_map(&self, change: &MapChange) {
@@ -53,6 +62,36 @@ impl Membership {
 
     pub fn address_of(&self, node: NodeId) -> Option<Text> {
         self.directory.read().get(&node).map(|(_, address)| address.clone())
+    }
+
+    pub fn badge(&self) -> Badge {
+        self.badge.read().clone()
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced.load(Ordering::Relaxed)
+    }
+
+    pub fn admit(&self, me: NodeId, peer: NodeId, badge: &[u8]) -> Admission {
+        let Ok(theirs) = Badge::from_bytes(badge) else {
+            return Admission::Refused("the peer's badge is malformed".into());
+        };
+        let ours = self.badge();
+        self.is_fenced.fetch_or(ours.is_fenced_by(me, &theirs), Ordering::Relaxed);
+        let admission = match ours.objection_to(me, peer, &theirs).map(|objection| objection.to_string()) {
+            Some(reason) => {
+                if self.refusals.lock().insert(peer, reason.clone()).as_ref() != Some(&reason) {
+                    tracing::error!(node = ?self.name_of(peer), "refused a link: {reason}");
+                }
+                Admission::Refused(reason)
+            }
+            None if ours.matches(&theirs) => Admission::Lasting,
+            None => Admission::Provisional,
+        };
+        if ours.has_fences() || theirs.has_fences() {
+            let _ = self.inbox.try_send(Input::Shown(peer, theirs));
+        }
+        admission
     }
 
     pub fn contacted_by(&self, node: NodeId) {

@@ -23,6 +23,10 @@ use crate::clock::Clock;
 use crate::strain::Strain;
 use crate::switchboard::Switchboard;
 
+const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
+    without its data, which must never serve again; retire it with `tidewell cluster remove`, or start it with an \
+    empty --data folder";
+
 pub(crate) struct MembershipTask {
     shared: Arc<Membership>,
     inbox: mpsc::Receiver<Input>,
@@ -41,7 +45,8 @@ impl MembershipTask {
         boot: BootId,
         seeds: usize,
         map_file: Option<PathBuf>,
-    ) -> (Arc<Membership>, Self) {
+        holds_copies: bool,
+    ) -> anyhow::Result<(Arc<Membership>, Self)> {
         let saved = map_file.as_deref().filter(|file| file.exists()).map(|file| {
             // The map is a cache, which the seeds refill.
             read_map(file).unwrap_or_else(|error| {
@@ -49,11 +54,12 @@ impl MembershipTask {
                 Atlas::default()
             })
         });
-        let (shared, inbox) = Membership::new();
-        let member = Member::new(info.clone(), seeds, saved.unwrap_or_default(), boot);
+        let member = Member::new(info.clone(), seeds, saved.unwrap_or_default(), holds_copies, boot);
+        anyhow::ensure!(!member.is_fenced(), FENCED);
+        let (shared, inbox) = Membership::new(member.badge());
         // Numbered from the boot id, so that no answer to an earlier start can match.
         let (questions, next_question) = (BTreeMap::new(), boot / 2);
-        (shared.clone(), Self { shared, inbox, info, boot, member, map_file, questions, next_question })
+        Ok((shared.clone(), Self { shared, inbox, info, boot, member, map_file, questions, next_question }))
     }
 
     /// Ends when the node has been retired, or must stop.
@@ -75,6 +81,7 @@ impl MembershipTask {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
                 Some(Input::SeedFound(index, node)) => self.member.seed_found(index, node),
                 Some(Input::Contact(node)) => self.member.contacted_by(now, node),
+                Some(Input::Shown(node, badge)) => self.member.shown(node, &badge),
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
                 None => self.questions.retain(|_, asker| !asker.is_closed()),
             }
@@ -104,6 +111,11 @@ impl MembershipTask {
                     tokio::task::spawn_blocking(move || write_map(&file, &bytes)).await??;
                 }
             }
+            MemberAction::Badge(badge) => {
+                let bytes = badge.to_bytes();
+                *self.shared.badge.write() = badge;
+                switchboard.parts().transport.set_badge(bytes);
+            }
             MemberAction::Map(change) => {
                 self.check_name_is_free(switchboard, &change).await?;
                 self.publish(switchboard, change);
@@ -118,6 +130,7 @@ impl MembershipTask {
                 tracing::warn!("{} has been retired; only a node with a new name can join", self.info.name);
                 return Ok(ControlFlow::Break(()));
             }
+            MemberAction::Fenced => anyhow::bail!(FENCED),
             MemberAction::Stop(reason) => anyhow::bail!(reason),
         }
         Ok(ControlFlow::Continue(()))

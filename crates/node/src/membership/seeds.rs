@@ -15,7 +15,7 @@ const SEED_RETRY_MAX: Duration = Duration::from_secs(2);
 /// How long each seed has before the next one is tried as well.
 const SEED_STAGGER: Duration = Duration::from_secs(2);
 
-/// A seed needs all the others to found a cluster. Any other node needs one, and spares the rest
+/// Founding a cluster needs all seeds to reach each other. Any other node needs one, and spares the rest
 /// a connection for as long as it can.
 pub(crate) async fn find_seeds(
     membership: &Arc<Membership>,

@@ -33,6 +33,8 @@ pub(super) enum Input {
 
 #[derive(Default)]
 pub(crate) struct StoreInbox {
+    /// The disk had copies of groups at the start.
+    pub held_copies: bool,
     pub(super) mailbox: Mailbox<Input>,
     /// With the time at which they were taken; `None` until the core has had a map.
     pub(super) readings: Mutex<Option<(Millis, StoreReadings)>>,

@@ -39,11 +39,13 @@ pub(crate) fn start(
     disk: Disk,
     options: &Options,
 ) -> anyhow::Result<Arc<StoreInbox>> {
-    let inbox = Arc::new(StoreInbox::default());
+    let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.now())?;
+    let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
+    let inbox = Arc::new(StoreInbox { held_copies, ..StoreInbox::default() });
     let log_queue = Arc::new(Mailbox::default());
     let snapshot_queue = Arc::new(Mailbox::default());
     let driver = Driver {
-        host: StoreHost::open(config, disk.log.clone(), disk.engine, clock.now())?,
+        host,
         clock,
         inbox: inbox.clone(),
         switchboard: switchboard.clone(),

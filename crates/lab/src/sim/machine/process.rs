@@ -61,7 +61,9 @@ impl Process {
         };
         let gateway = Gateway::new(config, port.clone(), Registry::default());
         let saved = Atlas::from_bytes(&disk.map.lock()).unwrap_or_default();
-        let mut member = Member::new(info.clone(), seeds.len(), saved, boot);
+        let mut member = Member::new(info.clone(), seeds.len(), saved, false, boot);
+        world.network().wear(info.id(), member.badge());
+        hardware.conditions.lock().retired |= member.is_fenced();
         seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
         let (saved_map, duty): (_, Box<dyn Duty>) = match info.role {
             Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
@@ -84,6 +86,8 @@ impl Process {
         let (mut batch, mut alarm) = (Vec::new(), Alarm::new());
         loop {
             let span = tracing::info_span!("node", id = %self.name, at = world.elapsed()).entered();
+            let shown = world.network().shown.remove(&self.port.me);
+            shown.into_iter().flatten().for_each(|(node, badge)| self.member.shown(node, &badge));
             batch.drain(..).for_each(|input| self.take_in(input));
             self.pass_on_questions();
             self.member.tick(self.port.now().mono, || self.duty.activity());
@@ -168,9 +172,12 @@ impl Process {
                     let _ = asker.send(answer);
                 }
             }
+            MemberAction::Badge(badge) => self.port.world.network().wear(self.port.me, badge),
             MemberAction::Meet(_) => {}
             MemberAction::Drain => self.duty.begin_stopping(),
-            MemberAction::Retired => self.port.hardware.conditions.lock().retired = true,
+            MemberAction::Retired | MemberAction::Fenced => {
+                self.port.hardware.conditions.lock().retired = true
+            }
             MemberAction::Stop(reason) => panic!("a node was told to stop: {reason}"),
         }
     }

@@ -3,6 +3,7 @@
 mod audit;
 pub mod clock;
 pub mod fault_kinds;
+mod handshakes;
 pub mod knobs;
 pub mod trap;
 
@@ -13,6 +14,7 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_control::Badge;
 use tidewell_model::mark::Mark;
 use tidewell_model::{Message, Millis, NodeId, wire};
 use tokio::sync::Notify;
@@ -46,6 +48,8 @@ pub struct Weather {
 
 struct Packet {
     from: NodeId,
+    /// The sender's, when it sent this.
+    badge: Arc<Badge>,
     to: NodeId,
     bytes: Vec<u8>,
 }
@@ -56,6 +60,9 @@ pub struct Network {
     pub inboxes: BTreeMap<NodeId, UnboundedSender<Input>>,
     /// Each from one node to another.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    badges: BTreeMap<NodeId, Arc<Badge>>,
+    /// The badges with fences that each node has been shown, and has yet to look at.
+    pub shown: BTreeMap<NodeId, BTreeMap<NodeId, Arc<Badge>>>,
     pub weather: Weather,
     /// By time of arrival, then in the order sent.
     under_way: BTreeMap<(Millis, u64), Packet>,
@@ -160,7 +167,8 @@ impl World {
             let is_late = is_echoed && copy > 0 || rng.random_ratio(weather.late, 1_000);
             let arrival = *last + if is_late { rng.random_range(0..=weather.max_lateness) } else { 0 };
             network.sent += 1;
-            network.under_way.insert((arrival, network.sent), Packet { from, to, bytes });
+            let badge = network.badges[&from].clone();
+            network.under_way.insert((arrival, network.sent), Packet { from, badge, to, bytes });
             if let Some((_, carrier)) = network.carrier.take_if(|(wakes_at, _)| arrival < *wakes_at) {
                 carrier.wake();
             }
@@ -191,12 +199,14 @@ impl Network {
             if first.key().0 > now {
                 return Some(first.key().0);
             }
-            let Packet { from, to, bytes } = first.remove();
+            let Packet { from, badge, to, bytes } = first.remove();
             if self.cuts.contains(&(from, to)) {
                 continue;
             }
             if self.inboxes.get(&to).is_none_or(UnboundedSender::is_closed) {
                 self.deliver(from, Input::LinkDown(to));
+            } else if !self.shake_hands(from, &badge, to) {
+                continue;
             }
             for message in wire::decode(bytes.into()) {
                 self.deliver(to, Input::Message(from, message.expect("what was encoded decodes")));

@@ -1,0 +1,153 @@
+//! What each end of a link shows the other, and whether the two belong together.
+//!
+//! Node names and the secret do not tell two clusters apart, nor a store from the one that was given up for lost
+//! under its name. Both ends apply the same rule to the same two badges.
+
+use serde::{Deserialize, Serialize};
+use tidewell_model::cluster::{ClusterId, NodeInfo};
+use tidewell_model::{Name, NodeId};
+
+/// Keeps out a store that the operator has named as lost. It may only be stalled, and still lead its old groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    pub cluster: ClusterId,
+    pub store: NodeInfo,
+    /// Random, since a store may be lost, start empty, and be lost again.
+    pub stamp: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Badge {
+    /// `None` if the node has no map, or a first one that names no cluster.
+    pub(crate) cluster: Option<ClusterId>,
+    /// The stores in its map, while that is the first. The id is only a proposal until then.
+    pub(crate) founders: Vec<NodeId>,
+    /// It has neither a map nor a copy of a group.
+    pub(crate) is_empty: bool,
+    /// The fences that it knows. One around its own name is here only if it was empty when it heard of it.
+    pub(crate) fences: Vec<Fence>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error("that node is of the cluster {theirs}, and this one of {ours}; check --seed and --data")]
+    OtherCluster { ours: ClusterId, theirs: ClusterId },
+    #[error("{0} was named as lost to `tidewell cluster recover`, and is fenced")]
+    Fenced(Name),
+}
+
+impl Badge {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a badge encodes into memory")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, postcard::Error> {
+        postcard::from_bytes(bytes)
+    }
+
+    /// Why the node `me` with this badge and `peer` must not be linked.
+    pub fn objection_to(&self, me: NodeId, peer: NodeId, theirs: &Self) -> Option<Objection> {
+        if let Some((ours, other)) = self.cluster.zip(theirs.cluster)
+            && !ours.agrees_with(other)
+            && !self.founders.contains(&peer)
+            && !theirs.founders.contains(&me)
+        {
+            return Some(Objection::OtherCluster { ours, theirs: other });
+        }
+        let fence = self.fence_around(peer, theirs).or_else(|| theirs.fence_around(me, self));
+        fence.map(|fence| Objection::Fenced(fence.store.name.clone()))
+    }
+
+    /// Whether the node that shows `theirs` has fenced `me`.
+    pub fn is_fenced_by(&self, me: NodeId, theirs: &Self) -> bool {
+        theirs.fence_around(me, self).is_some()
+    }
+
+    /// Whether a link may stay after this badge has changed, without both ends showing theirs again.
+    pub fn matches(&self, theirs: &Self) -> bool {
+        theirs.cluster.is_some()
+            && self.cluster == theirs.cluster
+            && self.fences.iter().all(|fence| theirs.fences.contains(fence))
+    }
+
+    pub fn has_fences(&self) -> bool {
+        !self.fences.is_empty()
+    }
+
+    fn fence_around(&self, node: NodeId, badge: &Self) -> Option<&Fence> {
+        self.fences.iter().find(|fence| badge.is_barred_by(node, fence))
+    }
+
+    pub(crate) fn is_barred_by(&self, me: NodeId, fence: &Fence) -> bool {
+        fence.store.id() == me && !self.is_empty && self.is_within(fence) && !self.fences.contains(fence)
+    }
+
+    /// Whether the fence may be of this node's cluster.
+    pub(crate) fn is_within(&self, fence: &Fence) -> bool {
+        self.cluster.is_none_or(|cluster| cluster.agrees_with(fence.cluster))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::cluster::Role;
+
+    use super::*;
+
+    fn store() -> NodeInfo {
+        let name = "store-1".parse().unwrap();
+        NodeInfo {
+            name,
+            role: Role::Store,
+            machine: "m".into(),
+            zone: None,
+            address: "".into(),
+            url: "".into(),
+        }
+    }
+
+    fn of(cluster: ClusterId) -> Badge {
+        Badge { cluster: Some(cluster), ..Badge::default() }
+    }
+
+    /// Whether the store, with the first badge, is linked to another node.
+    fn links(own: &Badge, other: &Badge) -> bool {
+        let objection = own.objection_to(store().id(), NodeId(2), other);
+        assert_eq!(objection.is_some(), other.objection_to(NodeId(2), store().id(), own).is_some());
+        objection.is_none()
+    }
+
+    #[test]
+    fn a_node_from_before_ids_is_linked_to_an_old_cluster_and_to_no_new_one() {
+        let [unnamed, old, other_old, new] = [
+            ClusterId::default(),
+            ClusterId::of_an_old_cluster(0),
+            ClusterId::of_an_old_cluster(5),
+            ClusterId::of_a_new_cluster(0),
+        ]
+        .map(of);
+        assert!(links(&unnamed, &unnamed) && links(&unnamed, &old) && links(&new, &new));
+        assert!(!links(&unnamed, &new) && !links(&old, &new) && !links(&old, &other_old));
+    }
+
+    #[test]
+    fn a_proposed_id_gives_way_among_the_founders_alone() {
+        let proposing = |founder| Badge { founders: vec![founder], ..of(ClusterId::of_a_new_cluster(1)) };
+        let other = of(ClusterId::of_a_new_cluster(3));
+        assert!(links(&proposing(NodeId(2)), &other) && !links(&proposing(NodeId(3)), &other));
+    }
+
+    #[test]
+    fn a_fence_holds_against_all_but_a_store_that_was_empty_when_it_met_it() {
+        let cluster = ClusterId::of_a_new_cluster(1);
+        let knowing = |stamps: &[u64]| Badge {
+            fences: stamps.iter().map(|&stamp| Fence { cluster, store: store(), stamp }).collect(),
+            ..of(cluster)
+        };
+        let (empty, without_map) = (Badge { is_empty: true, ..Badge::default() }, Badge::default());
+        assert!(links(&empty, &knowing(&[1])) && links(&knowing(&[1]), &knowing(&[1])));
+        assert!(!links(&of(cluster), &knowing(&[1])) && !links(&without_map, &knowing(&[1])));
+        assert!(!links(&knowing(&[1]), &knowing(&[1, 2])));
+        assert!(!of(ClusterId::of_a_new_cluster(3)).is_fenced_by(store().id(), &knowing(&[1])));
+    }
+}

@@ -1,0 +1,109 @@
+//! Fencing: keeping the stores that were given up for lost from ever serving again.
+//!
+//! The fences are a grow-only set, which needs no control group. The node that runs the recovery sends them to all
+//! others, an heir saves them before it takes over, and every handshake passes them on. A fenced store learns of
+//! its fence from the first handshake with any node that knows it, saves that and stops. Stalled stores could
+//! serve each other without such a handshake, so the recovered cluster keeps dialling them.
+
+use rand::Rng;
+use tidewell_model::cluster::Role;
+use tidewell_model::{Millis, NodeId, ShardId};
+
+use super::{Member, MemberAction};
+use crate::atlas::GENESIS_VERSION;
+use crate::badge::{Badge, Fence};
+use crate::protocol::{ToForeman, ToMember};
+
+const SEEK_EVERY: Millis = 250;
+/// Its operator has had time to see to it.
+const SEEK_RETIRED_EVERY: Millis = 2_000;
+
+impl Member {
+    /// What this node shows in a handshake.
+    pub fn badge(&self) -> Badge {
+        let is_first = self.atlas.version() == GENESIS_VERSION;
+        Badge {
+            cluster: self.atlas.cluster().or((self.atlas.version() > GENESIS_VERSION).then(Default::default)),
+            founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),
+            is_empty: !self.has_map() && !self.holds_copies,
+            fences: self.atlas.fences.clone(),
+        }
+    }
+
+    /// Then it must not be started.
+    pub fn is_fenced(&self) -> bool {
+        self.atlas.is_fenced
+    }
+
+    /// A node has shown its badge, whether or not the link was then refused.
+    pub fn shown(&mut self, peer: NodeId, badge: &Badge) {
+        self.hear_of_fences(&badge.fences);
+        let own = badge.fences.iter().filter(|fence| fence.store.id() == peer);
+        self.harmless.extend(own.map(|fence| (peer, fence.stamp)));
+    }
+
+    pub(super) fn hear_of_fences(&mut self, fences: &[Fence]) {
+        let (me, badge) = (self.info.id(), self.badge());
+        if fences.iter().any(|fence| badge.is_barred_by(me, fence)) {
+            self.atlas.is_fenced = true;
+            self.actions.extend([MemberAction::Save, MemberAction::Fenced]);
+            return;
+        }
+        let known = self.atlas.fences.len();
+        for fence in fences.iter().filter(|fence| badge.is_within(fence)) {
+            if !self.atlas.fences.contains(fence) {
+                tracing::info!(store = %fence.store.name, "a store that was named as lost is fenced");
+                self.atlas.fences.push(fence.clone());
+            }
+        }
+        if self.atlas.fences.len() > known {
+            self.actions.extend(self.has_map().then_some(MemberAction::Save));
+            self.show_badge();
+        }
+    }
+
+    /// Tells the driver if the badge has changed.
+    pub(super) fn show_badge(&mut self) {
+        let badge = self.badge();
+        if badge != self.shown_badge {
+            self.shown_badge = badge.clone();
+            self.actions.push(MemberAction::Badge(badge));
+        }
+    }
+
+    pub(super) fn fence(&mut self, lost: impl Iterator<Item = NodeId>) {
+        let (cluster, stamp) = (self.atlas.cluster().unwrap_or_default(), self.rng.random());
+        let stores = lost.filter_map(|node| self.atlas.node(node)).filter(|it| it.role == Role::Store);
+        self.hear_of_fences(&Vec::from_iter(stores.map(|it| Fence { cluster, store: it.clone(), stamp })));
+        for node in Vec::from_iter(self.atlas.nodes().map(|(info, _)| info.id())) {
+            self.send(node, ToMember::Fences(self.atlas.fences.clone()));
+        }
+    }
+
+    pub(super) fn take_over(&mut self, fences: &[Fence], group: ShardId, survivors: Vec<NodeId>) {
+        self.hear_of_fences(fences);
+        self.send(self.info.id(), ToForeman::TakeOver { group, survivors });
+    }
+
+    /// The message only causes the handshake. In a large cluster, few nodes do this.
+    pub(super) fn seek_the_fenced(&mut self, now: Millis) {
+        let me = self.info.id();
+        if now < self.seek_at || !(self.is_small() || self.atlas.control().contains(&me)) {
+            return;
+        }
+        let is_open = |fence: &&Fence| {
+            let store = fence.store.id();
+            store != me && !self.harmless.contains(&(store, fence.stamp))
+        };
+        let mut pause = SEEK_RETIRED_EVERY;
+        for Fence { store, .. } in Vec::from_iter(self.atlas.fences.iter().filter(is_open).cloned()) {
+            let node = store.id();
+            match self.atlas.node(node) {
+                Some(_) => pause = SEEK_EVERY,
+                None => self.actions.push(MemberAction::Meet(store)),
+            }
+            self.send(node, ToMember::Fences(self.atlas.fences.clone()));
+            self.seek_at = now + pause;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Founding a cluster, on the operator's word alone: empty folders may be volumes that were not mounted.
+//!
+//! The node that is asked greets all seeds. If each answers that it is empty, it lays out the first map and proposes
+//! an id. Two nodes that are asked at once lay out the same map, and the control group settles the id.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use tidewell_model::cluster::{Answer, ClusterId, Role};
+use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
+
+use super::{Member, MemberAction};
+use crate::genesis;
+use crate::protocol::{ToMember, Unmapped};
+
+/// How long the seeds have to answer.
+const CANVASS_TIME: Millis = 1_500;
+
+/// A request to found the cluster that waits for the seeds' answers.
+#[derive(Debug)]
+pub(super) struct Canvass {
+    /// The number of the latest question, which is the one to answer.
+    number: u64,
+    deadline: Millis,
+}
+
+impl Member {
+    pub(super) fn canvass(&mut self, now: Millis, number: u64) {
+        if self.canvass.is_none() {
+            self.seeds_without_map.clear();
+        }
+        self.canvass.get_or_insert(Canvass { number, deadline: now + CANVASS_TIME }).number = number;
+        self.greet_seeds();
+        self.conclude_canvass(now);
+    }
+
+    pub(super) fn conclude_canvass(&mut self, now: Millis) {
+        let Some(Canvass { number, deadline }) = self.canvass else { return };
+        let answer = match self.unmapped_seeds() {
+            _ if self.has_map() => Err(self.already_founded()),
+            Some(seeds) => self.found(&seeds),
+            None if now < deadline && self.all_seeds().is_some() => return,
+            None => {
+                let (heard, all) = (self.seeds_without_map.len(), self.seed_addresses);
+                let reached = if self.all_seeds().is_some() { heard } else { self.seeds.len() };
+                let message =
+                    format!("only {reached} of the {all} seeds answer, and founding needs them all");
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
+        };
+        self.canvass = None;
+        self.actions.push(MemberAction::Answer { number, answer });
+    }
+
+    fn already_founded(&self) -> ApiError {
+        let id = self.atlas.cluster().map(|id| format!(", with the id {id}")).unwrap_or_default();
+        ApiError::new(ErrorCode::AlreadyFounded, format!("the cluster has been founded already{id}"))
+    }
+
+    fn found(&mut self, seeds: &[Unmapped]) -> Result<Answer, ApiError> {
+        let refusal = |code, message| Err(ApiError::new(code, message));
+        for seed in seeds {
+            let name = &seed.info.name;
+            if seed.holds_copies {
+                let message = format!("{name} is not empty: it holds data of a cluster");
+                return refusal(ErrorCode::AlreadyFounded, message);
+            } else if seed.seeds.is_none() {
+                return refusal(ErrorCode::Unavailable, format!("{name} has yet to reach all its seeds"));
+            } else if seed.seeds != self.all_seeds() {
+                let message = format!(
+                    "{name} has other seeds than {}: give all founders the same --seed, and ask one of them",
+                    self.info.name
+                );
+                return refusal(ErrorCode::BadRequest, message);
+            }
+        }
+        if seeds.iter().all(|seed| seed.info.role != Role::Store) {
+            return refusal(ErrorCode::BadRequest, "none of the seeds is a store".into());
+        }
+        let id = ClusterId::of_a_new_cluster(self.rng.random());
+        tracing::info!(%id, "founding a cluster");
+        self.lay_out(seeds, Some(id));
+        for seed in seeds {
+            self.send(seed.info.id(), ToMember::News(self.atlas.news_for(0)));
+        }
+        Ok(Answer::Founded)
+    }
+
+    /// Seeds that have all lost their maps and kept their copies found nothing new. The first map lets them start
+    /// their groups, and the control group has the rest.
+    pub(super) fn redraw_lost_map(&mut self) {
+        let is_whole = |seed: &Unmapped| seed.holds_copies || seed.info.role != Role::Store;
+        let is_seed = self.seeds.values().any(|&seed| seed == self.info.id());
+        if let Some(seeds) = self.unmapped_seeds().filter(|seeds| seeds.iter().all(is_whole))
+            && is_seed
+            && self.holds_copies
+            && !self.has_map()
+        {
+            self.lay_out(&seeds, None);
+        }
+    }
+
+    fn lay_out(&mut self, seeds: &[Unmapped], id: Option<ClusterId>) {
+        let stores = seeds.iter().map(|seed| &seed.info).filter(|info| info.role == Role::Store);
+        self.learn(genesis::lay_out(&Vec::from_iter(stores.cloned()), id).news_for(0));
+    }
+
+    /// Why a node without a map cannot answer for the cluster.
+    pub(super) fn lack_of_a_cluster(&self) -> ApiError {
+        let message = match self.unmapped_seeds() {
+            Some(_) => {
+                "no seed knows of a cluster: if there was one, mount its stores' data folders; \
+                 if this is a new one, run `tidewell cluster init`"
+            }
+            None => "this node has not joined a cluster yet",
+        };
+        ApiError::new(ErrorCode::Unavailable, message)
+    }
+
+    pub(super) fn all_seeds(&self) -> Option<BTreeSet<NodeId>> {
+        (self.seeds.len() == self.seed_addresses).then(|| self.seeds.values().copied().collect())
+    }
+
+    /// `None` unless every seed has said that it has no map.
+    fn unmapped_seeds(&self) -> Option<Vec<Unmapped>> {
+        self.all_seeds()?.iter().map(|seed| self.seeds_without_map.get(seed).cloned()).collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! Two of three stores stall, and the operator recovers the cluster without them. Then they wake, and nothing that
+//! they send gets out. The promises do not cover this, so it is no fault of the ordinary runs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use serde_json::{Value, json};
+use tidewell_model::Millis;
+use tokio::time::sleep;
+
+use super::machine::{Disk, Machine};
+use super::trial::{Passed, connect, run_alone};
+use super::world::World;
+use super::world::knobs::Knobs;
+use crate::chaos::until;
+use crate::client::{Client, Method, Request};
+
+const SPACES: usize = 6;
+/// A few attempts of the recovered cluster to reach them.
+const TIME_TO_FENCE: Duration = Duration::from_secs(2);
+const LONGEST_STALL: Millis = 20_000;
+
+pub fn run_lost_majority(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::draw(rng) });
+        tokio::task::spawn_local(world.clone().carry_packets());
+        let mut machines = Machine::all(&world);
+        machines.iter_mut().for_each(Machine::start);
+        machines[..3].shuffle(&mut *world.rng());
+        let (lost, rest) = machines.split_at_mut(2);
+        let client = connect(&*rest)?;
+        client.found().await;
+        write_everywhere(&client, "before").await?;
+        await_three_copies(&client).await?;
+
+        lost.iter().for_each(|store| store.hardware.set_paused(true));
+        let names = Vec::from_iter(lost.iter().map(|store| &store.info.name));
+        let recover = Request::new(Method::POST, "/v1/cluster/recover")
+            .json(&json!({ "lost": names, "acceptDataLoss": true }));
+        let is_led = async || {
+            sleep(TIME_TO_FENCE).await;
+            Ok(client.call::<Value>(&recover).await?["groups"] == json!([]))
+        };
+        until("every group to have a leader", is_led).await?;
+        write_everywhere(&client, "after").await?;
+        let stall = world.rng().random_range(0..LONGEST_STALL);
+        sleep(Duration::from_millis(stall)).await;
+
+        let outward = lost.iter().flat_map(|from| rest.iter().map(|to| (from.info.id(), to.info.id())));
+        world.network().cuts.extend(outward);
+        // What was sent to a stalled node waits for it, but a real link would have broken long since.
+        world.network().shown.clear();
+        lost.iter().for_each(|store| store.hardware.set_paused(false));
+        sleep(TIME_TO_FENCE).await;
+        demand_fenced(lost, "once they woke")?;
+
+        // With nobody to tell them again.
+        let inward = Vec::from_iter(world.network().cuts.iter().map(|&(from, to)| (to, from)));
+        world.network().cuts.extend(inward);
+        for store in &mut *lost {
+            store.conditions().retired = false;
+            store.restart().await;
+        }
+        sleep(TIME_TO_FENCE).await;
+        demand_fenced(lost, "after a restart")?;
+
+        world.network().cuts.clear();
+        for store in &mut *lost {
+            store.kill().await;
+            (store.conditions().retired, store.disk) = (false, Disk::default());
+            store.start();
+        }
+        await_three_copies(&client).await?;
+        rest[0].kill().await;
+        for space in spaces() {
+            ensure!(client.get(&space, "note").await? == "after", "{space} has lost a write");
+        }
+        Ok(Passed::of(&world, BTreeMap::new()))
+    })
+}
+
+fn spaces() -> impl Iterator<Item = String> {
+    (0..SPACES).map(|number| format!("space-{number}"))
+}
+
+async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
+    for space in spaces() {
+        client
+            .send_retrying(&Request::doc(Method::PUT, &space, "note").json(&json!(text)))
+            .await?
+            .success()?;
+    }
+    Ok(())
+}
+
+async fn await_three_copies(client: &Client) -> Result<()> {
+    until("three copies of everything", async || Ok(client.cluster().await?.is_settled())).await
+}
+
+fn demand_fenced(stores: &[Machine], when: &str) -> Result<()> {
+    ensure!(stores.iter().all(|store| store.conditions().retired), "the lost stores still ran {when}");
+    Ok(())
+}
