@@ -3,9 +3,10 @@
 /** As `host`, but an error that names its class becomes one of it. */
 function libraryHost(call) {
   const ask = host(call);
-  return (...values) => {
+  // No call has more arguments, and spreading them is slow.
+  return (a, b, c, d, e, f) => {
     try {
-      return ask(...values);
+      return ask(a, b, c, d, e, f);
     } catch (error) {
       throw error.code === "RangeError" ? new RangeError(error.message) : error;
     }
@@ -28,8 +29,8 @@ function defineLazily(target, number, names) {
 function defineByLocale(prototype, methods) {
   for (const [name, exportedAs] of Object.entries(methods)) {
     define(prototype, {
-      [name](...values) {
-        return library(Library.intl)[exportedAs](this, ...values);
+      [name](locales, given) {
+        return library(Library.intl)[exportedAs](this, locales, given);
       },
     });
   }
@@ -40,8 +41,19 @@ defineLazily(globalThis, Library.intl, ["Intl"]);
 defineLazily(globalThis, Library.url, ["URL", "URLSearchParams"]);
 crypto.getRandomValues = (array) => library(Library.bytes).getRandomValues(array);
 
+// A sort calls this many times, so the plain case goes straight to the host.
+const comparePlainly = host(Call.Compare);
+define(String.prototype, {
+  localeCompare(other, locales, given) {
+    return locales === undefined &&
+      given === undefined &&
+      typeof this === "string" &&
+      typeof other === "string"
+      ? comparePlainly(this.toWellFormed(), other.toWellFormed())
+      : library(Library.intl).localeCompare(this, other, locales, given);
+  },
+});
 defineByLocale(String.prototype, {
-  localeCompare: "localeCompare",
   toLocaleUpperCase: "upperCase",
   toLocaleLowerCase: "lowerCase",
 });

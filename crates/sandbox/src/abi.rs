@@ -135,6 +135,7 @@ numbered! {
         RandomBytes,
         // The globals in guest/library/ whose answers are the same for every run.
         Intl,
+        Compare,
         Locale,
         ChangeCase,
         ParseUrl,

@@ -9,8 +9,10 @@ const asNumber = (value) => +value;
 const asGrouping = (value) => (value === true || !value ? !!value : asText(value));
 
 /** Takes options' names, with spaces between them, by how their values are converted. */
-const optionsOf = (...groups) =>
-  groups.flatMap(([convert, names]) => names.split(" ").map((name) => [name, convert]));
+function optionsOf(...groups) {
+  const pairs = groups.flatMap(([convert, names]) => names.split(" ").map((name) => [name, convert]));
+  return { names: pairs.map((pair) => pair[0]), converters: pairs.map((pair) => pair[1]) };
+}
 
 const DIGITS = [
   [asNumber, "minimumIntegerDigits minimumFractionDigits maximumFractionDigits"],
@@ -38,7 +40,7 @@ const OPTIONS = {
   PluralRules: [[asText, "type"], ...DIGITS],
   RelativeTimeFormat: [[asText, "numberingSystem style numeric"]],
 };
-const expanded = {};
+const kinds = {};
 
 function tagsOf(locales) {
   if (locales === undefined) return [];
@@ -51,18 +53,26 @@ function tagsOf(locales) {
     .filter(() => true);
 }
 
-/** What the host makes a service from. */
+/** What the host makes a service from. A loop mostly asks for the same again, which is then not rebuilt. */
 function recipeOf(kind, locales, given, shows) {
-  if (locales === undefined && given === undefined && !shows) return `["${kind}",[],{}]`;
-  const read = { __proto__: null, shows };
-  if (given !== undefined) {
-    expanded[kind] ??= optionsOf([asText, "localeMatcher"], ...OPTIONS[kind]);
-    for (const [name, convert] of expanded[kind]) {
-      const value = given[name];
-      if (value !== undefined) read[name] = convert(value);
-    }
+  const { names, converters, last } = (kinds[kind] ??= {
+    ...optionsOf([asText, "localeMatcher"], ...OPTIONS[kind]),
+    last: { values: [] },
+  });
+  const isPlain = locales === undefined || typeof locales === "string";
+  let isSame = isPlain && last.recipe && last.locales === locales && last.shows === shows;
+  const values = [];
+  for (let i = 0; given !== undefined && i < names.length; i++) {
+    const value = given[names[i]];
+    values[i] = value === undefined ? value : converters[i](value);
+    isSame &&= values[i] === last.values[i];
   }
-  return JSON.stringify([kind, tagsOf(locales), read]);
+  if (isSame && values.length === last.values.length) return last.recipe;
+  const read = { __proto__: null, shows };
+  for (let i = 0; i < values.length; i++) if (values[i] !== undefined) read[names[i]] = values[i];
+  const recipe = JSON.stringify([kind, tagsOf(locales), read]);
+  kinds[kind].last = { recipe, locales, shows, values };
+  return recipe;
 }
 
 const numberText = (number) => (Object.is(number, -0) ? "-0" : `${number}`);

@@ -152,6 +152,7 @@ impl Run {
             Call::Uuid => self.uuid(reply)?,
             Call::RandomBytes => self.random_bytes(args, reply)?,
             Call::Intl => intl::serve(args, reply)?,
+            Call::Compare => intl::compare_plainly(args, reply)?,
             Call::Locale => intl::describe_locale(args, reply)?,
             Call::ChangeCase => intl::change_case(args, reply)?,
             Call::ParseUrl => url::parse(args, reply)?,
@@ -171,7 +172,9 @@ impl Run {
     /// A module that only computes as it is evaluated, say to make a formatter, can still have a snapshot.
     fn admit(&mut self, call: Call, arguments: &[u8]) -> Result<(), Refusal> {
         use Call::*;
-        if let Intl | Locale | ChangeCase | ParseUrl | ChangeUrl | ParseQuery | NameEncoding | Decode = call {
+        if let Intl | Compare | Locale | ChangeCase | ParseUrl | ChangeUrl | ParseQuery | NameEncoding
+        | Decode = call
+        {
             return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
         }
         self.is_untouched = false;

@@ -1,15 +1,20 @@
 //! `URL` and `URLSearchParams`, on the `url` crate. The guest keeps a URL as its parts.
 
+use std::borrow::Cow;
+
 use url::{Url, form_urlencoded, quirks};
 
-use super::Refusal;
 use super::text::bounded;
+use super::{Refusal, within};
 use crate::value::{Arguments, Reply};
+
+/// Punycode takes time as the square of a name's length. DNS allows 253 bytes.
+const ESCAPED_HOST_BYTES: usize = 4096;
 
 /// Takes a URL and its base, and gives the parts, or nothing if it is invalid.
 pub fn parse(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-    let text = bounded(args.string("a URL")?)?;
-    let parsed = match args.optional(|args| bounded(args.string("a base")?))? {
+    let text = url_text(args)?;
+    let parsed = match args.optional(url_text)? {
         Some(base) => Url::parse(&base).and_then(|base| base.join(&text)),
         None => Url::parse(&text),
     };
@@ -19,9 +24,11 @@ pub fn parse(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refu
 
 /// Takes a URL, the name of a part and its new value. As the standard has it, an invalid one is ignored.
 pub fn change(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-    let url =
-        &mut Url::parse(&bounded(args.string("a URL")?)?).map_err(|it| Refusal::Misuse(it.to_string()))?;
+    let url = &mut Url::parse(&url_text(args)?).map_err(|it| Refusal::Misuse(it.to_string()))?;
     let (part, value) = (args.string("a part")?, bounded(args.string("a value")?)?);
+    if part.starts_with("host") {
+        check_host(&value)?;
+    }
     match &*part {
         "protocol" => _ = quirks::set_protocol(url, &value),
         "username" => _ = quirks::set_username(url, &value),
@@ -35,6 +42,22 @@ pub fn change(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Ref
     }
     put(url, reply);
     Ok(())
+}
+
+fn url_text<'a>(args: &mut Arguments<'a>) -> Result<Cow<'a, str>, Refusal> {
+    let text = bounded(args.string("a URL")?)?;
+    // A host can only stand between the slashes that follow the scheme and the next delimiter.
+    let is_slash = |it| it == '/' || it == '\\';
+    let rest =
+        text.split_once(':').filter(|(scheme, _)| !scheme.contains(is_slash)).map_or(&*text, |it| it.1);
+    let rest = rest.trim_start_matches(|it| is_slash(it) || it <= ' ');
+    check_host(rest.split(|it| is_slash(it) || it == '?' || it == '#').next().unwrap_or_default())?;
+    Ok(text)
+}
+
+fn check_host(host: &str) -> Result<(), Refusal> {
+    let escaped = host.bytes().filter(|&byte| byte == b'%' || !byte.is_ascii()).count();
+    within(escaped, ESCAPED_HOST_BYTES, "bytes beyond ASCII in a URL's host")
 }
 
 /// In the order of `PARTS` in `url.js`.

@@ -121,6 +121,8 @@ fn the_hosts_work_is_within_the_runs_limits() {
         ("for (let i = 0; ; i++) (1).toLocaleString('en-x-' + i)", "CPU time"),
         ("const all = [], url = 'a:' + 'b'.repeat(200000); for (;;) all.push(new URL(url))", "memory"),
         ("new URL('a:' + 'b'.repeat(300000))", "bytes of text"),
+        ("new URL('http://' + '中.'.repeat(2000))", "host"),
+        ("new URL('http://a').host = '%E4%B8%AD.'.repeat(2000) + ':80'", "host"),
         ("'\\u0f71'.repeat(1000).localeCompare('a')", "combining marks"),
         ("for (;;) new TextDecoder().decode(Uint8Array.of(0xc3), { stream: true })", "decoders"),
     ] {

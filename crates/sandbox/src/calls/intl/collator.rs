@@ -1,12 +1,15 @@
 //! `Intl.Collator`.
 
+use std::cmp::Ordering;
+use std::sync::LazyLock;
+
 use icu_collator::CollatorBorrowed;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
 use icu_collator::preferences::CollationNumericOrdering;
 use icu_collator::provider::{Baked, CollationMetadataV1};
 use icu_locale::extensions::unicode::key;
 
-use super::{Answer, Arguments, Options, Refusal, Service, bounded, locale, no_data, unsupported};
+use super::{Answer, Arguments, Options, Refusal, Reply, Service, bounded, locale, no_data, unsupported};
 
 pub struct Collator(CollatorBorrowed<'static>);
 
@@ -51,7 +54,20 @@ impl Collator {
 
 impl Service for Collator {
     fn apply(&self, args: &mut Arguments<'_>) -> Result<Answer, Refusal> {
-        let (left, right) = (bounded(args.string("a string")?)?, bounded(args.string("a string")?)?);
-        Ok(Answer::Order(self.0.compare(&left, &right)))
+        compare(&self.0, args).map(Answer::Order)
     }
+}
+
+/// `localeCompare` with no locale and no options. English is in the root's order.
+pub fn compare_plainly(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+    static ROOT: LazyLock<CollatorBorrowed<'static>> = LazyLock::new(|| {
+        CollatorBorrowed::try_new(Default::default(), Default::default())
+            .expect("the root's data is built in")
+    });
+    compare(&ROOT, args).map(|order| reply.int(order as i32))
+}
+
+fn compare(collator: &CollatorBorrowed<'_>, args: &mut Arguments<'_>) -> Result<Ordering, Refusal> {
+    let (left, right) = (bounded(args.string("a string")?)?, bounded(args.string("a string")?)?);
+    Ok(collator.compare(&left, &right))
 }

@@ -22,6 +22,7 @@ use icu_locale::LocaleExpander;
 use quick_cache::unsync::Cache;
 use serde_json::Value;
 
+pub use self::collator::compare_plainly;
 use self::options::Options;
 use self::parts::Parts;
 use super::Refusal;
