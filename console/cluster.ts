@@ -60,7 +60,7 @@ export const cluster: View = (api) => {
   let intervals: Interval[] = [];
   let last: Sample | undefined;
   const measure = async () => {
-    const sample = readSample(await (await api.send("GET", "/metrics")).text(), performance.now());
+    const sample = readSample(await api.send("GET", "/metrics"), performance.now());
     if (last) intervals = [...intervals.filter(({ at }) => at >= sample.at - SPAN_MS), between(last, sample)];
     last = sample;
     traffic.show(intervals, drawTraffic);

@@ -31,8 +31,11 @@ function docRow({ id, version, value, error }: Doc, isFresh: boolean) {
 
 function follow(api: Api, space: string, prefix: string, panel: Panel) {
   const rows = new Rows();
-  const show = (docs: Doc[], remark: string) =>
+  let shown: Doc[] | undefined;
+  const show = (docs: Doc[], remark: string) => {
+    shown = docs;
     panel.show({ docs, remark }, () => group(rows.draw(docs), note(remark)));
+  };
 
   const state = new Map<string, Doc>();
   const apply = ({ reset, docs }: Update) => {
@@ -48,6 +51,7 @@ function follow(api: Api, space: string, prefix: string, panel: Panel) {
     try {
       if (canWatch) await api.watch(`${space}/watch?${query}${prefix ? "" : "&prefix=@"}`, apply);
     } catch (error) {
+      if (shown && !api.signal.aborted) show(shown, "Not current. This is what was last known.");
       if (!(error instanceof ApiError && error.code === "limit_exceeded")) throw error;
       canWatch = false;
     }

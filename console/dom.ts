@@ -33,7 +33,9 @@ export function badge(text: string, tone: "good" | "warn" | "bad" | "plain" = "p
   return h("span", { class: `badge ${tone}` }, text);
 }
 
-export function button(label: string, onclick: () => void) {
+/** The second click of a double click does nothing, since it may land on a button that has just moved there. */
+export function button(label: string, act: () => void) {
+  const onclick = (event: MouseEvent) => void (event.detail <= 1 && act());
   return Object.assign(h("button", { type: "button" }, label), { onclick });
 }
 

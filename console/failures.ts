@@ -1,5 +1,5 @@
 // Failed events and undeliverable effects, to retry or dismiss.
-import type { Problem } from "./api.js";
+import { type Problem, pause } from "./api.js";
 import { badge, button, code, empty, folded, group, h, json, muted, note, time } from "./dom.js";
 import { describe, Panel, type View } from "./view.js";
 
@@ -14,6 +14,8 @@ type Failure = Record<"id" | "program" | "stream", string> & {
 type Page = { failures: Failure[]; next: number | null };
 
 const MOST_FAILURES = 100;
+/** After a click the list stands still for this long, so that a second one cannot hit another failure. */
+const STILL_MS = 1500;
 
 function drawFailure(
   { id, target, program, stream, payload, attempt, failedAt, error }: Failure,
@@ -33,13 +35,20 @@ function drawFailure(
 export const failures: View = (api, space) => {
   const outcome = h("span", { class: "muted", role: "status" });
   const panel = new Panel("Failures", outcome);
+  let stillUntil = 0;
 
   function actions({ id, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;
     const act = async (method: string, path: string, done: string) => {
       buttons.disabled = true;
-      outcome.textContent = await api.send(method, path).then(() => `${done} ${id}.`, describe);
-      buttons.disabled = false;
+      stillUntil = performance.now() + STILL_MS;
+      try {
+        await api.send(method, path);
+        outcome.textContent = `${done} ${id}.`;
+      } catch (error) {
+        outcome.textContent = describe(error);
+        buttons.disabled = false;
+      }
       panel.refresh();
     };
     const dismiss = () => confirm(`Dismiss ${id}? It will never run.`) && act("DELETE", path, "Dismissed");
@@ -56,5 +65,11 @@ export const failures: View = (api, space) => {
       next !== null && note(`The oldest ${failures.length} are shown.`),
     );
   const path = `${space}/failures?limit=${MOST_FAILURES}`;
-  return [panel.repeat(api.signal, async () => panel.show(await api.get<Page>(path), draw))];
+  const follow = async () => {
+    const page = await api.get<Page>(path);
+    if (performance.now() >= stillUntil) return panel.show(page, draw);
+    await pause(stillUntil - performance.now());
+    panel.refresh();
+  };
+  return [panel.repeat(api.signal, follow)];
 };

@@ -1,24 +1,48 @@
 // The dependency graph, in columns: each derived value stands to the right of all that it read.
-import { empty, group, h, note, shorten, svg } from "./dom.js";
+import { code, count, empty, folded, group, h, note, shorten, svg } from "./dom.js";
 
-type Input = { id: string } | { prefix: string };
+type Listing = { prefix: string; above: string | null; below: string | null };
+type Input = { id: string } | Listing;
 type Derived = { id: string; stale: boolean; inputs: Input[] };
-type Box = { label: string; kind: string; inputs: Box[]; column: number; row: number };
+/** A box's text is one line or two. */
+type Box = { lines: string[]; kind: string; inputs: Box[]; column: number; row: number };
 
-const MOST_INPUTS = 8;
-const [WIDTH, HEIGHT, COLUMN_STEP, ROW_STEP, LABEL_LENGTH] = [220, 32, 290, 54, 26];
+/** Besides those that they read. */
+const MOST_DERIVED = 100;
+/** For one derived value. With more, its inputs are also given as text. */
+const MOST_DOCUMENTS = 50;
+const [WIDTH, HEIGHT, COLUMN_STEP, ROW_STEP, LABEL_LENGTH] = [220, 38, 290, 54, 26];
+
+/** A listing that stopped at its limit depends only on the part that it saw. */
+function linesOf(input: Input): string[] {
+  if ("id" in input) return [input.id];
+  const { prefix, above, below } = input;
+  const rest = (id: string) => (id.startsWith(prefix) ? `…${id.slice(prefix.length)}` : id);
+  const bounds = [];
+  if (above !== null) bounds.push(`after ${rest(above)}`);
+  // Nothing lies between an id and that id with a zero byte.
+  if (below !== null)
+    bounds.push(below.endsWith("\0") ? `up to ${rest(below.slice(0, -1))}` : `before ${rest(below)}`);
+  return bounds.length === 0 ? [`${prefix}*`] : [`part of ${prefix}`, bounds.join(", ")];
+}
+
+/** Other derived values give the graph its shape, so each of them is drawn. */
+function drawnInputs({ inputs }: Derived): Input[] {
+  let room = MOST_DOCUMENTS;
+  return inputs.filter((input) => ("id" in input && input.id.startsWith("@")) || room-- > 0);
+}
 
 /** Boxes come in the order in which a walk finishes them, which keeps inputs level with their readers. */
-function layOut(nodes: Derived[]): Box[] {
+function layOut(nodes: Derived[], next: string | null): Box[] {
   const derived = new Map(nodes.map((node) => [node.id, node]));
   const boxes = new Map<string, Box>();
   const nextRow: number[] = [];
 
-  function place(key: string, label: string, kind: string, findInputs = (): Box[] => []): Box {
+  function place(key: string, lines: string[], kind: string, findInputs = (): Box[] => []): Box {
     const known = boxes.get(key);
     if (known) return known;
     // It is known before its inputs are, so that a cycle ends the walk.
-    const box: Box = { label, kind, inputs: [], column: 0, row: 0 };
+    const box: Box = { lines, kind, inputs: [], column: 0, row: 0 };
     boxes.set(key, box);
     box.inputs = findInputs();
     box.column = Math.max(0, ...box.inputs.map((input) => input.column + 1));
@@ -28,18 +52,22 @@ function layOut(nodes: Derived[]): Box[] {
   }
 
   function visit(input: Input): Box {
-    if ("prefix" in input) return place(`range ${input.prefix}`, `${input.prefix}*`, "range");
-    const node = derived.get(input.id);
-    const kind = node?.stale ? "derived stale" : input.id.startsWith("@") ? "derived" : "doc";
-    return place(`id ${input.id}`, input.id, kind, () => {
-      const inputs = node?.inputs ?? [];
-      const shown = inputs.slice(0, MOST_INPUTS).map(visit);
-      const rest = inputs.length - shown.length;
-      return rest > 0 ? [...shown, place(`rest ${input.id}`, `and ${rest} more`, "range")] : shown;
+    if ("prefix" in input) return place(JSON.stringify(input), linesOf(input), "range");
+    const { id } = input;
+    const node = derived.get(id);
+    const kind = node?.stale ? "derived stale" : id.startsWith("@") ? "derived" : "doc";
+    const isPastPage = !node && kind === "derived" && next !== null && id > next;
+    return place(`id ${id}`, isPastPage ? [id, "its inputs are not shown"] : [id], kind, () => {
+      if (!node) return [];
+      const shown = drawnInputs(node).map(visit);
+      const rest = node.inputs.length - shown.length;
+      return rest > 0
+        ? [...shown, place(`rest ${id}`, [`and ${count(rest)} more`, "listed below"], "range")]
+        : shown;
     });
   }
 
-  for (const { id } of nodes) visit({ id });
+  for (const { id } of nodes.slice(0, MOST_DERIVED)) visit({ id });
   return [...boxes.values()];
 }
 
@@ -68,21 +96,38 @@ function drawBox(box: Box) {
   return svg(
     "g",
     { class: box.kind },
-    svg("title", {}, box.label),
+    svg("title", {}, box.lines.join(" ")),
     svg("rect", { x, y, width: WIDTH, height: HEIGHT, rx: 7 }),
-    svg("text", { x: x + 12, y: y + 20 }, shorten(box.label, LABEL_LENGTH)),
+    ...box.lines.map((line, at) =>
+      svg("text", { x: x + 12, y: y + 30 + 14 * at - 7 * box.lines.length }, shorten(line, LABEL_LENGTH)),
+    ),
+  );
+}
+
+function listInputs({ id, inputs }: Derived) {
+  const summary = h("span", {}, `All ${count(inputs.length)} inputs of `, code(id));
+  return h(
+    "div",
+    { class: "note" },
+    folded(summary, inputs.map((input) => linesOf(input).join(" ")).join("\n")),
   );
 }
 
 export function drawGraph({ nodes, next }: { nodes: Derived[]; next: string | null }) {
   if (nodes.length === 0) return empty("No derived values.");
-  const boxes = layOut(nodes);
+  const boxes = layOut(nodes, next);
   const width = Math.max(...boxes.map((box) => corner(box).x)) + WIDTH + 1;
   const height = Math.max(...boxes.map((box) => corner(box).y)) + ROW_STEP;
   const edges = boxes.flatMap((box) => box.inputs.map((input) => edge(input, box)));
-  const more = next === null ? "" : ` The first ${nodes.length} derived values are shown.`;
+  const isWhole = next === null && nodes.length <= MOST_DERIVED;
+  const more = isWhole
+    ? ""
+    : ` The first ${Math.min(nodes.length, MOST_DERIVED)} derived values are shown, with what they read.`;
+  const drawn = new Set(boxes.map((box) => box.lines[0]));
+  const crowded = nodes.filter((node) => drawn.has(node.id) && drawnInputs(node).length < node.inputs.length);
   return group(
     h("div", { class: "scroll graph" }, svg("svg", { width, height }, ...edges, ...boxes.map(drawBox))),
+    ...crowded.map(listInputs),
     note(
       `Arrows lead from what was read to the derived value. A dashed box is a listing; an amber one is stale.${more}`,
     ),

@@ -17,6 +17,8 @@ const SPACE_VIEWS = {
   Failures: failures,
 };
 const VIEWS: [string, View][] = Object.entries({ Cluster: cluster, ...SPACE_VIEWS });
+/** Names go into paths, where `.` or `..` would lead somewhere else. */
+const NAME = /^\w[\w.-]*$/;
 const TOKEN_KEY = "tidewell-token";
 
 let leaving = new AbortController();
@@ -91,9 +93,9 @@ function render(): void {
   const wanted = VIEWS.find(([name]) => name.toLowerCase() === place.get("view"));
   const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Cluster", cluster]);
   const panels =
-    name in SPACE_VIEWS && !space
-      ? [empty("Type the name of a space to look at.")]
-      : view(new Api(token, leaving.signal), `/v1/spaces/${encodeURIComponent(space)}`);
+    name in SPACE_VIEWS && !NAME.test(space)
+      ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]
+      : view(new Api(token, leaving.signal), `/v1/spaces/${space}`);
   document.title = `${name} · tidewell`;
   document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels));
 }

@@ -10,7 +10,6 @@ type Program = Record<"streams" | "derived" | "onChange" | "acceptFrom", string[
 };
 
 const MOST_PROGRAMS = 200;
-const MOST_DERIVED = 100;
 
 function names(list: string[]) {
   const chips = list.map((name) => code(name || '""'));
@@ -33,5 +32,5 @@ function drawPrograms({ programs, next }: { programs: Program[]; next: string | 
 
 export const programs: View = (api, space) => [
   polled(api, "Programs", `${space}/programs?limit=${MOST_PROGRAMS}`, drawPrograms),
-  polled(api, "Dependency graph", `${space}/graph?limit=${MOST_DERIVED}`, drawGraph),
+  polled(api, "Dependency graph", `${space}/graph`, drawGraph),
 ];

@@ -1,5 +1,5 @@
 // What every view is made of: panels that keep themselves current, and say so when they cannot.
-import { type Api, ApiError } from "./api.js";
+import { type Api, ApiError, pause } from "./api.js";
 import { type Child, empty, h } from "./dom.js";
 
 /** `space` is the path of the chosen space in the API. */
@@ -42,7 +42,7 @@ export class Panel {
           if (this.#shown === undefined) this.#body.replaceChildren();
           if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) return;
         }
-        await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, POLL_MS))]);
+        await Promise.race([woken, pause(POLL_MS)]);
       }
     };
     void loop();
@@ -57,6 +57,8 @@ export class Panel {
 
 export function describe(error: unknown): string {
   if (error instanceof ApiError) return `${error.message} (${error.code})`;
+  if (error instanceof DOMException && error.name === "TimeoutError")
+    return "No answer from the node in time.";
   return `No answer from the node: ${error instanceof Error ? error.message : error}`;
 }
 

@@ -127,6 +127,79 @@ test("one failure is retried and another dismissed, and markup in errors and log
   await photograph(page, "logs");
 });
 
+test("the graph has every input, and shows which part of a prefix a listing saw", async (t) => {
+  const client = cluster.client("inputs");
+  await client.commit({ set: { "stock/a": 1, "stock/b": 1, "stock/c": 1, "stock/d": 1 } });
+  await cluster.command("deploy", "--space", "inputs", join(ROOT, "console/test/readers.ts"));
+  await client.read(["@readers/several", "@readers/wide"]);
+  const page = await visit(t, "view=programs&space=inputs");
+  await sees(page, "Dependency graph", "@readers/wide");
+  const boxes = await page.locator(".graph title").allTextContents();
+  const listings = boxes.filter((box) => box.includes("stock/"));
+  assert.deepEqual(listings, ["part of stock/ up to …b", "part of stock/ after …c"]);
+  assert.equal(boxes.filter((box) => box.startsWith("few/")).length, 12);
+  // The two listings, all that `several` read, and of `wide`'s: 50 documents, the rest, and a derived value.
+  assert.equal(await page.locator(".edge").count(), 2 + 13 + 52);
+  await sees(page, "Dependency graph", "and 10 more", "All 61 inputs of @readers/wide", "many/59");
+  await photograph(page, "inputs");
+});
+
+test("a second click on Retry does not run the next failure", async (t) => {
+  const { client, shop } = await openShop("clicks");
+  const items = ["a", "b", "c"];
+  for (const item of items) await assert.rejects(shop.call("sell", { item }), /out of/);
+  await client.commit({ set: Object.fromEntries(items.map((item) => [`stock/${item}`, 1])) });
+  const page = await visit(t, "view=failures&space=clicks");
+  await sees(page, "Failures", "out of c");
+  const retries: string[] = [];
+  page.on("request", (request) => request.method() === "POST" && retries.push(request.url()));
+
+  // The slowest double click there can be: its second half comes once the next failure is under the pointer.
+  await page.getByRole("button", { name: "Retry" }).first().click();
+  await page.getByText("out of a").first().waitFor({ state: "detached" });
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.equal(await page.getByRole("button", { name: "Retry", disabled: false }).count(), 2);
+
+  // Two single clicks. The page's clock stands still, however long the test takes between them.
+  await page.evaluate("performance.now = ((now) => () => now)(performance.now())");
+  await page.mouse.down();
+  await page.mouse.up();
+  await sees(page, "Failures", "Queued again");
+  for (const _ of [1, 2]) await page.waitForResponse(/failures\?/);
+  await page.mouse.down();
+  await page.mouse.up();
+
+  await eventually("the second sale", async () => (await client.get("stock/b")) === 0);
+  assert.deepEqual([retries.length, await client.get("stock/c")], [2, 1]);
+});
+
+test("a node that hangs is reported, and its documents are not called live", async (t) => {
+  const alone = await Cluster.start(1, 1);
+  const { url, pid } = alone.nodes[0] ?? assert.fail();
+  t.after(() => process.kill(pid, "SIGCONT") && alone.stop());
+  await alone.client("hung").put("stock/tea", 3);
+  const open = await browse(t);
+  const view = (name: string) => open(`${url}/console#view=${name}&space=hung&token=${alone.token}`);
+  const [documents, overview] = [await view("documents"), await view("overview")];
+  await sees(documents, "Documents", "stock/tea3", "Live");
+  await sees(overview, "Status", "Seq");
+
+  process.kill(pid, "SIGSTOP");
+  await sees(documents, "Documents", "No answer from the node", "stock/tea3", "Not current");
+  assert.doesNotMatch((await region(documents, "Documents").textContent()) ?? "", /Live/);
+  await sees(overview, "Status", "No answer from the node");
+
+  process.kill(pid, "SIGCONT");
+  await alone.client("hung").put("stock/tea", 4);
+  await sees(documents, "Documents", "stock/tea4", "Live");
+});
+
+test("a dot is not taken for the name of a space", async (t) => {
+  const page = await visit(t, "view=overview&space=.");
+  await page.getByText("is not the name of a space").waitFor();
+});
+
 test("the overview says what an event waits for", async (t) => {
   const { shop } = await openShop("slow");
   const outage = { kind: "load", space: "slow", prefix: "stock/", mode: "flaky", ms: 600_000 };
