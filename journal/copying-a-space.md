@@ -1,0 +1,44 @@
+# Copying a space
+
+An export, imported into a new space with the same programs, went wrong in two ways. With the template, three old tasks and three
+new ones left four: ids came from `event.seq`, which starts anew. And the import fired `onChange`, so a total that the file already
+held was added up again.
+
+## Ids
+
+| Option | |
+|---|---|
+| A UUID, with or without the time before it | Loses the order of arrival. Effects that are delivered together have the same time. |
+| A counter document | An export of one prefix leaves it behind, and in a space that has old ids it starts below them. |
+| One more than the last id | Gives a deleted id out again. |
+| That number, then a UUID | Chosen. It is in order, follows old ids, and is safe when two spaces are merged. It costs a listing of one. |
+
+## Triggers
+
+Neither default is safe: an export wants them skipped, and new data wants them run. So the import asks, but only if it must, and
+before it writes anything.
+
+Finding out from the list of programs needs `deploy`, which an importer may lack. A dry run of each commit sends the file twice,
+and lets a token that may only write test guesses at a value. `POST triggers` takes only ids, and the command compares the values
+of those that match, with its own right to read.
+
+Skipping needs `deploy`, or any writer could hide from a program that audits or enforces something.
+
+Triggers on derived values fire later, in a wave, which does not say what caused a change. Carrying a mark through the executor's
+graph and its stored stale marks would be exact, and was not built. Muting until the values are current again would swallow the
+changes of real writes. The header has one bit instead: nothing but skipping commits has happened since derived values were last
+current. Any other write clears it, so a real change always fires, at worst together with the import's. A skipping commit waits, by
+a 503, for the wave that follows a deploy; otherwise a deploy and an import straight after it would race.
+
+For the same lack of causes, any changed document counts as able to fire a trigger on a derived value. That asks too often, never too seldom.
+
+The size of a commit's events depends on the documents that it replaces and on the number of triggers, and the command sees
+neither: 20 one-byte values over documents of 500 KB under four triggers make 40 MB. So it does not estimate. It halves a batch that is refused.
+
+## A space's own config
+
+A project's deploy sent its config to every space, `{}` if the file had none. Never replacing a config would stop the file's changes
+from arriving, and keeping only a config that the file leaves out would not help the template, which has one. So it is a three-way
+merge, on whole values: the program's `annotation` holds hashes of what the project last sent, and what differs from that is the
+space's. The command reads, decides, and writes under `If-Match`, so the store knows nothing of projects. Merging by key would let a
+new key reach such a space, but a config is any JSON, and half of each may suit neither; the command says what it kept instead.
