@@ -87,7 +87,13 @@ fn event(round: u64) -> [Request; 2] {
         writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: Hops::NONE }],
         derived: Vec::new(),
         stale_count: 0,
-        handled: vec![Handled { seq, outcome: Ok(Json::NULL), effects: Vec::new(), logs: Vec::new() }],
+        handled: vec![Handled {
+            seq,
+            outcome: Ok(Json::NULL),
+            effects: Vec::new(),
+            logs: Vec::new(),
+            nearer_cause: None,
+        }],
         derived_logs: Vec::new(),
         takes_turn: false,
     };

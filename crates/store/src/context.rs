@@ -4,7 +4,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
-use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_model::{Message, Millis, NodeId, Now, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
 use crate::{Executors, HttpJob};
@@ -19,13 +19,22 @@ pub struct Config {
     pub cache_bytes: usize,
     /// A wave of several runs that writes more than this is refused, and comes again in parts.
     pub wave_bytes: usize,
+    /// The most that the `onChange` events of one commit may weigh.
+    pub trigger_bytes: usize,
     /// A space that stores more than this takes nothing new.
     pub space_bytes: u64,
 }
 
 impl Config {
     pub fn new(node: NodeId, retention: Millis, cache_bytes: usize) -> Self {
-        Self { node, retention, cache_bytes, wave_bytes: MAX_WRITTEN_BYTES, space_bytes: u64::MAX }
+        Self {
+            node,
+            retention,
+            cache_bytes,
+            wave_bytes: MAX_WRITTEN_BYTES,
+            trigger_bytes: limits::TRIGGER_BYTES,
+            space_bytes: u64::MAX,
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Events that cause events: sound programs finish, and endless ones are cut.
 
+use std::thread;
+
 use serde_json::json;
 
 use crate::support::{Space, assert_contains, eventually};
@@ -56,7 +58,7 @@ fn a_loop_through_a_send_and_a_change_is_cut_at_the_limit_for_changes() {
     space.put("n", 1);
     assert_contains(&space.wait_for_failures(1)[0]["error"]["message"], "64 hops");
     space.wait_until_drained();
-    assert_eq!(space.doc("n"), 64 + 1);
+    assert_eq!(space.doc("n"), 1 + 1 + 64, "the event of a direct write is the client's own, and no hop");
 }
 
 #[test]
@@ -76,4 +78,66 @@ fn an_endless_chain_of_sends_is_cut_visibly_whoever_began_it() {
     }
     space.wait_until_drained();
     assert_eq!([space.doc("posted"), space.doc("delayed")], [10_000, 10_000]);
+}
+
+/// It fires itself with each repair, and that echo is the first to see what the clients have changed since.
+const MENDER: &str =
+    "on: { add: (ctx, client) => ctx.set(`cart/item/${client}`, (ctx.get(`cart/item/${client}`) ?? 0) + 1) },
+    derive: { sum: (ctx) => ctx.list('cart/item/').reduce((sum, { value }) => sum + value, 0) },
+    onChange: { 'cart/'(ctx) {
+        const sum = SUM;
+        if (ctx.get('cart/total') !== sum) ctx.set('cart/total', sum);
+    } }";
+
+fn mends_under_eight_clients(sum: &str, add: impl Fn(&Space, u64, u64) + Sync) {
+    const ROUNDS: u64 = 400;
+    let space = Space::running(&MENDER.replace("SUM", sum));
+    thread::scope(|scope| {
+        for client in 0..8 {
+            let (space, add) = (&space, &add);
+            scope.spawn(move || (1..=ROUNDS).for_each(|round| add(space, client, round)));
+        }
+    });
+    space.wait_until_drained();
+    assert_eq!(space.get("failures").is(200)["failures"], json!([]));
+    assert_eq!(space.doc("cart/total"), 8 * ROUNDS);
+}
+
+#[test]
+fn a_trigger_that_mends_a_stale_total_keeps_up_with_handlers() {
+    let sum = "ctx.list('cart/item/').reduce((sum, { value }) => sum + value, 0)";
+    mends_under_eight_clients(sum, |space, client, _| drop(space.run("add", client)));
+}
+
+#[test]
+fn a_trigger_that_mends_a_stale_total_keeps_up_with_direct_writes() {
+    mends_under_eight_clients("ctx.get('@p/sum')", |space, client, round| {
+        space.put(&format!("cart/item/{client}"), round);
+    });
+}
+
+#[test]
+fn runaway_triggers_are_cut_though_they_read_what_a_client_goes_on_writing() {
+    let space = Space::running(
+        "onChange: { 'n/'(ctx, { id, after }) { ctx.get('clock'); ctx.set(id, after + 1); } },
+         on: { start(ctx) { for (let n = 0; n < 20; n++) ctx.set(`n/${n}`, 0); } }",
+    );
+    space.run("start", "");
+    let mut ticks = 0..;
+    eventually("a runaway to be cut", || {
+        space.put("clock", ticks.next()?);
+        (space.get("failures").is(200)["failures"] != json!([])).then_some(())
+    });
+    space.wait_for_failures(20);
+    space.wait_until_drained();
+}
+
+#[test]
+fn a_loop_through_a_derived_value_is_cut() {
+    let space = Space::running("derive: { next: (ctx) => (ctx.get('n') ?? 0) + 1 }");
+    assert_eq!(space.doc("@p/next"), 1);
+    space.deploy("q", "onChange: { '@p/': (ctx, { after }) => ctx.set('n', after) }");
+    space.put("n", 1);
+    assert_contains(&space.wait_for_failures(1)[0]["error"]["message"], "64 hops");
+    assert_eq!(space.doc("n"), 64 + 1);
 }

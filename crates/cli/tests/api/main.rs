@@ -29,5 +29,6 @@ mod shell;
 mod socket;
 mod support;
 mod timers;
+mod trigger_limits;
 mod triggers;
 mod watches;

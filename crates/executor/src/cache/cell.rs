@@ -131,8 +131,8 @@ pub struct Node {
     pub queued: bool,
     /// A load that it needs failed for good. Only a reader, a change or a slow timer tries again.
     pub stuck: bool,
-    /// The greatest hops of the events that made it dirty.
-    pub hops: Hops,
+    /// The fewest hops of the writers that made it dirty.
+    pub hops: Option<Hops>,
     pub logs: Vec<LogLine>,
 }
 
@@ -152,5 +152,5 @@ pub struct Ledger {
     pub listed: bool,
     pub value_changed: bool,
     pub inputs_changed: bool,
-    pub hops: Hops,
+    pub hops: Option<Hops>,
 }

@@ -30,7 +30,7 @@ use crate::engine::RunKey;
 use crate::loader::Loader;
 use crate::outbox::Outbox;
 use crate::queue::{Arrival, Queue};
-use committing::{journal, turn, wave};
+use committing::{causes, journal, oversize, turn, wave};
 use delivering::{drain, growth};
 pub use deriving::query::Query;
 use deriving::{graph, query};
@@ -108,7 +108,9 @@ pub struct Space {
     withdrawn_runs: u64,
 
     journal: journal::Journal,
+    causes: causes::Causes,
     waves: wave::Waves,
+    oversize: oversize::Oversize,
     pace: schedule::Pace,
     contention: turn::Contention,
     queries: query::Queries,
@@ -147,7 +149,9 @@ impl Space {
             dropped_runs: Default::default(),
             withdrawn_runs: 0,
             journal: Default::default(),
+            causes: Default::default(),
             waves: Default::default(),
+            oversize: Default::default(),
             pace: Default::default(),
             contention: Default::default(),
             queries: Default::default(),
@@ -175,7 +179,7 @@ impl Space {
     pub fn levels(&self) -> Levels {
         let programs = self.program_bytes + self.graph.members.len() * NODE_BYTES;
         let cached = self.cache.bytes() + programs + self.queue.bytes() + self.outbox.bytes();
-        let runs = self.journal.bytes() + self.jobs.len() * size_of::<Job>();
+        let runs = self.journal.bytes() + self.causes.bytes() + self.jobs.len() * size_of::<Job>();
         Levels {
             bytes: size_of::<Self>() + cached + runs + self.table_bytes(),
             loads: self.loader.in_flight,
@@ -284,6 +288,9 @@ impl Space {
 
     /// Gives back the room that a burst has left in its tables, or every space would keep that of its largest.
     fn shrink(&mut self) {
+        if self.queue.is_empty() && self.jobs.is_empty() && self.journal.is_empty() {
+            self.causes = Default::default();
+        }
         self.journal.shrink();
         self.queue.shrink();
         self.loader.shrink();

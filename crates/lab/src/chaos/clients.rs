@@ -223,7 +223,8 @@ impl Clients {
         for failure in self.failures(space).await.unwrap_or_default() {
             let retry = Request::in_space(Method::POST, space, format_args!("failures/{}/retry", failure.id));
             let dismiss = Request::in_space(Method::DELETE, space, format_args!("failures/{}", failure.id));
-            let is_hopeless = matches!(failure.code.as_str(), "undeliverable" | "rejected");
+            let is_hopeless =
+                matches!(failure.code.as_str(), "undeliverable" | "rejected") || failure.is_for_triggers();
             self.recorder.record(space, sent, Entry::Failure(failure));
             if !is_hopeless {
                 // Only a failure that was its sender's reply may refuse.

@@ -8,8 +8,8 @@ use tidewell_model::Text;
 use super::clients::Clients;
 use crate::check::history::{Selection, Watched};
 use crate::check::script::{
-    Call, EDITIONS, End, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, Upgrade, cold_cell,
-    program_name,
+    Call, EDITIONS, End, FLOOD_CELLS, NOBODY, PROGRAMS_PER_ROOM, Range, Script, Send, Step, Upgrade,
+    cold_cell, program_name,
 };
 
 pub const ROOMS: [&str; 3] = ["a", "b", "c"];
@@ -118,6 +118,11 @@ impl<'a> Dice<'a> {
         }
         while let Some(url) = self.clients.outside.clone().filter(|_| self.percent(8)) {
             steps.insert(self.rng.random_range(0..=steps.len()), Step::Request(self.call(url)));
+        }
+        if hop == 0 && self.percent(1) {
+            steps.extend(
+                (0..FLOOD_CELLS).map(|cell| Step::Set(format!("{room}/cell/watched/flood/{cell}").into())),
+            );
         }
         let end = match self.rng.random_range(0..100) {
             0..3 => End::Reject,

@@ -15,6 +15,7 @@ pub struct Failures {
     ever: BTreeSet<Tag>,
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
+    floods: BTreeSet<Tag>,
 }
 
 impl Failures {
@@ -23,11 +24,12 @@ impl Failures {
     }
 
     /// Whether a script that has no committed run is accounted for. Clients dismiss the failures that
-    /// are undeliverable, rejected or replied to, and retry the rest.
+    /// are undeliverable, rejected, replied to or floods, and retry the rest.
     pub fn excuses(&self, plan: &Plan) -> bool {
         let tag = plan.script.tag;
         match plan.program {
             NOBODY => self.ever.contains(&tag),
+            _ if self.floods.contains(&tag) => true,
             _ if plan.script.end == End::Reject && is_heard(plan) => true,
             _ if plan.send.is_some_and(|send| send.wants_reply) => self.ever.contains(&tag),
             _ => self.rejected.contains(&tag) || self.at_the_end.contains(&tag),
@@ -75,12 +77,15 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
         let code = failure.code.as_str();
         verdict.count(match code {
             "load_failed" => "load failures",
+            _ if failure.is_for_triggers() => "runs with too many triggers",
             SPACE_FULL => "failures in full spaces",
             _ => "other failures",
         });
         let is_explained = match failure.tag.and_then(|tag| index.plans.get(&tag)) {
+            Some(plan) if failure.is_for_triggers() => index.has_too_many_triggers(plan),
             Some(plan) => !(code == "rejected" && is_heard(plan)) && has_cause(index, plan, code, record),
             // Nothing else can fail a reply or a trigger.
+            None if failure.is_for_triggers() => false,
             None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
         };
         if !is_explained {
@@ -88,6 +93,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
         }
         failures.ever.extend(failure.tag);
         failures.rejected.extend(failure.tag.filter(|_| code == "rejected"));
+        failures.floods.extend(failure.tag.filter(|_| failure.is_for_triggers()));
         if matches!(record.entry, Entry::FailureLeft(_)) {
             failures.at_the_end.extend(failure.tag);
         }
@@ -100,13 +106,16 @@ fn has_cause(index: &Index, plan: &Plan, code: &str, seen_in: &Record) -> bool {
         "handler_threw" => plan.script.end == End::ThrowOnce,
         "rejected" => plan.script.end == End::Reject,
         "undeliverable" => plan.program == NOBODY,
+        SPACE_FULL if index.has_too_many_triggers(plan) => true,
         _ => index.fault_explains(code, &seen_in.space, plan.posted, seen_in.answered),
     }
 }
 
 fn check_runs(index: &Index, plan: &Plan, failures: &Failures, verdict: &mut Verdict) {
     let runs = index.runs(plan.script.tag);
-    if runs.len() + usize::from(failures.at_the_end.contains(&plan.script.tag)) > 1 {
+    let has_failed =
+        [&failures.at_the_end, &failures.floods].iter().any(|tags| tags.contains(&plan.script.tag));
+    if runs.len() + usize::from(has_failed) > 1 {
         let violation = if plan.send.is_some() { Violation::EffectDoubled } else { Violation::EventDoubled };
         verdict.flag(violation, plan.space, format_args!("more than one outcome; the runs are {runs:?}"));
     }

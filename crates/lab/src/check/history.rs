@@ -14,7 +14,7 @@ use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 /// On the recorder's own monotonic clock. No node's clock orders anything.
 pub type Micros = u64;
 
-/// The code of a refusal or failure in a full space. The workload passes no other limit.
+/// The code of a refusal or failure in a full space. Only a flood of triggers passes another limit.
 pub const SPACE_FULL: &str = "limit_exceeded";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +85,8 @@ pub enum Entry {
     LoadsFailed,
     /// Stores had a small limit on each space's size, at most for this span of time.
     SizesLimited,
+    /// Throughout, one commit had no room for the triggers of a [flood](Script::floods).
+    TriggersLimited,
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.
@@ -176,6 +178,13 @@ pub struct Failure {
     pub tag: Option<Tag>,
     pub code: Text,
     pub message: String,
+}
+
+impl Failure {
+    /// Whether a commit had no room for the `onChange` events of its run.
+    pub fn is_for_triggers(&self) -> bool {
+        self.code == "limit_exceeded" && self.message.contains("onChange events")
+    }
 }
 
 pub fn read(path: &Path) -> Result<Vec<Record>> {

@@ -37,6 +37,7 @@ pub struct Index<'a> {
     load_faults: BTreeMap<&'a Text, Vec<(Micros, Micros)>>,
     /// The spans in which any space may have been full.
     size_limits: Vec<(Micros, Micros)>,
+    are_triggers_limited: bool,
     secrets: BTreeMap<&'a str, Vec<(&'a Text, Option<Seq>)>>,
 }
 
@@ -62,6 +63,7 @@ impl<'a> Index<'a> {
                     index.load_faults.entry(&record.space).or_default().push((record.sent, record.answered));
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
+                Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),
                 _ => {}
             }
@@ -93,6 +95,10 @@ impl<'a> Index<'a> {
     /// The values that were given to a space's secret, each with its seq if that is known.
     pub fn secrets(&self, space: &str) -> &[(&'a Text, Option<Seq>)] {
         self.secrets.get(space).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_too_many_triggers(&self, plan: &Plan) -> bool {
+        self.are_triggers_limited && plan.script.floods()
     }
 
     /// Whether a fault between those times may have caused an error with this code in the space.

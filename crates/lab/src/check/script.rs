@@ -10,6 +10,8 @@ use tidewell_model::{CodeHash, Seq, Text, UnixMs};
 
 pub const PROGRAMS_PER_ROOM: usize = 2;
 pub const COLD_CELLS: u32 = 200;
+/// How many watched cells a flood sets.
+pub const FLOOD_CELLS: usize = 6;
 /// Successive releases differ in their source as well as their config.
 pub const EDITIONS: u32 = 3;
 /// A program that is never installed.
@@ -31,6 +33,14 @@ pub struct Script {
     pub tag: Tag,
     pub steps: Vec<Step>,
     pub end: End,
+}
+
+impl Script {
+    /// Whether it fires more triggers than the simulator's smallest limit allows in one commit.
+    pub fn floods(&self) -> bool {
+        let is_flooded = |step: &&Step| matches!(step, Step::Set(id) if id.contains("/cell/watched/flood/"));
+        self.steps.iter().filter(is_flooded).count() >= FLOOD_CELLS
+    }
 }
 
 /// Each read goes into the run's digest, which is what it writes, stamps its sends with and returns.

@@ -478,3 +478,32 @@ fn a_space_may_be_full_only_under_a_limit_and_what_it_refuses_must_not_happen() 
     assert_eq!(broken(|story| story.set("refused", Entry::Refused(20))), [Violation::RefusalIgnored]);
     assert!(broken(|story| story.run_again("trigger", 8)).contains(&Violation::WrongTrigger));
 }
+
+#[test]
+fn only_a_flood_may_fail_for_its_triggers_and_then_it_must_not_commit() {
+    let cells = (0..FLOOD_CELLS).map(|cell| Step::Set(format!("a/cell/watched/flood/{cell}").into()));
+    let too_many =
+        |tag| Failure { tag, message: "the onChange events".into(), ..failure("one-30", 0, SPACE_FULL) };
+    let mut story = Story::sound();
+    story.add("limit", "", Entry::TriggersLimited);
+    story.add("flood", "one", post(script(50, cells.collect(), End::Return), 30, Outcome::Pending));
+    story.add("too many", "one", Entry::Failure(too_many(Some(50))));
+    assert_eq!(story.clone().violations(), []);
+
+    let finds = |violation, breakage: &dyn Fn(&mut Story)| {
+        let mut story = story.clone();
+        breakage(&mut story);
+        assert!(story.violations().contains(&violation));
+    };
+    finds(Violation::NeedlessFailure, &|story| story.remove("limit"));
+    finds(Violation::EventLost, &|story| story.remove("too many"));
+    finds(Violation::NeedlessFailure, &|story| story.set("too many", Entry::Failure(too_many(None))));
+    finds(Violation::NeedlessFailure, &|story| {
+        story.set("flood", post(script(50, vec![], End::Return), 30, Outcome::Pending));
+    });
+    for violation in [Violation::EventDoubled, Violation::WrongTrigger] {
+        finds(violation, &|story| {
+            story.run("", "one", 30, 8, Cause::Script { tag: 50, stamp: None });
+        });
+    }
+}

@@ -20,6 +20,7 @@ use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
 use super::world::{World, clock};
 use crate::chaos::{Load, Outside, Recorder, Trial};
+use crate::check::history::Entry;
 use crate::check::{Violation, check};
 use crate::client::Client;
 
@@ -126,7 +127,11 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
     let mut injector = Injector::new(&world, machines);
     injector.play(world.knobs.faults_at_founding).await?;
     let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
-    let trial = Trial::start_with_outside(client, load, Recorder::in_memory(), Some(OUTSIDE.into())).await?;
+    let recorder = Recorder::in_memory();
+    if world.knobs.limits_triggers() {
+        recorder.record("", 0, Entry::TriggersLimited);
+    }
+    let trial = Trial::start_with_outside(client, load, recorder, Some(OUTSIDE.into())).await?;
     world.outside.get_or_init(|| Outside::new(trial.clients.clone()));
     let clients = trial.clients.clone();
     injector.clients = Some(clients.clone());

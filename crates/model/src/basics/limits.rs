@@ -31,6 +31,9 @@ pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;
 pub const COMMIT_DOCS: usize = 10_000;
 pub const COMMIT_BYTES: usize = 8 * MIB;
 
+/// The `onChange` events of one commit, which share its log entry.
+pub const TRIGGER_BYTES: usize = 32 * MIB;
+
 /// The ids and prefixes of one watch.
 pub const WATCH_TARGETS: usize = 1_000;
 /// The state of one watch.

@@ -58,7 +58,7 @@ pub struct Write {
     pub id: DocId,
     /// `None` deletes.
     pub value: Option<Json>,
-    /// Those of the run that wrote it, for the triggers that it fires.
+    /// The fewest of the runs that wrote it, for the triggers that it fires.
     pub hops: Hops,
 }
 
@@ -84,6 +84,17 @@ pub enum DerivedUpdate {
     },
 }
 
+impl DerivedUpdate {
+    /// The id, its new value and the hops of its writer, if it changes a value.
+    pub fn written(&self) -> Option<(&DocId, Option<&DerivedValue>, Hops)> {
+        match self {
+            Self::Set { id, value: Some(value), hops, .. } => Some((id, Some(value), *hops)),
+            Self::Remove { id } => Some((id, None, Hops::NONE)),
+            Self::Set { .. } | Self::Mark { .. } => None,
+        }
+    }
+}
+
 /// What a cold executor needs to know about a derived value without running it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphNode {
@@ -100,6 +111,8 @@ pub struct Handled {
     pub outcome: Outcome,
     pub effects: Vec<Effect>,
     pub logs: Vec<LogLine>,
+    /// Replaces the event's hops, if the run answered a change that is nearer to a client.
+    pub nearer_cause: Option<Hops>,
 }
 
 /// Only clients' direct writes and deploys can come between what a wave read and its commit, and
@@ -143,8 +156,12 @@ pub enum Verdict {
     /// It named an event that is not pending. The executor must start the space afresh.
     Invalid,
     /// With the triggers, replies and failures that follow from them, its runs are too much for one
-    /// commit. The executor must send fewer. A wave of one run never gets this.
+    /// commit. The executor must send fewer. One run alone gets this only for its triggers, and must fail.
     TooLarge,
     /// The space is over its limit of size, so only runs that fail can commit.
     Full,
+    /// Beside its runs' triggers, there is room only for those of this many of its derived updates.
+    TooManyValues { fitting: u32 },
+    /// The value of the derived update at this index is too large for the triggers that it fires.
+    ValueTooLarge { at: u32 },
 }

@@ -38,6 +38,7 @@ pub struct Setting<'a> {
     pub room: Option<f32>,
     pub seniority: &'a Seniority,
     pub wave_bytes: usize,
+    pub trigger_bytes: usize,
     pub space_bytes: u64,
     pub executors: &'a Executors,
     pub is_watched: bool,

@@ -27,6 +27,7 @@ impl Shard {
             room: self.strain.room(space, self.totals.pending_events),
             seniority: &self.strain.seniority,
             wave_bytes: self.config.wave_bytes,
+            trigger_bytes: self.config.trigger_bytes,
             space_bytes: self.config.space_bytes,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),

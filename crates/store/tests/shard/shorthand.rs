@@ -94,7 +94,7 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
 }
 
 pub fn handled(seq: Seq, effects: Vec<Effect>) -> Handled {
-    Handled { seq, outcome: Ok(json("1")), effects, logs: Vec::new() }
+    Handled { seq, outcome: Ok(json("1")), effects, logs: Vec::new(), nearer_cause: None }
 }
 
 pub fn reply_to() -> Option<ReplyTo> {

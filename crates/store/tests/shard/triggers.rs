@@ -65,7 +65,7 @@ fn a_trigger_that_writes_its_own_document_ends_visibly() {
 }
 
 #[test]
-fn too_many_triggers_refuse_a_client_and_fail_visibly_in_a_wave() {
+fn too_many_triggers_refuse_a_client_and_a_run_whole() {
     let world = &mut World::new(Mode::Warm);
     for program in 0..40 {
         world.ok("a", deploy(&format!("p{program}"), code("p", &[], &["x"])));
@@ -77,9 +77,11 @@ fn too_many_triggers_refuse_a_client_and_fail_visibly_in_a_wave() {
     );
     assert_eq!(world.get("a", "x"), None);
     world.put("a", "x", "0");
-    world.commit_wave("a", |wave| wave.writes.push(write("x", &large)));
-    assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40 + 33, 1));
-    assert!(world.feeds.iter().all(|(_, feed)| feed.items.len() <= 41));
+    let mut wave = world.wave("a");
+    wave.handled.push(handled(world.pending("a")[0].seq, vec![]));
+    wave.writes.push(write("x", &large));
+    assert_eq!(world.judge("a", wave), Verdict::TooLarge);
+    assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40, 0));
 }
 
 #[test]

@@ -77,6 +77,14 @@ impl Footprint {
         }
     }
 
+    pub fn docs<'a>(&'a self, cache: &'a Cache) -> impl Iterator<Item = &'a DocId> {
+        self.docs.iter().map(|ix| &cache[*ix].id)
+    }
+
+    pub fn ranges(&self) -> &[Arc<IdRange>] {
+        &self.ranges
+    }
+
     pub fn release(&self, cache: &mut Cache) {
         self.docs.iter().for_each(|ix| cache.unpin(*ix));
     }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
+use tidewell_model::hops::Hops;
 use tidewell_model::run::RunOutput;
 use tidewell_model::wave::Handled;
-use tidewell_model::{HashSet, Json, Seq, mark};
+use tidewell_model::{EventError, HashSet, Json, Seq, mark};
 
 use super::footprint::{Footprint, Touched};
 use crate::cache::{CellIx, JobId};
@@ -31,6 +32,7 @@ pub struct Run {
     pub footprint: Footprint,
     pub writes: Vec<(CellIx, Option<Json>)>,
     pub handled: Handled,
+    pub hops: Hops,
     losses: Losses,
     size: usize,
 }
@@ -90,8 +92,17 @@ impl Space {
         let mut job = self.remove_job(id);
         let Task::Handle(event) = job.task else { unreachable!("the job is a handler's") };
         let footprint = Footprint::of(&mut job.attempt, &mut self.cache);
-        let handled =
-            Handled { seq: event.seq, outcome: output.outcome, effects: output.effects, logs: output.logs };
+        let has_output =
+            output.outcome.is_ok() && !(job.attempt.writes.is_empty() && output.effects.is_empty());
+        let nearer_cause = has_output.then(|| self.causes.nearer(&event, &footprint, &self.cache)).flatten();
+        let hops = nearer_cause.unwrap_or(event.hops);
+        let handled = Handled {
+            seq: event.seq,
+            outcome: output.outcome,
+            effects: output.effects,
+            logs: output.logs,
+            nearer_cause,
+        };
         let mut size = handled.size() + footprint.size();
         if handled.outcome.is_err() || event.reply_to.is_some() {
             // The store copies the payload into a failure, and the context into a reply.
@@ -103,7 +114,8 @@ impl Space {
             let ix = self.cache.intern(&write.0);
             self.cache[ix].writers += 1;
             // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
-            self.show(ix, Some(write.1.clone()), Cause::Run { hops: event.hops });
+            self.show(ix, Some(write.1.clone()), Cause::Run { hops });
+            self.causes.on_run_write(&write.0, hops);
             writes.push((ix, write.1));
         }
         self.charge_for_growth(cx, &event, &handled.effects, writes.len());
@@ -113,7 +125,7 @@ impl Space {
         if job.has_waited {
             self.follow_up(cx, &event.program);
         }
-        self.journal.open.push(Run { event, footprint, writes, handled, losses: job.losses, size });
+        self.journal.open.push(Run { event, footprint, writes, handled, hops, losses: job.losses, size });
         self.wake_all(job.waiters);
     }
 
@@ -133,6 +145,7 @@ impl Space {
     pub(super) fn commit_runs(&mut self, cx: &mut Context, seq: Seq) {
         cx.stats.events_committed += self.journal.sent.len() as u64;
         self.journal.sent_bytes = 0;
+        self.causes.on_commit(seq);
         self.journal.fewer_runs =
             self.journal.fewer_runs.map(|runs| runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
         for run in self.journal.sent.drain(..) {
@@ -144,6 +157,7 @@ impl Space {
                 self.cache[ix].writers -= 1;
                 if self.cache[ix].writers == 0 {
                     self.cache.set_pending(ix, None);
+                    self.causes.on_write_committed(&self.cache[ix].id, seq);
                 }
             }
         }
@@ -167,7 +181,7 @@ impl Space {
         if !withdrawn.is_empty() {
             self.contention.on_withdrawal(cx.now, self.queue.has_turns(), self.arrears());
         }
-        self.undo_writes(&withdrawn);
+        self.undo_writes(&withdrawn, Cause::Client);
         self.rerun(cx, withdrawn);
     }
 
@@ -175,8 +189,21 @@ impl Space {
     pub(super) fn keep_first_runs(&mut self, cx: &mut Context, count: usize) {
         self.journal.fewer_runs = Some(count.max(1));
         let later = self.journal.open.split_off(count.min(self.journal.open.len()));
-        self.undo_writes(&later);
+        let hops = later.iter().map(|run| run.hops).max().unwrap_or_default();
+        self.undo_writes(&later, Cause::Run { hops });
         self.rerun(cx, later);
+    }
+
+    /// Takes back its writes and effects. What it read still counts, so a conflict runs it again.
+    pub(super) fn fail_only_run(&mut self, seq: Seq, error: Box<EventError>) {
+        let mut run = self.journal.open.pop().expect("a wave that has lost a run is refused for a conflict");
+        assert!(run.handled.seq == seq && self.journal.is_empty(), "no other run has seen its writes");
+        let footprint = std::mem::take(&mut run.footprint);
+        self.undo_writes(std::slice::from_ref(&run), Cause::Run { hops: run.hops });
+        let handled = Handled { outcome: Err(error), effects: Vec::new(), ..run.handled };
+        let size = handled.size() + footprint.size() + run.event.size();
+        self.journal.open_bytes += size;
+        self.journal.open.push(Run { footprint, writes: Vec::new(), handled, size, ..run });
     }
 
     fn take_dependents(&mut self, mut touched: Touched) -> Vec<Run> {
@@ -192,7 +219,7 @@ impl Space {
         self.journal.open.extract_if(.., depends).collect()
     }
 
-    fn undo_writes(&mut self, withdrawn: &[Run]) {
+    fn undo_writes(&mut self, withdrawn: &[Run], cause: Cause) {
         let mut uncovered = BTreeMap::new();
         for run in withdrawn {
             run.footprint.release(&mut self.cache);
@@ -200,6 +227,7 @@ impl Space {
             self.journal.effects -= run.handled.effects.len() as u64;
             for (ix, _) in &run.writes {
                 self.cache[*ix].writers -= 1;
+                self.causes.on_write_withdrawn(&self.cache[*ix].id);
                 uncovered.insert(*ix, None);
             }
         }
@@ -210,7 +238,7 @@ impl Space {
                 uncovered.entry(*ix).and_modify(|write| *write = Some(value.clone()));
             }
         }
-        uncovered.into_iter().for_each(|(ix, write)| self.show(ix, write, Cause::Client));
+        uncovered.into_iter().for_each(|(ix, write)| self.show(ix, write, cause));
     }
 
     /// Returns the runs' events to their lines, and starts each program's first again at once.

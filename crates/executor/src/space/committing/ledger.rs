@@ -11,6 +11,7 @@ use tidewell_model::{DocId, Seq};
 use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
 use crate::size::Size;
 use crate::space::Space;
+use crate::space::deriving::graph::nearest;
 
 #[derive(Default)]
 pub struct DerivedPart {
@@ -20,26 +21,32 @@ pub struct DerivedPart {
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
     bytes: usize,
-    max_bytes: usize,
+    values: usize,
 }
 
 impl Space {
     pub(super) fn cut_derived(&mut self, max_bytes: usize) -> DerivedPart {
-        let mut part =
-            DerivedPart { stale_count: self.graph.dirty_count, max_bytes, ..DerivedPart::default() };
+        let mut part = DerivedPart { stale_count: self.graph.dirty_count, ..DerivedPart::default() };
+        let max_values = self.values_for_a_wave();
         self.graph.unsent_bytes = 0;
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
             let before = self.cache[ix].ledger;
-            let has_content = before.value_changed || before.inputs_changed;
-            let update = if self.cache[ix].node.is_none() {
-                self.removal(ix)
-            } else if has_content && part.bytes >= part.max_bytes {
-                self.postponement(ix, &mut part)
-            } else {
-                self.update(ix, &mut part)
+            let must_wait = before.value_changed && part.values >= max_values;
+            let update = match &self.cache[ix].node {
+                None if must_wait && before.stored != StoredNode::Missing => self.postponement(ix, &mut part),
+                None => self.removal(ix),
+                Some(node) => {
+                    let has_content = before.value_changed || before.inputs_changed || !node.logs.is_empty();
+                    if must_wait || (has_content && part.bytes >= max_bytes) {
+                        self.postponement(ix, &mut part)
+                    } else {
+                        self.update(ix, &mut part)
+                    }
+                }
             };
             if let Some(update) = update {
+                part.values += usize::from(update.written().is_some());
                 part.updates.push(update);
                 part.undo.push((ix, before));
             }
@@ -88,7 +95,7 @@ impl Space {
         let id = cell.id.clone();
         let value = cell.pending().filter(|_| before.value_changed).cloned().flatten();
         let logs = std::mem::take(&mut cell.node.as_mut()?.logs);
-        if !logs.is_empty() && part.bytes < part.max_bytes {
+        if !logs.is_empty() {
             part.bytes += logs.size();
             part.logs.push((id.clone(), logs));
         }
@@ -99,7 +106,7 @@ impl Space {
         let node = (before.inputs_changed || mark_changed)
             .then(|| GraphNode { inputs: self.inputs_of(ix, part), stale });
         part.bytes += id.size() + value.size();
-        Some(DerivedUpdate::Set { id, value, node, hops: before.hops })
+        Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default() })
     }
 
     fn inputs_of(&self, ix: CellIx, part: &mut DerivedPart) -> Vec<Input> {
@@ -138,7 +145,7 @@ impl Space {
             ledger.stored = before.stored;
             ledger.value_changed |= before.value_changed;
             ledger.inputs_changed |= before.inputs_changed;
-            ledger.hops = ledger.hops.max(before.hops);
+            ledger.hops = nearest(ledger.hops, before.hops);
             self.list_unsent(ix);
         }
         for (id, lines) in logs {

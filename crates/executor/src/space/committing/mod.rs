@@ -1,10 +1,13 @@
 //! Takes finished runs to the store.
 //!
 //! `journal` holds them, each with its `footprint`, until a `wave` commits them with the `ledger` of
-//! derived values. `turn` keeps conflicts from starving anyone.
+//! derived values. `turn` keeps conflicts from starving anyone, `oversize` makes the next wave smaller than
+//! one that did not fit, and `causes` counts a run's hops.
 
+pub mod causes;
 pub mod footprint;
 pub mod journal;
 mod ledger;
+pub mod oversize;
 pub mod turn;
 pub mod wave;

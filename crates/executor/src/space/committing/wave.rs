@@ -142,9 +142,9 @@ impl Space {
                 let cell = &self.cache[*ix];
                 let at =
                     if cell.writers == 1 { writes.len() } else { *places.entry(*ix).or_insert(writes.len()) };
-                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.event.hops };
+                let write = Write { id: cell.id.clone(), value: value.clone(), hops: run.hops };
                 match writes.get_mut(at) {
-                    Some(earlier) => *earlier = Write { hops: write.hops.max(earlier.hops), ..write },
+                    Some(earlier) => *earlier = Write { hops: write.hops.min(earlier.hops), ..write },
                     None => writes.push(write),
                 }
             }
@@ -186,8 +186,13 @@ impl Space {
                 self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
+                self.oversize.on_committed();
             }
-            Verdict::Conflict | Verdict::TooLarge | Verdict::Full => {
+            Verdict::Conflict
+            | Verdict::Full
+            | Verdict::TooLarge
+            | Verdict::TooManyValues { .. }
+            | Verdict::ValueTooLarge { .. } => {
                 mark!("a wave is refused");
                 cx.stats.conflicts += 1;
                 self.journal.unsend();
@@ -195,10 +200,8 @@ impl Space {
                 self.withdraw_queries(None);
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 self.contention.on_refused();
-                if fate.verdict == Verdict::TooLarge {
-                    mark!("a wave is too large");
-                    self.keep_first_runs(cx, (flight.wave.handled.len() / 2).max(1));
-                } else if fate.verdict == Verdict::Full {
+                self.send_less(cx, &flight.wave, fate.verdict);
+                if fate.verdict == Verdict::Full {
                     self.quota.full_at = fate.seq;
                     self.keep_first_runs(cx, 0);
                 }

@@ -49,6 +49,11 @@ pub struct Graph {
     pub retry_at: Option<Millis>,
 }
 
+/// What several writers have changed counts its hops from the one that is nearest to a client.
+pub fn nearest(one: Option<Hops>, other: Option<Hops>) -> Option<Hops> {
+    one.into_iter().chain(other).min()
+}
+
 /// The nodes that depend on any of the ids. Jobs that do are passed to `on_job`.
 pub fn downstream<'a>(
     cache: &'a Cache,
@@ -88,7 +93,7 @@ impl Space {
     }
 
     fn spread(&mut self, mut readers: VecDeque<(Reader, Status)>, cause: Cause) {
-        let hops = if let Cause::Run { hops } = cause { hops } else { Hops::NONE };
+        let hops = Some(if let Cause::Run { hops } = cause { hops } else { Hops::NONE });
         while let Some((reader, status)) = readers.pop_front() {
             match reader {
                 Reader::Job(job) => self.lose(job, cause),
@@ -102,12 +107,12 @@ impl Space {
     }
 
     /// Gives the status that the node had.
-    fn mark(&mut self, ix: CellIx, status: Status, hops: Hops) -> Status {
+    fn mark(&mut self, ix: CellIx, status: Status, hops: Option<Hops>) -> Status {
         let node = self.node(ix);
         let was = node.status;
         node.status = was.max(status);
         if status == Status::Dirty {
-            node.hops = node.hops.max(hops);
+            node.hops = nearest(node.hops, hops);
         }
         if was == Status::Clean || node.stuck {
             self.enqueue_outdated(ix);
@@ -171,7 +176,7 @@ impl Space {
         self.graph.unsent_bytes += logs.size();
         self.node(ix).logs = logs;
         self.list_unsent(ix);
-        let (hops, value) = (self.node(ix).hops, Some(value));
+        let (hops, value) = (self.node(ix).hops, Some(self.oversize.check(&self.cache[ix].id, value)));
         let changed = self.cache[ix].visible() != Some(&value);
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
         if changed || value.as_ref() == Some(&*CYCLE) {
@@ -185,7 +190,7 @@ impl Space {
             self.graph.unsent_bytes += value.size();
             self.cache.set_pending(ix, Some(value));
             let ledger = &mut self.cache[ix].ledger;
-            (ledger.value_changed, ledger.hops) = (true, ledger.hops.max(hops));
+            (ledger.value_changed, ledger.hops) = (true, nearest(ledger.hops, hops));
         }
     }
 
@@ -206,7 +211,7 @@ impl Space {
 
     pub(in crate::space) fn mark_clean(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        node.hops = Hops::NONE;
+        node.hops = None;
         let (was, was_stuck) = (std::mem::take(&mut node.status), std::mem::take(&mut node.stuck));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;

@@ -108,7 +108,9 @@ impl Space {
         self.waves.note_change(&change, cx.now);
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
+        self.causes.on_commit(change.seq);
         for (id, value) in change.docs {
+            self.causes.on_client_write(&id, change.seq);
             let value = value.map(Ok);
             if let Some(ix) = self.cache.cell_for_change(&id) {
                 let cell = &self.cache[ix];

@@ -67,6 +67,7 @@ impl SimStore {
             },
             shard: tidewell_store::Config {
                 wave_bytes: knobs.wave_bytes,
+                trigger_bytes: knobs.trigger_bytes,
                 space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
                 ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes)
             },

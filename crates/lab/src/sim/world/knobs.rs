@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_control::Policy;
-use tidewell_model::Millis;
+use tidewell_model::{Millis, limits};
 
 use super::fault_kinds::Kind;
 use crate::chaos::Deadline;
@@ -16,6 +16,8 @@ const BUSY_SPACE_RATE: usize = 20;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const TINY_WAVE: usize = 4 * KIB;
+/// Room for the triggers of four watched cells, which is more than any but a flood sets.
+const TINY_TRIGGERS: usize = 2 * KIB;
 const TINY_CACHE: usize = 16 * KIB;
 
 #[derive(Clone, Debug)]
@@ -48,6 +50,7 @@ pub struct Knobs {
     pub demote_after: Millis,
     pub shard_cache_bytes: usize,
     pub wave_bytes: usize,
+    pub trigger_bytes: usize,
     pub stints_loads: bool,
 
     pub lanes: usize,
@@ -89,6 +92,7 @@ impl Knobs {
             demote_after: one_of(rng, [2_000, 8_000]),
             shard_cache_bytes: one_of(rng, [KIB, 64 * MIB]),
             wave_bytes: one_of(rng, [TINY_WAVE, 32 * MIB, 32 * MIB]),
+            trigger_bytes: one_of(rng, [TINY_TRIGGERS, limits::TRIGGER_BYTES]),
             stints_loads: rng.random_ratio(1, 3),
             lanes: one_of(rng, [1, 2]),
             executor_memory: one_of(rng, [TINY_CACHE, 256 * KIB, 256 * MIB]),
@@ -163,6 +167,10 @@ impl Knobs {
         let disk_delay = self.max_read_delay.max(self.max_sync_delay);
         let pace = Duration::from_micros(1_500 * self.max_link_delay + 400 * disk_delay);
         if is_busy && is_held_back { Deadline::Extensible { pace } } else { Deadline::Fixed }
+    }
+
+    pub fn limits_triggers(&self) -> bool {
+        self.trigger_bytes == TINY_TRIGGERS
     }
 
     pub fn has(&self, fault: Kind) -> bool {

@@ -1,7 +1,6 @@
 //! Clients' direct writes.
 
 use tidewell_model::feed::Change;
-use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Commit, Expect};
 use tidewell_model::wave::DerivedValue;
@@ -43,14 +42,11 @@ impl Edit<'_> {
             self.skip_triggers()?;
         }
         let seq = self.next_seq();
-        let mut firings = Firings::default();
+        self.header.skips_triggers &= skips_triggers;
+        let firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
         for (id, value) in &writes {
-            match skips_triggers {
-                true => self.store_value(id, value.clone().map(Ok), seq),
-                false => self.write_value(id, value.clone().map(Ok), seq, Hops::NONE, &mut firings)?,
-            }
+            self.write_value(id, value.clone().map(Ok), seq);
         }
-        firings.check_limit()?;
         if !firings.is_empty() {
             self.check_backlog(&user, key.as_ref())?;
         }
@@ -71,24 +67,8 @@ impl Edit<'_> {
         Ok(None)
     }
 
-    /// Writes or deletes a document or a derived value, and notes the triggers that this fires.
-    pub(in crate::rules) fn write_value(
-        &mut self,
-        id: &DocId,
-        value: Option<DerivedValue>,
-        version: Seq,
-        hops: Hops,
-        firings: &mut Firings,
-    ) -> Result<()> {
-        self.header.skips_triggers &= id.is_derived();
-        if !self.header.skips_triggers {
-            self.match_triggers(id, value.as_ref(), hops, firings)?;
-        }
-        self.store_value(id, value, version);
-        Ok(())
-    }
-
-    fn store_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
+    /// Writes or deletes a document or a derived value.
+    pub(in crate::rules) fn write_value(&mut self, id: &DocId, value: Option<DerivedValue>, version: Seq) {
         let doc = value.map(|value| Versioned { version, value });
         match &doc {
             Some(doc) => self.put(values_of(id), id, doc),

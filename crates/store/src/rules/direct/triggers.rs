@@ -1,12 +1,14 @@
 //! `onChange`: the events that a commit causes, queued by that same commit.
+//!
+//! They are weighed before anything is written. A commit whose events do not fit its log entry is refused whole.
 
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use tidewell_model::event::Source;
+use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::watch::{Target, TargetMap};
-use tidewell_model::wave::DerivedValue;
+use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::format::rows::{Installed, PROGRAMS, values_of};
@@ -14,11 +16,11 @@ use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// The most that one commit's events may weigh, so that its log entry fits into a message.
-const MAX_WEIGHT: usize = 32 << 20;
 const EVENT_WEIGHT: usize = 128;
+/// A payload without its id and values.
+const PAYLOAD_FRAME: usize = r#"{"id":"","before":,"after":}"#.len();
 const ROWS_OF_A_FAILURE: usize = 3;
-const TRIGGER_BYTES: usize = 64;
+const PREFIX_BYTES: usize = 64;
 
 /// The `onChange` prefixes of a space's programs.
 #[derive(Debug, Default)]
@@ -30,7 +32,7 @@ pub(in crate::rules) struct Triggers {
 
 impl Triggers {
     pub fn bytes(&self) -> usize {
-        self.count * TRIGGER_BYTES
+        self.count * PREFIX_BYTES
     }
 
     pub fn add(&mut self, program: &Name, prefixes: &[Text]) {
@@ -55,41 +57,42 @@ impl Triggers {
         }
     }
 
-    fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (&'a Text, &'a Name)> {
-        self.programs.selecting(id).flatten().map(|(prefix, program)| (prefix, program))
+    fn matching<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a (Text, Name)> {
+        self.programs.selecting(id).flatten()
     }
 }
 
+/// The triggers that one change fires.
 struct Firing {
-    program: Name,
-    prefix: Text,
+    /// Each prefix, and its program.
+    triggers: Vec<(Text, Name)>,
     payload: Json,
     hops: Hops,
+    /// Why its events are listed as failures, and not queued.
+    failure: Option<String>,
 }
 
-/// The triggers that one commit has fired so far.
+impl Firing {
+    /// That of its events, if their payload had this length.
+    fn weight(&self, space: &Name, payload_bytes: usize) -> usize {
+        let rows = if self.failure.is_some() { ROWS_OF_A_FAILURE } else { 1 };
+        let weigh = |(prefix, program): &(Text, Name)| {
+            rows * (EVENT_WEIGHT + 2 * space.len() + program.len() + prefix.len()) + payload_bytes
+        };
+        self.triggers.iter().map(weigh).sum()
+    }
+}
+
+/// The triggers that one commit fires.
 #[derive(Default)]
 pub(in crate::rules) struct Firings {
     fired: Vec<Firing>,
     weight: usize,
-    /// The first that did not fit. It stands for all that follow.
-    overflow: Option<Firing>,
-}
-
-fn overflow_message() -> String {
-    format!("one commit's onChange events exceed the limit of {} MiB", MAX_WEIGHT >> 20)
 }
 
 impl Firings {
     pub fn is_empty(&self) -> bool {
         self.fired.is_empty()
-    }
-
-    pub fn check_limit(&self) -> Result<()> {
-        match self.overflow {
-            Some(_) => Err(Problem::refused(ErrorCode::LimitExceeded, overflow_message())),
-            None => Ok(()),
-        }
     }
 }
 
@@ -104,57 +107,99 @@ struct Payload<'a> {
 }
 
 impl Edit<'_> {
-    /// Notes the triggers that fire if `id` gets the value `new`. Each id is written once a commit.
-    pub(super) fn match_triggers(
+    pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
+        let mut firings = Firings::default();
+        for (id, value) in writes {
+            let firing = self.firing(id, value.as_ref(), Hops::NONE)?;
+            if !self.fits(firing, &mut firings) {
+                let limit = self.setting.trigger_bytes >> 20;
+                let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
+                return Err(Problem::refused(ErrorCode::LimitExceeded, message));
+            }
+        }
+        Ok(firings)
+    }
+
+    pub(in crate::rules) fn firings_of_wave(
         &mut self,
-        id: &DocId,
-        new: Option<&DerivedValue>,
-        hops: Hops,
-        firings: &mut Firings,
-    ) -> Result<()> {
-        if self.header.triggering_programs == 0 || firings.overflow.is_some() {
-            return Ok(());
+        wave: &Wave,
+    ) -> Result<std::result::Result<Firings, Verdict>> {
+        let mut firings = Firings::default();
+        if self.header.skips_triggers && wave.writes.is_empty() {
+            return Ok(Ok(firings));
+        }
+        for write in &wave.writes {
+            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change())?;
+            if !self.fits(firing, &mut firings) {
+                return Ok(Err(Verdict::TooLarge));
+            }
+        }
+        for (at, update) in (0..).zip(&wave.derived) {
+            let Some((id, value, hops)) = update.written() else { continue };
+            let after = value.and_then(|value| value.as_ref().ok());
+            let Some(mut firing) = self.firing(id, after, hops.through_change())? else { continue };
+            let is_too_much = |bytes| firing.weight(self.space(), bytes) > self.setting.trigger_bytes;
+            // Nothing can refuse what replaces a derived value, so it leaves room for being the `before` of its like.
+            if after.is_some_and(|value| is_too_much(2 * (value.byte_len() + id.len()) + PAYLOAD_FRAME)) {
+                return Ok(Err(Verdict::ValueTooLarge { at }));
+            }
+            // So only triggers that were installed since it was stored can make its `before` too much.
+            if is_too_much(firing.payload.byte_len()) {
+                firing.payload = Json::of(&Payload { id, before: None, after });
+                firing.failure = Some("so many triggers follow this derived value that its old value does not fit in their events; a retry runs without `before`".into());
+            }
+            let is_first = firings.is_empty();
+            if !self.fits(Some(firing), &mut firings) && !is_first {
+                return Ok(Err(Verdict::TooManyValues { fitting: at }));
+            }
+        }
+        Ok(Ok(firings))
+    }
+
+    /// Adds a firing, and says whether all are still within the limit.
+    fn fits(&self, firing: Option<Firing>, firings: &mut Firings) -> bool {
+        if let Some(firing) = firing {
+            firings.weight += firing.weight(self.space(), firing.payload.byte_len());
+            firings.fired.push(firing);
+        }
+        firings.weight <= self.setting.trigger_bytes
+    }
+
+    /// What fires if `id` gets the value `after`. Each id is written once a commit.
+    fn firing(&mut self, id: &DocId, after: Option<&Json>, hops: Hops) -> Result<Option<Firing>> {
+        if self.header.triggering_programs == 0 {
+            return Ok(None);
         }
         let stored = self.stored;
         let mut matching = self.triggers()?.matching(id).peekable();
         if matching.peek().is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let old = absent_if_malformed(stored.get(values_of(id), id))?;
         let before = old.as_ref().and_then(|old| old.value.as_ref().ok());
-        let after = new.and_then(|new| new.as_ref().ok());
-        if before == after {
-            return Ok(());
-        }
-        let payload = Json::of(&Payload { id, before, after });
         // A derived value's first value comes of installing its program, which must not fire that program.
         let installed = id.derived_parts().filter(|_| old.is_none()).map(|(program, _)| program);
-        for (prefix, program) in matching.filter(|(_, program)| installed != Some(program.as_str())) {
-            let firing =
-                Firing { program: program.clone(), prefix: prefix.clone(), payload: payload.clone(), hops };
-            let names = 2 * stored.space.len() + program.len() + prefix.len();
-            let rows = if hops.excess(false).is_some() { ROWS_OF_A_FAILURE } else { 1 };
-            firings.weight += rows * (EVENT_WEIGHT + names) + payload.byte_len();
-            if firings.weight > MAX_WEIGHT {
-                firings.overflow = Some(firing);
-                break;
-            }
-            firings.fired.push(firing);
-        }
-        Ok(())
+        let triggers: Vec<_> =
+            matching.filter(|(_, program)| installed != Some(program.as_str())).cloned().collect();
+        Ok((before != after && !triggers.is_empty()).then(|| Firing {
+            triggers,
+            payload: Json::of(&Payload { id, before, after }),
+            hops,
+            failure: hops.excess(false),
+        }))
     }
 
     pub(in crate::rules) fn fire(&mut self, firings: Firings) -> Result<()> {
-        for Firing { program, prefix, payload, hops } in firings.fired {
-            let mut event = self.new_event(program, prefix, payload, Source::Change);
-            event.hops = hops;
-            self.accept(event)?;
-        }
-        // A wave of one run cannot be refused for this, or it would be sent again for ever.
-        if let Some(Firing { program, prefix, payload, .. }) = firings.overflow {
-            let event = self.new_event(program, prefix, payload, Source::Change);
-            let message = overflow_message() + "; this one and those after it did not run";
-            self.fail_unqueued(event, EventError::new(EventErrorCode::LimitExceeded, message))?;
+        for Firing { triggers, payload, hops, failure } in firings.fired {
+            for (prefix, program) in triggers {
+                let event =
+                    Event { hops, ..self.new_event(program, prefix, payload.clone(), Source::Change) };
+                match &failure {
+                    Some(why) => self
+                        .fail_unqueued(event, EventError::new(EventErrorCode::LimitExceeded, why.clone()))?,
+                    None => self.accept(event)?,
+                }
+            }
         }
         Ok(())
     }

@@ -6,7 +6,6 @@
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
-use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
@@ -29,7 +28,9 @@ impl Edit<'_> {
             return Ok(None);
         }
         match self.admit(wave, last_number)? {
-            Ok(events) => self.commit_wave(wave, events).map(|()| Some(Verdict::Committed)),
+            Ok((events, firings)) => {
+                self.commit_wave(wave, events, firings).map(|()| Some(Verdict::Committed))
+            }
             Err(verdict) => Ok(Some(self.refuse_wave(wave, verdict))),
         }
     }
@@ -48,7 +49,11 @@ impl Edit<'_> {
     }
 
     /// Takes the wave's events off the queue, if it may commit.
-    fn admit(&mut self, wave: &Wave, last_number: u64) -> Result<std::result::Result<Vec<Event>, Verdict>> {
+    fn admit(
+        &mut self,
+        wave: &Wave,
+        last_number: u64,
+    ) -> Result<std::result::Result<(Vec<Event>, Firings), Verdict>> {
         if wave.number != last_number + 1 || wave.seen > self.header.seq {
             return Ok(Err(Verdict::Invalid));
         }
@@ -59,20 +64,23 @@ impl Edit<'_> {
         if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
             return Ok(Err(Verdict::Full));
         }
+        let firings = match self.firings_of_wave(wave)? {
+            Ok(firings) => firings,
+            Err(verdict) => return Ok(Err(verdict)),
+        };
         let seqs: Vec<Seq> = wave.handled.iter().map(|handled| handled.seq).collect();
-        Ok(self.take_events(&seqs)?.ok_or(Verdict::Invalid))
+        Ok(self.take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
     }
 
-    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>) -> Result<()> {
+    fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
         let seq = self.record_fate(wave, Verdict::Committed);
         self.consume_changes(wave.seen)?;
-        let mut firings = Firings::default();
+        self.header.skips_triggers &= wave.writes.is_empty();
         for write in &wave.writes {
-            let hops = write.hops.through_change();
-            self.write_value(&write.id, write.value.clone().map(Ok), seq, hops, &mut firings)?;
+            self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
         for update in &wave.derived {
-            self.update_derived(update, seq, &mut firings)?;
+            self.update_derived(update, seq)?;
         }
         self.header.stale_count = wave.stale_count;
         for (handled, event) in wave.handled.iter().zip(events) {
@@ -85,23 +93,22 @@ impl Edit<'_> {
         }
         self.flush_outbox();
         self.counters.waves_committed += 1;
+        self.fire(firings)?;
         if wave.handled.len() <= 1 {
-            return self.fire(firings);
+            return Ok(());
         }
         // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
-        firings.check_limit()?;
-        self.fire(firings)?;
         self.check_size(self.setting.wave_bytes)
     }
 
-    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq, firings: &mut Firings) -> Result<()> {
+    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
         match update {
-            DerivedUpdate::Set { id, value, node, hops } => {
+            DerivedUpdate::Set { id, value, node, .. } => {
                 if let Some(node) = node {
                     self.put(&GRAPH, id, node);
                 }
                 if value.is_some() {
-                    self.write_value(id, value.clone(), seq, hops.through_change(), firings)?;
+                    self.write_value(id, value.clone(), seq);
                 }
                 Ok(())
             }
@@ -115,17 +122,19 @@ impl Edit<'_> {
             }
             DerivedUpdate::Remove { id } => {
                 self.delete(&GRAPH, id);
-                self.write_value(id, None, seq, Hops::NONE, firings)
+                self.write_value(id, None, seq);
+                Ok(())
             }
         }
     }
 
-    fn commit_run(&mut self, handled: &Handled, event: Event, seq: Seq) -> Result<()> {
+    fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
             // It may have been a marker.
             self.fire_due_timers(event.seq)?;
             return self.conclude(event, Err(malformed_row_error(EVENTS.kind)), seq);
         }
+        event.hops = handled.nearer_cause.unwrap_or(event.hops);
         self.runs.events += 1;
         self.runs.longest_wait =
             self.setting.now.wall.saturating_sub(event.accepted_at).max(self.runs.longest_wait);
