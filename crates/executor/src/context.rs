@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::caller::{Call, Caller};
 use tidewell_model::message::CallId;
+use tidewell_model::outbox::Place;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
@@ -26,6 +27,7 @@ pub enum Purpose {
     Turn,
     Release,
     Deliver { target: Name },
+    Resume { target: Name, head: Place },
     Trim,
     Report,
 }

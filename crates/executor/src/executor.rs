@@ -28,6 +28,8 @@ struct Slot {
     in_line: bool,
     appetite: Appetite,
     to_flush: bool,
+    /// A lease from another leadership, which it takes up if its own has ended.
+    successor: Option<Epoch>,
 }
 
 /// The spaces of one executor thread.
@@ -205,7 +207,13 @@ impl<R: Runner> Executor<R> {
                     return Some(id);
                 }
                 mark!("a lease comes otherwise than its notice said");
-            } else if epoch <= held {
+            } else if epoch.leadership != held.leadership {
+                // After a rollback the newer lease may have the lower number, so only the store can tell.
+                if slot.successor.replace(epoch) != Some(epoch) {
+                    self.wake(id, Space::check_lease);
+                }
+                return None;
+            } else if epoch.number <= held.number {
                 return (epoch == held).then_some(id);
             } else {
                 mark!("a holder is granted its own space anew");
@@ -226,6 +234,7 @@ impl<R: Runner> Executor<R> {
             in_line: false,
             appetite: Appetite::default(),
             to_flush: false,
+            successor: None,
         };
         self.ids.insert(name, id);
         self.round.insert(id);
@@ -283,9 +292,13 @@ impl<R: Runner> Executor<R> {
             self.timers.insert((at, id));
         }
         if let Some(ending) = slot.space.ending() {
-            let (name, epoch) = (slot.space.name().clone(), slot.space.epoch());
+            let (name, held, successor) = (slot.space.name().clone(), slot.space.epoch(), slot.successor);
             self.close(id);
-            if let Ending::Reopen(start) = ending {
+            let next = match ending {
+                Ending::Reopen(start) => Some((held, start)),
+                Ending::LeaseOver => successor.map(|epoch| (epoch, Start::default())),
+            };
+            if let Some((epoch, start)) = next {
                 let id = self.open(name, epoch, start);
                 self.account(id);
             }

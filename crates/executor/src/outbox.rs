@@ -1,14 +1,13 @@
 //! Drains a space's committed outbox rows, each target with its own queue and backoff.
 //!
-//! Nothing here needs the lease: a target takes only the row after its mark, and answers with that mark.
-//! So the mark corrects whatever this end assumed, and a row is deleted only when a mark has passed it.
-//! A target is told to skip numbers only where a load from the store found no row.
+//! A target takes only the row after its mark, and answers with that mark. A row is deleted only when a mark covers it.
+//! A mark that is neither at nor past the rows sent goes to the space's own leader, which alone knows for sure what
+//! has committed, and says which row is to follow it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewell_model::era::Era;
 use tidewell_model::load::Page;
-use tidewell_model::outbox::{OutboxRow, OutboxSpan};
+use tidewell_model::outbox::{Mark, OutboxRow, OutboxSpan, Place};
 use tidewell_model::{HashMap, Millis, Name, Seq, mark};
 
 use crate::backoff::backoff;
@@ -28,7 +27,7 @@ const TRIM_DELAY: Millis = 500;
 const TRIM_ROWS: u64 = 10_000;
 const TRIM_TARGETS: usize = 10_000;
 
-/// The rows `delivered + 1 ..= last` are to go. It is always in line, loading, sending or backing off.
+/// The rows `delivered + 1 ..= last` are to go. It is always in line, loading, sending, resuming or backing off.
 #[derive(Default)]
 struct Target {
     delivered: u64,
@@ -37,8 +36,8 @@ struct Target {
     last_at_load: u64,
     /// The first of those rows. The rest are in the store.
     rows: VecDeque<OutboxRow>,
-    /// A load found no row between this number and `delivered + 1`.
-    none_after: Option<u64>,
+    /// The store has said that the first of them is to follow this mark.
+    resumes_after: Option<Place>,
     bytes: usize,
     failures: u32,
 }
@@ -46,23 +45,27 @@ struct Target {
 impl Target {
     fn append(&mut self, rows: Vec<OutboxRow>, room: usize) {
         for row in rows {
-            self.last = self.last.max(row.number);
-            if row.number == self.delivered + self.rows.len() as u64 + 1 && self.bytes < room {
+            self.last = self.last.max(row.place.number);
+            if row.place.number == self.delivered + self.rows.len() as u64 + 1 && self.bytes < room {
                 self.bytes += row.size();
                 self.rows.push_back(row);
             }
         }
     }
 
-    fn move_to(&mut self, delivered: u64) {
-        if delivered < self.delivered {
-            mark!("a target's mark is behind the drainer's");
-            self.drop_rows();
-        }
-        while let Some(row) = self.rows.pop_front_if(|row| row.number <= delivered) {
-            self.bytes -= row.size();
-        }
-        (self.delivered, self.none_after) = (delivered, None);
+    /// Where the target's mark should be, if there is a row to send.
+    fn expected_head(&self) -> Option<Place> {
+        self.rows.front().map(|row| self.resumes_after.unwrap_or(row.follows()))
+    }
+
+    /// Drops the rows that a mark covers, and gives the last of them.
+    fn pass(&mut self, mark: &Mark) -> Option<Place> {
+        let last = self.rows.iter().rposition(|row| mark.covers(row.place))?;
+        let place = self.rows[last].place;
+        self.bytes -= self.rows.drain(..=last).map(|row| row.size()).sum::<usize>();
+        (self.delivered, self.failures) = (place.number, 0);
+        self.resumes_after.take_if(|head| *head != mark.head());
+        Some(place)
     }
 
     fn drop_rows(&mut self) {
@@ -72,7 +75,7 @@ impl Target {
 }
 
 pub enum Errand {
-    Deliver { target: Name, follows: u64, rows: Vec<OutboxRow> },
+    Deliver { target: Name, after: Place, rows: Vec<OutboxRow> },
     Load(Want),
 }
 
@@ -87,7 +90,7 @@ pub struct Outbox {
     row_bytes: usize,
     /// The feed may have skipped rows up to this seq.
     gap_through: Seq,
-    marks: BTreeMap<Name, u64>,
+    marks: BTreeMap<Name, Place>,
     rows_to_trim: u64,
     trim_at: Option<Millis>,
     trimming: bool,
@@ -132,7 +135,7 @@ impl Outbox {
 
     pub fn on_feed(&mut self, name: &Name, rows: Vec<OutboxRow>) {
         let Some(first) = rows.first() else { return };
-        self.activate(name, first.number - 1);
+        self.activate(name, first.place.number - 1);
         let has_room = self.row_bytes < SPACE_BYTES;
         self.edit(name, |target| {
             target.append(rows, if has_room && target.failures == 0 { TARGET_BYTES } else { 0 });
@@ -162,10 +165,10 @@ impl Outbox {
         self.loading -= 1;
         self.edit(&name, |target| {
             // Rows that are gone were trimmed, and so delivered.
-            let trimmed = rows.first().map_or(target.last_at_load, |row| row.number - 1);
-            let asked_after = target.delivered;
-            target.move_to(asked_after.max(trimmed));
-            target.none_after = rows.first().map(|_| asked_after);
+            let trimmed = rows.first().map_or(target.last_at_load, |row| row.place.number - 1);
+            // The feed may have brought some meanwhile.
+            target.drop_rows();
+            target.delivered = target.delivered.max(trimmed);
             target.append(rows, TARGET_BYTES);
         });
         self.line.push_back(name);
@@ -178,34 +181,43 @@ impl Outbox {
         self.back_off(name, now);
     }
 
-    /// `mark` is `None` if the target did not answer. Gives the number of rows that it has passed.
-    pub fn on_delivered(&mut self, name: Name, mark: Option<u64>, now: Millis) -> u64 {
-        let before = self.targets[&name].delivered;
-        let mark = mark.unwrap_or(before);
-        self.edit(&name, |target| target.move_to(mark));
-        if mark <= before {
+    /// `mark` is `None` if the target did not answer. Gives the number of rows that it has passed, or a mark to ask
+    /// the store about.
+    pub fn on_delivered(&mut self, name: &Name, mark: Option<Mark>, now: Millis) -> Result<u64, Mark> {
+        let before = self.targets[name].delivered;
+        let Some(place) = mark.as_ref().and_then(|mark| self.edit(name, |target| target.pass(mark))) else {
+            if let Some(mark) = mark.filter(|mark| Some(mark.head()) != self.targets[name].expected_head()) {
+                mark!("a target's mark is not where the drainer expects");
+                return Err(mark);
+            }
             mark!("a delivery gets nowhere");
-            self.back_off(name, now);
-            return 0;
-        }
-        self.edit(&name, |target| target.failures = 0);
-        self.marks.insert(name.clone(), mark);
-        // The mark may have leapt to another era.
-        let passed = if Era::of_number(mark) == Era::of_number(before) { mark - before } else { 1 };
+            self.back_off(name.clone(), now);
+            return Ok(0);
+        };
+        self.marks.insert(name.clone(), place);
+        let passed = place.number - before;
         self.rows_to_trim += passed;
         let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + TRIM_DELAY };
         self.trim_at = Some(self.trim_at.map_or(at, |set| set.min(at)));
+        self.line.push_back(name.clone());
+        Ok(passed)
+    }
+
+    /// The first row above `delivered` is to follow `head`.
+    pub fn on_resumed(&mut self, name: Name, head: Place, delivered: u64) {
+        self.edit(&name, |target| {
+            target.drop_rows();
+            (target.delivered, target.resumes_after) = (delivered, Some(head));
+        });
         self.line.push_back(name);
-        passed
     }
 
     pub fn next_errand(&mut self) -> Option<Errand> {
         while let Some(name) = self.line.pop_front() {
             let target = &self.targets[&name];
-            if !target.rows.is_empty() {
+            if let Some(after) = target.expected_head() {
                 let rows = target.rows.iter().take(ROWS_A_DELIVERY).cloned().collect();
-                let follows = target.none_after.unwrap_or(target.delivered);
-                return Some(Errand::Deliver { target: name, follows, rows });
+                return Some(Errand::Deliver { target: name, after, rows });
             } else if target.delivered < target.last {
                 self.to_load.push_back(name);
             } else {
@@ -226,7 +238,7 @@ impl Outbox {
     }
 
     /// The marks to trim to, if it is time.
-    pub fn start_trim(&mut self, now: Millis) -> Option<Vec<(Name, u64)>> {
+    pub fn start_trim(&mut self, now: Millis) -> Option<Vec<(Name, Place)>> {
         if self.trimming || self.trim_at.is_none_or(|at| now < at) {
             return None;
         }
@@ -250,7 +262,7 @@ impl Outbox {
         });
     }
 
-    fn back_off(&mut self, name: Name, now: Millis) {
+    pub fn back_off(&mut self, name: Name, now: Millis) {
         let failures = self.targets[&name].failures;
         self.edit(&name, |target| {
             target.failures += 1;
@@ -259,10 +271,11 @@ impl Outbox {
         self.retries.insert((now + backoff(FIRST_RETRY, MAX_RETRY, failures), name));
     }
 
-    fn edit(&mut self, name: &Name, edit: impl FnOnce(&mut Target)) {
+    fn edit<T>(&mut self, name: &Name, edit: impl FnOnce(&mut Target) -> T) -> T {
         let target = self.targets.get_mut(name).expect("a target is kept while an errand is out");
         self.row_bytes -= target.bytes;
-        edit(target);
+        let value = edit(target);
         self.row_bytes += target.bytes;
+        value
     }
 }

@@ -15,7 +15,7 @@ use tidewell_model::program::Code;
 use tidewell_model::request::{Docs, Refusal, Request, Response, SpaceStatus};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ApiError, ErrorCode, Json, Message, NodeId, Now};
+use tidewell_model::{ApiError, Epoch, ErrorCode, Json, Message, NodeId, Now};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -122,7 +122,7 @@ impl Rig {
 }
 
 fn event(result: Option<u32>) -> Result<Response, Refusal> {
-    let id = EventId::Local { space: "s".parse().unwrap(), seq: 4 };
+    let id = EventId::Local { space: "s".parse().unwrap(), seq: 4, leadership: Default::default() };
     Ok(Response::Event(EventStatus { id, seq: 4, finished: result.map(|result| (Ok(Json::of(&result)), 5)) }))
 }
 
@@ -171,7 +171,14 @@ async fn a_silent_cluster_gives_503() {
 
 #[tokio::test]
 async fn a_derived_read_asks_the_store_again_when_the_lease_has_moved() {
-    let holder = |epoch| Ok(Response::AskExecutor(Holder { node: EXECUTOR, boot: 1, epoch, seq: 3 }));
+    let holder = |number| {
+        Ok(Response::AskExecutor(Holder {
+            node: EXECUTOR,
+            boot: 1,
+            epoch: Epoch { number, ..Epoch::default() },
+            seq: 3,
+        }))
+    };
     let docs = Ok(Response::Docs(Docs { seq: 3, docs: Vec::new(), more: false }));
     let rig = Rig::new(false, [holder(1), Err(Refusal::Elsewhere(None)), holder(2), docs]).await;
     let reply = rig.exchange("GET /v1/spaces/s/docs?prefix=@p/", "").await;
@@ -186,7 +193,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
     let status = SpaceStatus {
         seq: 1,
         executor: Some(executor),
-        epoch: 1,
+        epoch: Epoch { number: 1, ..Epoch::default() },
         leader: store,
         replicas: vec![store],
         pending_events: 0,
@@ -194,6 +201,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
         oldest_pending_ms: 0,
         stuck: false,
         overloaded: false,
+        rollback_noticed_at: None,
         unreadable: None,
     };
     let rig = Rig::new(false, [Ok(Response::Status(status))]).await;

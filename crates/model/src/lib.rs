@@ -13,9 +13,10 @@ pub use space::{backlog, era, event, hops, outbox, program};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};
-pub use ids::{BootId, CodeHash, DocId, Epoch, Name, NodeId, Seq, ShardId, SpaceHash, Text};
+pub use ids::{BootId, CodeHash, DocId, Name, NodeId, Seq, ShardId, SpaceHash, Text};
 pub use json::Json;
 pub use message::Message;
+pub use space::leadership::{Epoch, Leadership};
 pub use time::{Millis, Now, UnixMs};
 
 /// Seeded at random, because users choose the keys. A core must never act on its iteration order.

@@ -84,7 +84,9 @@ fn a_leader_that_cannot_read_what_a_split_takes_away_stops_serving() {
     let writes = vec![(DocId::new("doc").unwrap(), Some(Json::of(&1)))];
     let commit = Commit { expect: Vec::new(), writes, user: "user".into(), key: None, skips_triggers: false };
     store.call(upper, Request::Commit(commit)).unwrap();
-    store.call(upper, Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1 }).unwrap();
+    store
+        .call(upper, Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1, seen: 0 })
+        .unwrap();
     assert!(matches!(store.call(lower, Request::RenewChannel), Ok(Response::Channel(_))));
 
     let rows = store.engine.snapshot();

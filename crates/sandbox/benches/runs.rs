@@ -100,7 +100,7 @@ fn cpu_time() -> Duration {
 
 fn event(name: &Name) -> Event {
     Event {
-        id: EventId::Local { space: name.clone(), seq: 1 },
+        id: EventId::Local { space: name.clone(), seq: 1, leadership: Default::default() },
         seq: 1,
         program: name.clone(),
         stream: name.as_str().into(),

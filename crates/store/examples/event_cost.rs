@@ -15,6 +15,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
 use tidewell_model::wave::{Handled, ReadSet, Wave, Write};
 use tidewell_model::{CodeHash, DocId, Json, Message, Name, NodeId, Now};
+use tidewell_model::{Epoch, Leadership};
 use tidewell_store::{Config, Context, Executors, Output, Shard};
 
 const SPACES: u64 = 9_000;
@@ -80,7 +81,7 @@ fn event(round: u64) -> [Request; 2] {
     let key = Some(format!("00000000-0000-4000-8000-{round:012}").into());
     let (seq, id) = (2 * round, DocId::new("counters/1").expect("a valid id"));
     let wave = Wave {
-        epoch: 1,
+        epoch: Epoch { number: 1, leadership: Leadership::NONE },
         number: round,
         seen: seq,
         reads: ReadSet { docs: vec![id.clone()], programs: vec![program.clone()], ..ReadSet::default() },
@@ -105,7 +106,7 @@ fn event(round: u64) -> [Request; 2] {
 
 fn main() -> Result<(), ReadError> {
     let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
-    let mut shard = Shard::open(Config::new(node, 1, 256 << 20), range, &sink, now)?;
+    let mut shard = Shard::open(Config::new(node, 1, 256 << 20), Leadership::NONE, range, &sink, now)?;
     let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
     let (executors, mut out) = (one_executor(node), Output::default());
     let spaces: Vec<Name> = (0..SPACES).map(|number| name(&format!("space-{number}"))).collect();

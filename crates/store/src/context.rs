@@ -4,7 +4,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
-use tidewell_model::{Message, Millis, NodeId, Now, limits};
+use tidewell_model::{Message, Millis, Name, NodeId, Now, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
 use crate::{Executors, HttpJob};
@@ -64,6 +64,8 @@ pub enum Action {
     /// To be passed to [`crate::serve`], with a snapshot taken no earlier than its release.
     Read(ReadJob),
     Http(Box<HttpJob>),
+    /// The operator is to be told that a space has lost commits, and what shows it.
+    ReportRollback(Name, String),
 }
 
 impl Action {
@@ -73,7 +75,7 @@ impl Action {
             Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
                 Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
             }
-            Self::Send(..) | Self::Http(_) => None,
+            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) => None,
         }
     }
 }

@@ -39,6 +39,7 @@ counters! {
     leases_granted: "Leases granted",
     leases_revoked: "Leases taken from their holders",
     overload_refusals: "Requests refused because of a backlog",
+    rollbacks_noticed: "Times that a space was found to have lost commits",
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -215,6 +215,7 @@ impl Space {
             }
             (Purpose::Turn, answer) => self.on_turn(cx, answer.ok()),
             (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
+            (Purpose::Resume { target, head }, answer) => self.on_resumed(cx, target, head, answer.ok()),
             (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),
             (Purpose::Report, _) => {}
             (Purpose::Release, _) => {

@@ -23,7 +23,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
     Ok(ok(&json!({
         "seq": status.seq,
         "executor": status.executor.map(name),
-        "epoch": status.epoch,
+        "epoch": status.epoch.number,
         "leader": name(status.leader),
         "replicas": status.replicas.into_iter().map(name).collect::<Vec<_>>(),
         "pendingEvents": status.pending_events,
@@ -32,6 +32,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "stuck": status.stuck,
         "unreadable": status.unreadable,
         "overloaded": status.overloaded,
+        "rollbackNoticedAt": status.rollback_noticed_at,
     })))
 }
 

@@ -216,7 +216,7 @@ impl Hub {
     }
 
     /// Makes a topic start over.
-    fn detach(&mut self, id: TopicId) {
+    pub fn detach(&mut self, id: TopicId) {
         let slot = self.slot(id);
         slot.topic.stop_following();
         if let Some(channel) = slot.channel.take().and_then(|channel| self.channels.get_mut(&channel)) {

@@ -154,6 +154,11 @@ impl Topic {
         self.seq
     }
 
+    /// The newest seq that it knows to have committed.
+    pub fn seen(&self) -> Seq {
+        self.seq.max(self.pushed.0)
+    }
+
     /// Pushes may have been missed.
     pub fn stop_following(&mut self) {
         (self.is_following, self.held, self.pushed) = (false, Entries::default(), (0, false));
@@ -212,7 +217,8 @@ impl Topic {
         self.seq = seq;
         let mut changed = Vec::new();
         for (id, entry) in writes {
-            if self.state.map.get(&id).map_or(0, |(old, ())| old.version) != entry.version {
+            // By text, because a rollback may give a version out again.
+            if self.state.map.get(&id).map_or(entry.version != 0, |(old, ())| old.text != entry.text) {
                 changed.push(entry.text.clone());
             }
             if entry.version != 0 || self.targets.binary_search(&Target::Id(id.clone())).is_ok() {

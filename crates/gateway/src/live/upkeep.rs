@@ -128,8 +128,11 @@ async fn call(gateway: &Gateway, errand: &Errand, subscribes: bool) -> Result<bo
 }
 
 async fn subscribe(gateway: &Gateway, errand: &Errand) -> Result<(), ApiError> {
-    let stamp = gateway.watches.0.lock().next_number();
-    let request = Request::Watch { targets: errand.targets.to_vec(), stamp };
+    let (stamp, seen) = {
+        let mut hub = gateway.watches.0.lock();
+        (hub.next_number(), hub.slot(errand.id).topic.seen())
+    };
+    let request = Request::Watch { targets: errand.targets.to_vec(), stamp, seen };
     let Response::Channel(position) = gateway.calls.ask(&errand.space, request).await? else {
         return Err(wrong_response());
     };
@@ -138,11 +141,11 @@ async fn subscribe(gateway: &Gateway, errand: &Errand) -> Result<(), ApiError> {
 }
 
 async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
-    let last_reader = {
+    let (last_reader, seen) = {
         let mut hub = gateway.watches.0.lock();
         hub.counts.reads += 1;
         hub.slot(errand.id).is_in_doubt = false;
-        hub.next_number()
+        (hub.next_number(), hub.slot(errand.id).topic.seen())
     };
     let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec())).await;
     let read = match read {
@@ -152,6 +155,12 @@ async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
     };
     let docs = read.docs.iter().map(|(id, doc)| (id.clone(), Entry::new(id, doc.as_ref()))).collect();
     let mut hub = gateway.watches.0.lock();
+    if read.seq < seen {
+        mark!("a read is older than what a topic had seen before it");
+        // Commits were lost. The leader learns that as the topic subscribes again, and leaps over their seqs.
+        hub.detach(errand.id);
+        return Ok(false);
+    }
     let slot = hub.slot(errand.id);
     if !slot.topic.has_ended() {
         // The state is good even if the channel has broken meanwhile. It just cannot be followed.

@@ -1,11 +1,19 @@
-//! After a takeover from a lost majority, all that happens next is right again.
+//! After a takeover from a lost majority, or a restore that no store knows of, all that happens next is right again.
 
 use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::MemoryTables;
 use tidewell_model::{Message, Seq};
 
-use crate::language::increment;
+use crate::language::{increment, name};
 use crate::user::SPACE;
 use crate::world::World;
+
+type Loss = fn(&mut World, &str, &MemoryTables);
+const LOSSES: [Loss; 2] = [World::lose_commits, World::restore];
+
+fn each_loss<T: Copy, const N: usize>(cases: [T; N]) -> impl Iterator<Item = (Loss, T)> {
+    LOSSES.into_iter().flat_map(move |lose| cases.map(|case| (lose, case)))
+}
 
 fn two_spaces() -> World {
     let mut world = World::default();
@@ -27,33 +35,106 @@ fn hold_deliveries(world: &mut World) {
 
 #[test]
 fn a_source_that_lost_delivered_effects_has_its_next_ones_applied() {
-    for next in [1, 3, 5] {
+    for (lose, next) in each_loss([1, 3, 5]) {
         let mut world = two_spaces();
         let old = world.tables.clone();
         send(&mut world, 3);
         world.settle();
-        world.lose_commits(SPACE, &old);
+        lose(&mut world, SPACE, &old);
         send(&mut world, next);
         world.settle();
         assert_eq!(world.value("away:got"), 4 + next as u64);
+        assert_eq!(world.rollbacks, [name(SPACE)]);
     }
 }
 
 #[test]
 fn a_target_that_lost_trimmed_effects_takes_the_next_ones() {
-    let mut world = two_spaces();
-    let old = world.tables.clone();
-    send(&mut world, 3);
-    world.settle();
-    world.lose_commits("away", &old);
-    send(&mut world, 2);
-    world.settle();
-    assert_eq!(world.value("away:got"), 3);
+    for lose in LOSSES {
+        let mut world = two_spaces();
+        let old = world.tables.clone();
+        send(&mut world, 3);
+        world.settle();
+        lose(&mut world, "away", &old);
+        send(&mut world, 2);
+        world.settle();
+        assert_eq!((world.value("away:got"), &world.rollbacks[..]), (3, &[name("away")][..]));
+    }
+}
+
+/// With more leaders than a mark remembers, and twice from the same snapshot.
+#[test]
+fn effects_are_applied_once_however_many_leaderships_were_lost() {
+    for leaders in [1, 3, 9] {
+        let mut world = two_spaces();
+        let (old, mut sent) = (world.tables.clone(), 1);
+        let deliveries =
+            world.record(|message| matches!(message, Message::Call { request: Request::Deliver { .. }, .. }));
+        for _ in 0..3 {
+            for _ in 0..leaders {
+                send(&mut world, 2);
+                sent += 2;
+                world.settle();
+                world.change_leader();
+            }
+            world.restore(SPACE, &old);
+        }
+        send(&mut world, 1);
+        world.settle();
+        for late in deliveries.take() {
+            let Message::Call { request, .. } = late else { unreachable!() };
+            world.ask("away", request).unwrap();
+        }
+        world.settle();
+        assert_eq!(world.value("away:got"), sent + 1);
+    }
 }
 
 #[test]
-fn rows_from_before_a_takeover_arrive_once_and_ahead_of_new_ones() {
-    for were_delivered in [false, true] {
+fn a_late_trim_of_lost_rows_deletes_no_new_one() {
+    let mut world = two_spaces();
+    let old = world.tables.clone();
+    let trims =
+        world.record(|message| matches!(message, Message::Call { request: Request::Trim { .. }, .. }));
+    send(&mut world, 3);
+    world.settle();
+    world.restore(SPACE, &old);
+    hold_deliveries(&mut world);
+    send(&mut world, 5);
+    let Some(Message::Call { request, .. }) = trims.take().pop() else { panic!("nothing was trimmed") };
+    world.ask(SPACE, request).unwrap();
+    world.filter = Box::new(|_| Some(0));
+    world.settle();
+    assert_eq!(world.value("away:got"), 9);
+}
+
+/// The holder is kept from the news until the new seqs have passed its own.
+#[test]
+fn a_holder_that_kept_running_drops_what_it_held_and_serves_again() {
+    for grants in [0, 3] {
+        let mut world = two_spaces();
+        let old = world.tables.clone();
+        for _ in 0..grants {
+            world.change_leader();
+            world.run("p", increment("n"));
+        }
+        let lost = world.post("p", increment("n"));
+        world.settle();
+        world.filter =
+            Box::new(|message| (!matches!(message, Message::Feed(_) | Message::Notice(_))).then_some(0));
+        world.restore(SPACE, &old);
+        let events = Vec::from_iter((0..20).map(|_| world.post("p", increment("n"))));
+        world.filter = Box::new(|_| Some(0));
+        assert!(!events.contains(&lost));
+        assert_eq!((world.result(&events[19]), world.value("n")), (20, 20));
+        assert_eq!(world.rollbacks, [name(SPACE)]);
+        assert!(world.status(SPACE).rollback_noticed_at.is_some());
+    }
+}
+
+#[test]
+fn rows_from_before_a_loss_arrive_once_and_ahead_of_new_ones() {
+    for (lose, were_delivered) in each_loss([false, true]) {
         let mut world = two_spaces();
         hold_deliveries(&mut world);
         send(&mut world, 2);
@@ -64,7 +145,7 @@ fn rows_from_before_a_takeover_arrive_once_and_ahead_of_new_ones() {
             world.settle();
             hold_deliveries(&mut world);
         }
-        world.lose_commits(SPACE, &old);
+        lose(&mut world, SPACE, &old);
         send(&mut world, 3);
         let Ok(Response::Backlog(backlog)) = world.ask(SPACE, Request::Backlog) else { panic!("no backlog") };
         assert_eq!(backlog.targets[0].rows, 5);

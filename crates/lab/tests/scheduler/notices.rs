@@ -4,7 +4,7 @@ use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::Notice;
 use tidewell_model::hops::Hops;
 use tidewell_model::request::Request;
-use tidewell_model::{Json, Message, Millis};
+use tidewell_model::{Epoch, Json, Leadership, Message, Millis};
 
 use crate::language::{Op, get, increment, name};
 use crate::user::SPACE;
@@ -31,9 +31,10 @@ fn post_and_almost_commit(world: &mut World, ops: Vec<Op>) -> EventId {
 fn give_void_notices(world: &mut World, payload: &Json) {
     let status = world.status(SPACE);
     assert_eq!(status.executor, None);
-    let seq = status.seq + 1;
+    let (seq, epoch) =
+        (status.seq + 1, Epoch { number: status.epoch.number + 1, leadership: Leadership::draw(&[1]) });
     let event = Event {
-        id: EventId::Local { space: name(SPACE), seq },
+        id: EventId::Local { space: name(SPACE), seq, leadership: epoch.leadership },
         seq,
         program: name("p"),
         stream: "run".into(),
@@ -46,7 +47,7 @@ fn give_void_notices(world: &mut World, payload: &Json) {
         reply_to: None,
     };
     for index in 0..world.nodes.len() {
-        let (node, holder, epoch) = (world.nodes[index].id, world.nodes[index].boot, status.epoch + 1);
+        let (node, holder) = (world.nodes[index].id, world.nodes[index].boot);
         let (space, event) = (name(SPACE), Box::new(event.clone()));
         let notice = Notice { space, holder, epoch, is_grant: true, after: status.seq, event };
         world.deliver(STORE, node, Message::Notice(notice));

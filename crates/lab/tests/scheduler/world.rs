@@ -15,7 +15,7 @@ use tidewell_model::load::{Load, Loaded, Page};
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables};
-use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now};
 use tidewell_store::{Action, Context, Executors, Output, Shard, serve};
 
 use crate::language::{Library, name};
@@ -91,6 +91,8 @@ pub struct World {
     /// What readers see in their place, while the last writes are taken not to have committed.
     pub committed: Option<MemoryTables>,
     generation: u64,
+    term: u64,
+    pub rollbacks: Vec<Name>,
     shard: Shard,
     executors: Executors,
     wire: BTreeMap<(Millis, u64), Arrival>,
@@ -112,10 +114,10 @@ fn clock(now: Millis) -> Now {
     Now { mono: now, wall: 1_800_000_000_000 + now }
 }
 
-fn open_shard(setup: &Setup, tables: &MemoryTables, now: Millis) -> Shard {
+fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
     let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20);
     let config = tidewell_store::Config { space_bytes: setup.space_bytes, ..config };
-    Shard::open(config, HashRange::ALL, tables, clock(now)).unwrap()
+    Shard::open(config, Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
 }
 
 fn shorten<T>(page: &mut Page<T>) {
@@ -143,7 +145,7 @@ impl World {
         let tables = MemoryTables::default();
         let mut world = Self {
             rng: ChaCha8Rng::seed_from_u64(setup.seed),
-            shard: open_shard(&setup, &tables, 0),
+            shard: open_shard(&setup, &tables, 1, 0),
             setup,
             now: 0,
             library: Rc::default(),
@@ -155,6 +157,8 @@ impl World {
             tables,
             committed: None,
             generation: route().generation,
+            term: 1,
+            rollbacks: Vec::new(),
             executors: Executors::new(STORE, "store".into()),
             wire: BTreeMap::new(),
             sent: 0,
@@ -185,12 +189,22 @@ impl World {
     }
 
     pub fn change_leader(&mut self) {
-        let old = std::mem::replace(&mut self.shard, open_shard(&self.setup, &self.tables, self.now));
+        self.term += 1;
+        let old =
+            std::mem::replace(&mut self.shard, open_shard(&self.setup, &self.tables, self.term, self.now));
         old.close().into_iter().for_each(|(to, message)| self.send(STORE, to, message, 0));
+        self.with_shard(Shard::end_inherited_leases);
     }
 
     /// A takeover by a survivor that has one space's rows only as they were in `old`.
     pub fn lose_commits(&mut self, space: &str, old: &MemoryTables) {
+        self.generation += FORCED_LEAP;
+        self.wire.clear();
+        self.restore(space, old);
+    }
+
+    /// One space's rows come back as they were in `old`, and no store knows. Messages under way still arrive.
+    pub fn restore(&mut self, space: &str, old: &MemoryTables) {
         let prefix = [&name(space).space_hash().to_be_bytes(), space.as_bytes(), &[0]].concat();
         let rows = |tables: &MemoryTables, of_space: bool| {
             tables
@@ -202,10 +216,7 @@ impl World {
         };
         self.tables =
             MemoryTables([rows(&self.tables, false), rows(old, true)].concat().into_iter().collect());
-        self.generation += FORCED_LEAP;
-        self.wire.clear();
         self.change_leader();
-        self.with_shard(Shard::end_leases_of_past_eras);
     }
 
     pub fn total(&self, stat: impl Fn(Stats) -> u64) -> u64 {
@@ -310,6 +321,7 @@ impl World {
                     let at = self.now + self.rng.random_range(0..self.setup.max_delay);
                     self.schedule(at, Arrival::Read(Box::new(job)));
                 }
+                Action::ReportRollback(space, _) => self.rollbacks.push(space),
                 Action::Http(_) => unreachable!("no program makes a request"),
             }
         }

@@ -15,8 +15,6 @@ use crate::limits;
 pub type Text = smol_str::SmolStr;
 /// A space's counter, which rises with every acceptance and commit. 0 is before the first write.
 pub type Seq = u64;
-/// Counts the grants of a space's lease.
-pub type Epoch = u64;
 /// Names a Raft group. Never reused.
 pub type ShardId = u64;
 /// Drawn at random for each start of a process.

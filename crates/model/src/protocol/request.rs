@@ -8,7 +8,7 @@ use crate::backlog::{Backlog, Waits};
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
-use crate::outbox::OutboxRow;
+use crate::outbox::{Mark, OutboxRow, Place};
 use crate::program::{Code, Program};
 use crate::routing::Route;
 use crate::watch::{Position, Target};
@@ -66,7 +66,8 @@ pub enum Request {
     InjectFault(InjectedFault),
 
     /// `Channel`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
-    Watch { targets: Vec<Target>, stamp: u64 },
+    /// `seen` is a seq that the asker knows to have committed.
+    Watch { targets: Vec<Target>, stamp: u64, seen: Seq },
     /// `Done`. Undoes the `Watch` requests with lower stamps.
     Unwatch { targets: Vec<Target>, stamp: u64 },
     /// `Channel`, or `Done` if the leader of the space's shard has none to the asker.
@@ -82,10 +83,15 @@ pub enum Request {
     /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
     Release { epoch: Epoch, seen: Seq },
     /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
-    /// The outbox has no row between number `follows` and the first of them, and will never have one.
-    Deliver { source: Name, follows: u64, rows: Vec<OutboxRow> },
-    /// `Done`. Deletes outbox rows up to each target's mark. Needs no lease.
-    Trim { marks: Vec<(Name, u64)> },
+    /// The first of them is next if the target's mark stands at `after`, which is the row before it unless a
+    /// `Resume` has said otherwise.
+    Deliver { source: Name, after: Place, rows: Vec<OutboxRow> },
+    /// `Resume` or `Superseded`. Asks where to go on for a target whose mark the holder did not expect.
+    Resume { epoch: Epoch, target: Name, mark: Mark },
+    /// `Done`. Deletes outbox rows up to the one that each target has taken. Needs no lease.
+    Trim { marks: Vec<(Name, Place)> },
+    /// `Done` or `Superseded`. The holder has heard of a lease from another leadership.
+    CheckLease { epoch: Epoch, seen: Seq },
     /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.
     Unreadable { epoch: Epoch, records: Text, held_up: HeldUp },
 }
@@ -110,6 +116,19 @@ impl Request {
     /// Itself, or the write that it guards.
     pub fn unguarded(&self) -> &Self {
         if let Self::Guarded(write, _) = self { write } else { self }
+    }
+
+    /// The lease that it is made under, and a seq that the holder knows to have committed.
+    pub fn lease(&self) -> Option<(Epoch, Seq)> {
+        match self {
+            Self::Wave(wave) => Some((wave.epoch, wave.seen)),
+            Self::Load(batch) => Some((batch.epoch, if batch.is_early { 0 } else { batch.min_seq })),
+            Self::Release { epoch, seen } | Self::CheckLease { epoch, seen } => Some((*epoch, *seen)),
+            Self::TakeTurn { epoch } | Self::Resume { epoch, .. } | Self::Unreadable { epoch, .. } => {
+                Some((*epoch, 0))
+            }
+            _ => None,
+        }
     }
 
     /// How long the store may hold it on purpose.
@@ -240,8 +259,10 @@ pub enum Response {
     Superseded,
     Turn(Seq),
     Released,
-    /// The target's mark. Short of the rows sent, it is full or lacks earlier ones.
-    Delivered(u64),
+    /// The target's mark. Short of the rows sent, it is full or stands elsewhere.
+    Delivered(Mark),
+    /// The first row above this number comes next after that mark.
+    Resume(u64),
     /// The last hash of the shard that answered.
     FaultsCleared(crate::SpaceHash),
 }
@@ -298,4 +319,6 @@ pub struct SpaceStatus {
     pub unreadable: Option<Text>,
     /// It has lately got more events than it can handle.
     pub overloaded: bool,
+    /// When it was last found to have lost commits.
+    pub rollback_noticed_at: Option<UnixMs>,
 }

@@ -8,24 +8,28 @@ use serde::{Deserialize, Serialize};
 use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
-use crate::{EventError, Json, Name, Seq, Text, UnixMs};
+use crate::outbox::Place;
+use crate::{EventError, Json, Leadership, Name, Seq, Text, UnixMs};
 
-/// Names an event for good, through retries.
+/// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum EventId {
-    /// A post, a trigger or an HTTP reply, by the seq of its first acceptance.
-    Local { space: Name, seq: Seq },
+    /// A post, a trigger or an HTTP reply, by the seq and the leadership of its first acceptance.
+    Local { space: Name, seq: Seq, leadership: Leadership },
     /// An effect or its reply, by its place in the outbox of `source` for `target`.
-    Effect { source: Name, target: Name, number: u64 },
+    Effect { source: Name, target: Name, place: Place },
 }
 
 // No name holds a '~', and it needs no escaping in a URL.
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Local { space, seq } => write!(f, "{space}~{seq}"),
-            Self::Effect { source, target, number } => write!(f, "{source}~{target}~{number}"),
-        }
+        let leadership = match self {
+            Self::Local { space, seq, leadership } => write!(f, "{space}~{seq}").map(|()| *leadership),
+            Self::Effect { source, target, place } => {
+                write!(f, "{source}~{target}~{}", place.number).map(|()| place.leadership)
+            }
+        }?;
+        if leadership == Leadership::NONE { Ok(()) } else { write!(f, "-{leadership}") }
     }
 }
 
@@ -34,16 +38,19 @@ impl FromStr for EventId {
 
     fn from_str(text: &str) -> Result<Self, ApiError> {
         let parse = || {
-            let (names, number) = text.rsplit_once('~')?;
-            let number = number.parse().ok()?;
+            let (names, end) = text.rsplit_once('~')?;
+            let (number, leadership) = end.split_once('-').unwrap_or((end, "0"));
+            let (number, leadership) = (number.parse().ok()?, leadership.parse().ok()?);
             Some(match names.split_once('~') {
-                None => Self::Local { space: names.parse().ok()?, seq: number },
-                Some((source, target)) => {
-                    Self::Effect { source: source.parse().ok()?, target: target.parse().ok()?, number }
-                }
+                None => Self::Local { space: names.parse().ok()?, seq: number, leadership },
+                Some((source, target)) => Self::Effect {
+                    source: source.parse().ok()?,
+                    target: target.parse().ok()?,
+                    place: Place { number, leadership },
+                },
             })
         };
-        parse().ok_or_else(|| {
+        parse().filter(|id| id.to_string() == text).ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("no event has the id {:?}", excerpt(text)))
         })
     }

@@ -4,5 +4,6 @@ pub mod backlog;
 pub mod era;
 pub mod event;
 pub mod hops;
+pub mod leadership;
 pub mod outbox;
 pub mod program;

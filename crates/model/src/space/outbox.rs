@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{Outcome, ReplyTo};
 use crate::hops::Hops;
-use crate::{Json, Millis, Name, Text};
+use crate::{Json, Leadership, Millis, Name, Text};
 
 /// Something that a handler asked for, to happen once its run commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,14 +48,61 @@ pub enum MaybeSecret {
     Secret(Name),
 }
 
-/// A committed row of the outbox of one space for one target. The store numbers rows from 1,
-/// without gaps within an [era](crate::era), and the target takes only the next one.
+/// Names a row of the outbox of one space for one target. The default is the place before the first row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place {
+    /// From 1, in the order of commit. A rollback of the source gives numbers out again.
+    pub number: u64,
+    pub leadership: Leadership,
+}
+
+/// How far a target has taken one source's rows: the last place of each recent leadership, the newest first.
+///
+/// Its head alone decides what is taken next. The rest tells a source that was rolled back which of its old rows
+/// have arrived.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(Vec<Place>);
+
+impl Mark {
+    const LEADERSHIPS: usize = 4;
+
+    /// The last row that was taken.
+    pub fn head(&self) -> Place {
+        self.0.first().copied().unwrap_or_default()
+    }
+
+    pub fn places(&self) -> &[Place] {
+        &self.0
+    }
+
+    /// Whether it shows that the row was taken, and with it all earlier ones.
+    pub fn covers(&self, row: Place) -> bool {
+        self.0.iter().any(|last| last.leadership == row.leadership && last.number >= row.number)
+    }
+
+    pub fn advance_to(&mut self, row: Place) {
+        self.0.retain(|last| last.leadership != row.leadership);
+        self.0.truncate(Self::LEADERSHIPS - 1);
+        self.0.insert(0, row);
+    }
+}
+
+/// A committed row of the outbox of one space for one target. Each names the one before, as an entry of a Raft
+/// log does, and the target takes only the row that follows its mark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxRow {
-    pub number: u64,
+    pub place: Place,
+    /// The leadership that made the row before.
+    pub previous: Leadership,
     /// Those of the event that this row becomes.
     pub hops: Hops,
     pub parcel: Parcel,
+}
+
+impl OutboxRow {
+    pub fn follows(&self) -> Place {
+        Place { number: self.place.number.saturating_sub(1), leadership: self.previous }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +118,9 @@ pub enum Parcel {
         reply_to: ReplyTo,
         outcome: Outcome,
     },
-    /// A refused letter, going back to the space that sent it as row `number`. Never refused.
+    /// A refused letter, going back to the space that sent it from `place`. Never refused.
     Bounce {
-        number: u64,
+        place: Place,
         sender: Name,
         attempt: u32,
         letter: Letter,
@@ -87,6 +134,6 @@ pub struct OutboxSpan {
     pub target: Name,
     pub delivered: u64,
     pub last: u64,
-    /// Fewer than the difference if an era ends between the two.
+    /// Fewer than the difference if format 1 left a gap between the two.
     pub rows: u64,
 }

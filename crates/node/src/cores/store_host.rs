@@ -15,7 +15,7 @@ use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
-use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, SpaceHash, Text};
+use tidewell_model::{BootId, Leadership, Message, Millis, Name, NodeId, Now, ShardId, SpaceHash, Text};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
 use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
 
@@ -34,6 +34,7 @@ pub struct Config {
 }
 
 pub struct StoreHost<E: Engine> {
+    boot: BootId,
     shard_config: tidewell_store::Config,
     around: Surroundings<E>,
     led: BTreeMap<ShardId, LedShard>,
@@ -49,8 +50,10 @@ pub struct StoreHost<E: Engine> {
 impl<E: Engine> StoreHost<E> {
     pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Now) -> Result<Self, ReadError> {
         let executors = Executors::new(config.replica.node, config.machine);
+        let boot = config.replica.boot;
         let replicas = Replicas::open(config.replica, log, engine, now.mono)?;
         Ok(Self {
+            boot,
             shard_config: config.shard,
             around: Surroundings { replicas, executors, now },
             led: BTreeMap::new(),
@@ -280,7 +283,9 @@ impl<E: Engine> StoreHost<E> {
                     None => self.work.messages.extend(led.out.held.drain(..).filter_map(Action::abandon)),
                 }
             }
-            led.out.immediate.drain(..).for_each(|action| carry_out(action, &mut self.work, &mut self.reads));
+            led.out.immediate.drain(..).for_each(|action| {
+                carry_out(action, &mut self.work, &mut self.reads, &mut self.past_counters)
+            });
             read_errors.extend(led.out.read_errors.drain(..).map(|error| (group, error)));
         }
         read_errors.into_iter().for_each(|(group, error)| self.report_corrupt(group, &error));
@@ -291,7 +296,9 @@ impl<E: Engine> StoreHost<E> {
 
     fn on_event(&mut self, event: Event<Action>) {
         match event {
-            Event::Released { item, .. } => carry_out(item, &mut self.work, &mut self.reads),
+            Event::Released { item, .. } => {
+                carry_out(item, &mut self.work, &mut self.reads, &mut self.past_counters)
+            }
             Event::Dropped { item, .. } => self.work.messages.extend(item.abandon()),
             Event::Leading { group: CONTROL_GROUP, .. } | Event::SteppedDown { group: CONTROL_GROUP } => {
                 self.steering.close_controller();
@@ -308,11 +315,13 @@ impl<E: Engine> StoreHost<E> {
         let Some(route) = self.around.replicas.route(group) else { return };
         let Some(leader) = self.around.replicas.leader(group) else { return };
         let range = leader.range();
-        match Shard::open(self.shard_config, range, &leader, self.around.now) {
+        let now = self.around.now;
+        let leadership = Leadership::draw(&[self.boot, group, term, now.mono, now.wall]);
+        match Shard::open(self.shard_config, leadership, range, &leader, now) {
             Ok(rules) => {
-                tracing::info!(shard = group, term, "leading");
+                tracing::info!(shard = group, term, %leadership, "leading");
                 let mut led = LedShard::new(rules, Route { range, ..route });
-                led.run(&mut self.around, Shard::end_leases_of_past_eras);
+                led.run(&mut self.around, Shard::end_inherited_leases);
                 self.led.insert(group, led);
             }
             Err(error) => self.report_corrupt(group, &error),
@@ -344,10 +353,19 @@ impl<E: Engine> StoreHost<E> {
     }
 }
 
-fn carry_out<Snapshot>(action: Action, work: &mut Work<Snapshot>, reads: &mut Vec<ReadJob>) {
+fn carry_out<Snapshot>(
+    action: Action,
+    work: &mut Work<Snapshot>,
+    reads: &mut Vec<ReadJob>,
+    counters: &mut Counters,
+) {
     match action {
         Action::Send(to, message) => work.messages.push((to, message)),
         Action::Read(job) => reads.push(job),
         Action::Http(job) => work.requests.push(*job),
+        Action::ReportRollback(space, evidence) => {
+            tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");
+            counters.rollbacks_noticed += 1;
+        }
     }
 }

@@ -86,7 +86,11 @@ fn random_bytes_follow_from_the_event_and_a_derived_value_has_none() {
     let (mut space, draw) = (Space::new(), "return [...crypto.getRandomValues(new Uint32Array(4))]");
     let first = space.result(draw);
     assert_eq!(space.result(draw), first);
-    space.event.id = tidewell_model::event::EventId::Local { space: space.name.clone(), seq: 6 };
+    space.event.id = tidewell_model::event::EventId::Local {
+        space: space.name.clone(),
+        seq: 6,
+        leadership: Default::default(),
+    };
     assert_ne!(space.result(draw), first);
 
     for body in [draw, "return new Intl.DateTimeFormat().format()"] {

@@ -80,7 +80,7 @@ pub struct Space {
 impl Space {
     pub fn new() -> Self {
         let event = Event {
-            id: EventId::Local { space: name("acme"), seq: 5 },
+            id: EventId::Local { space: name("acme"), seq: 5, leadership: Default::default() },
             seq: 5,
             program: name("main"),
             stream: "go".into(),

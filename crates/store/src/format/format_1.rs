@@ -2,28 +2,102 @@
 
 use std::sync::Arc;
 
-use tidewell_model::event::{Event, EventId, ReplyTo, Source};
+use serde::Deserialize;
+use tidewell_model::event::{Event, EventId, Failure, Outcome, ReplyTo, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{HttpRequest, Letter, OutboxRow, Parcel};
+use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, Place};
 use tidewell_model::program::Code;
 use tidewell_model::request::{LogEntry, Secret};
-use tidewell_model::wave::GraphNode;
-use tidewell_model::{Json, Name, Seq, Text, UnixMs};
+use tidewell_model::wave::{GraphNode, WaveFate};
+use tidewell_model::{Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
 use super::{Header, Row, whole};
+use crate::executors::Lessee;
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
 fn hops_of(byte: u8) -> Hops {
     Hops { changes: 0, sends: (byte & 0x7f).into(), after_a_delay: byte & 0x80 != 0 }
 }
 
+fn place_of(number: u64) -> Place {
+    Place { number, leadership: Leadership::NONE }
+}
+
+#[derive(Deserialize)]
+enum OldEventId {
+    Local(Name, Seq),
+    Effect(Name, Name, u64),
+}
+
+impl From<OldEventId> for EventId {
+    fn from(id: OldEventId) -> Self {
+        match id {
+            OldEventId::Local(space, seq) => Self::Local { space, seq, leadership: Leadership::NONE },
+            OldEventId::Effect(source, target, number) => {
+                Self::Effect { source, target, place: place_of(number) }
+            }
+        }
+    }
+}
+
+#[derive(Deserialize)]
+enum OldParcel {
+    Letter(Name, u32, Letter),
+    Reply(Name, ReplyTo, Outcome),
+    Bounce(u64, Name, u32, Letter, String),
+}
+
+impl From<OldParcel> for Parcel {
+    fn from(parcel: OldParcel) -> Self {
+        match parcel {
+            OldParcel::Letter(sender, attempt, letter) => Self::Letter { sender, attempt, letter },
+            OldParcel::Reply(program, reply_to, outcome) => Self::Reply { program, reply_to, outcome },
+            OldParcel::Bounce(number, sender, attempt, letter, reason) => {
+                Self::Bounce { place: place_of(number), sender, attempt, letter, reason }
+            }
+        }
+    }
+}
+
 impl Row for Header {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        // It lacks only the last field, which is false.
-        super::whole(&[bytes, &[0]].concat())
+        type Lease = (Seq, u64, Option<Lessee>, Option<WaveFate>);
+        type Old = (Lease, [u64; 10], Option<UnixMs>, [u64; 6], Option<Millis>, bool);
+        let ((seq, number, lease, last_wave), counts, next_timer, more, oldest_stamp, has_faults) =
+            whole::<Old>(bytes)?;
+        let [pending_events, first_event, change_weight, change_floor, derived_change, counts @ ..] = counts;
+        let [stale_count, deriving_programs, triggering_programs, outbox_rows, timers] = counts;
+        let [requests, request_floor, last_timer, last_failure, last_log, age] = more;
+        let epoch = Epoch { number, leadership: Leadership::NONE };
+        Some(Self {
+            seq,
+            epoch,
+            lease,
+            last_wave,
+            pending_events,
+            first_event,
+            change_weight,
+            change_floor,
+            derived_change,
+            stale_count,
+            deriving_programs,
+            triggering_programs,
+            outbox_rows,
+            timers,
+            next_timer,
+            requests,
+            request_floor,
+            last_timer,
+            last_failure,
+            last_log,
+            age,
+            oldest_stamp,
+            has_faults,
+            ..Self::default()
+        })
     }
 }
 
@@ -44,9 +118,28 @@ impl Row for CodeUse {}
 
 impl Row for u64 {}
 
-impl Row for OutboxEnds {}
+impl Row for Mark {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let mut mark = Self::default();
+        mark.advance_to(place_of(whole(bytes)?));
+        Some(mark)
+    }
+}
 
-impl Row for FailureRow {}
+impl Row for OutboxEnds {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|(delivered, last)| Self { delivered, last: place_of(last) })
+    }
+}
+
+impl Row for FailureRow {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        type Old = (OldEventId, Option<Name>, Name, Text, Json, u32, UnixMs, EventError, Again);
+        let (id, target, program, stream, payload, attempt, failed_at, error, again) = whole::<Old>(bytes)?;
+        let failure = Failure { id: id.into(), target, program, stream, payload, attempt, failed_at, error };
+        Some(Self { failure, again })
+    }
+}
 
 impl Row for TimerKey {}
 
@@ -58,10 +151,11 @@ impl Row for Vec<Fault> {}
 
 impl Row for Event {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        type Old = (EventId, Seq, Name, Text, Json, Source, Option<Text>, UnixMs, u32, u8, Option<ReplyTo>);
+        type Old =
+            (OldEventId, Seq, Name, Text, Json, Source, Option<Text>, UnixMs, u32, u8, Option<ReplyTo>);
         let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
             whole::<Old>(bytes)?;
-        let hops = hops_of(hops);
+        let (id, hops) = (id.into(), hops_of(hops));
         Some(Self { id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to })
     }
 }
@@ -70,8 +164,13 @@ impl Row for Change {}
 
 impl Row for OutboxRow {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        let (number, hops, parcel) = whole::<(u64, u8, Parcel)>(bytes)?;
-        Some(Self { number, hops: hops_of(hops), parcel })
+        let (number, hops, parcel) = whole::<(u64, u8, OldParcel)>(bytes)?;
+        Some(Self {
+            place: place_of(number),
+            previous: Leadership::NONE,
+            hops: hops_of(hops),
+            parcel: parcel.into(),
+        })
     }
 }
 
@@ -90,7 +189,17 @@ impl Row for PendingRequest {
         let (program, request, hops, attempt, since, tries) =
             whole::<(Name, HttpRequest, u8, u32, UnixMs, u32)>(bytes)?;
         // The seq in its key stands in for `queued_at`.
-        Some(Self { program, request, hops: hops_of(hops), attempt, since, tries, wait: 0, queued_at: 0 })
+        Some(Self {
+            leadership: Leadership::NONE,
+            program,
+            request,
+            hops: hops_of(hops),
+            attempt,
+            since,
+            tries,
+            wait: 0,
+            queued_at: 0,
+        })
     }
 }
 

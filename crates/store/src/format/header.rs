@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_model::feed::Holder;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{Epoch, Millis, Seq, UnixMs};
+use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use crate::executors::Lessee;
 
@@ -54,6 +54,8 @@ pub struct Header {
     pub has_faults: bool,
     /// Since derived values were last current, only commits that skip triggers have changed anything.
     pub skips_triggers: bool,
+    /// When, and by whom, it was last found to have lost commits.
+    pub rollback: Option<(UnixMs, Leadership)>,
 }
 
 impl Header {

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use tidewell_model::event::EventId;
 use tidewell_model::storage::Table;
-use tidewell_model::{CodeHash, DocId, Name, SpaceHash, Text};
+use tidewell_model::{CodeHash, DocId, Leadership, Name, SpaceHash, Text};
 
 /// The rows of one kind in a space: each a `Row`, under a `Key`.
 pub struct Family<Key, Row> {
@@ -105,6 +105,8 @@ plain_key_part!(u8, |byte| [*byte]);
 plain_key_part!(u16, |number| number.to_be_bytes());
 plain_key_part!(u64, |number| number.to_be_bytes());
 plain_key_part!(CodeHash, |hash| hash.0);
+// Nothing for `NONE`, so the keys of format 1 stand.
+plain_key_part!(Leadership, |it| if *it == Leadership::NONE { &[] } else { it.bytes() });
 plain_key_part!(DocId, |id| id.as_bytes());
 plain_key_part!(Text, |text| text.as_bytes());
 plain_key_part!(&[u8], |bytes| bytes);
@@ -125,18 +127,20 @@ impl KeyPart for Name {
 impl KeyPart for EventId {
     fn size(&self) -> usize {
         match self {
-            Self::Local { seq, .. } => 1 + seq.size(),
-            Self::Effect { source, target, number } => source.size() + target.size() + number.size(),
+            Self::Local { seq, leadership, .. } => 1 + seq.size() + leadership.size(),
+            Self::Effect { source, target, place } => {
+                source.size() + target.size() + (place.number, place.leadership).size()
+            }
         }
     }
 
     fn write(&self, key: &mut Vec<u8>) {
         match self {
-            Self::Local { seq, .. } => (0u8, *seq).write(key),
-            Self::Effect { source, target, number } => {
+            Self::Local { seq, leadership, .. } => (0u8, (*seq, *leadership)).write(key),
+            Self::Effect { source, target, place } => {
                 source.write(key);
                 target.write(key);
-                number.write(key);
+                (place.number, place.leadership).write(key);
             }
         }
     }

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::era::Era;
 use tidewell_model::event::{Event, EventId, Failure, ListedFailure, Outcome, Source};
 use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
-use tidewell_model::outbox::{HttpRequest, Letter, OutboxRow};
+use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Place};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LoadFault, LogEntry, Secret};
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::wave::GraphNode;
-use tidewell_model::{CodeHash, DocId, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::Family;
 
@@ -23,8 +22,8 @@ pub const GRAPH: Family<DocId, GraphNode> = Family::new(Data, b'g', "graph node"
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
-/// By source: the number of the last outbox row taken from it.
-pub const MARKS: Family<Name, u64> = Family::new(Data, b'm', "delivery mark");
+/// By source.
+pub const MARKS: Family<Name, Mark> = Family::new(Data, b'm', "delivery mark");
 /// By target.
 pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");
@@ -76,19 +75,11 @@ pub struct CodeUse {
     pub manifest: Manifest,
 }
 
-/// The outbox for one target holds the rows `delivered + 1 ..= last`, but for a gap before each era.
+/// The outbox for one target holds the rows `delivered + 1 ..= last`. Format 1 left a gap at each takeover.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutboxEnds {
     pub delivered: u64,
-    pub last: u64,
-}
-
-impl OutboxEnds {
-    /// The same rows, with the next number in this era.
-    pub fn in_era(self, era: Era) -> Self {
-        let last = self.last.max(era.floor());
-        Self { delivered: if self.delivered == self.last { last } else { self.delivered }, last }
-    }
+    pub last: Place,
 }
 
 /// A space's keys and rows, in bytes: what its last count found, and what it has written since.
@@ -135,6 +126,8 @@ pub type RequestKey = (UnixMs, Seq);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PendingRequest {
+    /// With its seq, this makes its id.
+    pub leadership: Leadership,
     pub program: Name,
     pub request: HttpRequest,
     pub hops: Hops,
@@ -191,12 +184,13 @@ pub struct KeyUse {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FirstAnswer {
-    /// The event's or the commit's.
+    /// A commit's, or an event's from format 1.
     Seq(Seq),
     /// The message that an expectation was refused with.
     Mismatch(String),
     Deployed(CodeHash, Seq),
     Retried(EventId, Seq),
+    Posted(Seq, Leadership),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

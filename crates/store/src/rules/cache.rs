@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::event::Event;
+use tidewell_model::outbox::Mark;
 use tidewell_model::{HashMap, Name, Seq};
 
 use super::direct::changes::Changes;
@@ -14,7 +15,7 @@ use crate::format::rows::{Installed, OutboxEnds, Size};
 
 /// A space may exchange effects with thousands of others, most of them rarely.
 const PARTNERS: usize = 64;
-const PARTNER_BYTES: usize = 64;
+const PARTNER_BYTES: usize = 112;
 const PROGRAM_BYTES: usize = 384;
 
 #[derive(Debug, Default)]
@@ -24,7 +25,7 @@ pub struct Cache {
     programs: HashMap<Name, Arc<Installed>>,
     /// The size of those two.
     row_bytes: usize,
-    pub(super) marks: Partners<u64>,
+    pub(super) marks: Partners<Mark>,
     pub(super) outbox_ends: Partners<OutboxEnds>,
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
@@ -37,9 +38,9 @@ pub struct Cache {
 #[derive(Debug, Default)]
 pub(super) struct Partners<T>(HashMap<Name, T>);
 
-impl<T: Copy> Partners<T> {
+impl<T: Clone> Partners<T> {
     pub fn get(&self, space: &Name) -> Option<T> {
-        self.0.get(space).copied()
+        self.0.get(space).cloned()
     }
 
     pub fn set(&mut self, space: &Name, value: T) {

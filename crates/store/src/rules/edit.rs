@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::seniority::{Seniority, Ticket};
 use tidewell_model::storage::Table;
-use tidewell_model::{DocId, ErrorCode, Millis, Name, Now, Seq};
+use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq};
 
 use super::Cache;
 use super::effects::outbox::Outgoing;
@@ -30,7 +29,9 @@ pub struct Setting<'a> {
     pub now: Now,
     /// The shard's age clock: see the `expiry` module.
     pub age: Millis,
-    pub era: Era,
+    pub leadership: Leadership,
+    /// See [`tidewell_model::era`].
+    pub seq_floor: Seq,
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
@@ -72,6 +73,8 @@ pub struct Edit<'a> {
     pub needs_count: bool,
     /// The first of the HTTP requests that it has queued.
     pub first_request: Option<RequestKey>,
+    /// What has shown this edit that the space has lost commits.
+    pub(super) rollback: Option<String>,
     before: Header,
     pub(super) writes: Writes,
 }
@@ -87,6 +90,7 @@ pub struct Edited {
     /// The documents and derived values that it wrote, if the space is watched.
     pub values: Vec<(DocId, Option<Versioned>)>,
     pub counters: Counters,
+    pub rollback: Option<String>,
 }
 
 impl<'a> Edit<'a> {
@@ -113,13 +117,14 @@ impl<'a> Edit<'a> {
             applicant: None,
             needs_count: false,
             first_request: None,
+            rollback: None,
             before: header,
             writes: Writes::new(),
         }
     }
 
     pub fn apply<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.enter_era()?;
+        self.enter_leadership()?;
         let value = rule(self)?;
         self.note_growth().map(|()| value)
     }
@@ -135,7 +140,7 @@ impl<'a> Edit<'a> {
             let key = self.stored.prefix.bytes();
             self.writes.push(Table::Spaces, |text| text.extend_from_slice(key), Some(&self.header));
         }
-        let has_news = self.has_raised_seq() || self.header.epoch > self.before.epoch;
+        let has_news = self.has_raised_seq() || self.header.epoch != self.before.epoch;
         Edited {
             header: self.header,
             writes: self.writes,
@@ -144,6 +149,7 @@ impl<'a> Edit<'a> {
             finished: self.finished,
             values: self.values,
             counters: self.counters,
+            rollback: self.rollback,
         }
     }
 
@@ -159,7 +165,7 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn next_seq(&mut self) -> Seq {
-        self.header.seq = self.header.seq.max(self.setting.era.floor()) + 1;
+        self.header.seq = self.header.seq.max(self.setting.seq_floor) + 1;
         self.header.seq
     }
 

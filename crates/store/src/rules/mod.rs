@@ -1,12 +1,13 @@
 //! What each request does to one space. Every rule is a method of [`Edit`].
 //!
-//! The rules are in `events`, `effects` and `direct`. All stand on `edit`, `writes`, `cache` and `room`.
+//! The rules are in `events`, `effects` and `direct`. All stand on `edit`, `writes`, `cache`, `room` and `rollback`.
 
 mod cache;
 mod direct;
 mod edit;
 mod effects;
 mod events;
+mod rollback;
 mod room;
 mod writes;
 

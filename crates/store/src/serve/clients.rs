@@ -2,6 +2,7 @@
 
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::load::{Page, Versioned};
+use tidewell_model::outbox::Mark;
 use tidewell_model::request::{Docs, Response, Selection};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
@@ -93,10 +94,11 @@ impl Snapshot<'_> {
 
     /// Searches the queue: this is asked too rarely to write an index row for every effect.
     fn pending_effect(&self, id: &EventId) -> Result<Option<EventStatus>> {
-        let EventId::Effect { source, target, number } = id else { return Ok(None) };
+        let EventId::Effect { source, target, place } = id else { return Ok(None) };
+        let has_passed = |mark: Mark| mark.covers(*place) || mark.head().number >= place.number;
         if self.header.pending_events == 0
             || target != self.rows.space
-            || self.rows.get(&MARKS, source)?.unwrap_or(0) < *number
+            || !self.rows.get(&MARKS, source)?.is_some_and(has_passed)
         {
             return Ok(None);
         }

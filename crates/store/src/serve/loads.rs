@@ -26,8 +26,8 @@ fn empty<T>() -> Result<Page<T>> {
 impl Snapshot<'_> {
     pub(super) fn load_batch(&self, batch: &LoadBatch, notes: &mut Notes) -> Result<Option<Response>> {
         let header = &self.header;
-        if header.epoch < batch.epoch {
-            let awaits_grant = header.lease.is_none() && header.epoch + 1 == batch.epoch;
+        if header.epoch.number < batch.epoch.number {
+            let awaits_grant = header.lease.is_none() && header.epoch.number + 1 == batch.epoch.number;
             if !(batch.is_early && awaits_grant && header.seq == batch.min_seq) {
                 return Ok(None);
             }
@@ -152,9 +152,15 @@ impl Snapshot<'_> {
             return empty();
         }
         self.page(&OUTBOX_ENDS, &Span::all().after(after), u32::MAX, |key, row| {
-            let found = name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last));
+            let found =
+                name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last.number));
             let Some((target, ends @ OutboxEnds { delivered, last })) = found else { return Ok(None) };
-            Ok(Some(OutboxSpan { rows: self.rows.outbox_count(&target, ends)?, target, delivered, last }))
+            Ok(Some(OutboxSpan {
+                rows: self.rows.outbox_count(&target, ends)?,
+                target,
+                delivered,
+                last: last.number,
+            }))
         })
     }
 

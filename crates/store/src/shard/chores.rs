@@ -1,6 +1,5 @@
 //! What a leader does unasked. Each chore looks only at what is due, and does a bounded amount of it.
 
-use tidewell_model::era::Era;
 use tidewell_model::{Millis, Name, Now, mark};
 
 use super::leases::Due;
@@ -57,9 +56,9 @@ impl Shard {
         self.edit(context, space, rule).map_err(|problem| report(context, space, problem)).ok()
     }
 
-    /// For a new leader, so that no lease outlasts its era for want of a request.
-    pub fn end_leases_of_past_eras(&mut self, context: &mut Context<'_>) {
-        for space in self.leases.with_epoch_below(Era::of_generation(context.route.generation).floor()) {
+    /// For a new leader, so that no lease outlasts its leadership for want of a request.
+    pub fn end_inherited_leases(&mut self, context: &mut Context<'_>) {
+        for space in self.leases.leased() {
             self.chore(context, &space, |_| Ok(()));
         }
     }

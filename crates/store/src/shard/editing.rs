@@ -1,14 +1,13 @@
 //! Running a rule on a space, and all that follows from its edit.
 
-use tidewell_model::era::Era;
-use tidewell_model::{Millis, Name};
+use tidewell_model::{Millis, Name, era};
 
 use super::Shard;
 use super::notices::notice_of;
-use crate::Context;
 use crate::format::{Header, Reader};
 use crate::problem::Result;
 use crate::rules::{Edit, Setting, Sweep};
+use crate::{Action, Context};
 
 impl Shard {
     /// Runs a rule on a space. If it succeeds, its writes, feed and replies to waiters all follow.
@@ -21,7 +20,8 @@ impl Shard {
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
-            era: Era::of_generation(context.route.generation),
+            leadership: self.leadership,
+            seq_floor: era::seq_floor(context.route.generation),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             room: self.strain.room(space, self.totals.pending_events),
@@ -82,6 +82,10 @@ impl Shard {
         if is_watched {
             self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
         }
+        context
+            .out
+            .held
+            .extend(edited.rollback.map(|evidence| Action::ReportRollback(space.clone(), evidence)));
         for status in edited.finished {
             self.waiters.finish(space, status, &mut context.out.held);
         }

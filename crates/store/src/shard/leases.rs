@@ -155,8 +155,9 @@ impl Leases {
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
         let has_committed = new_wave.is_some_and(|fate| fate.verdict == Verdict::Committed);
-        // A new leader sees a space's whole past as one step.
-        watch.recent_seqs.add(if was_granted { 0 } else { new.seq.saturating_sub(old.seq) }, now);
+        // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
+        let has_leapt = was_granted || old.rollback != new.rollback;
+        watch.recent_seqs.add(if has_leapt { 0 } else { new.seq.saturating_sub(old.seq) }, now);
         watch.pending_events = new.pending_events;
         if was_granted {
             (watch.epoch, watch.granted_at) = (new.epoch, now);
@@ -177,13 +178,6 @@ impl Leases {
         if watch.busy && watch.check_at.is_none() {
             watch.check_at = Some(now + NUDGE_EVERY);
             self.checks.push_back((now + NUDGE_EVERY, space.clone()));
-        }
-    }
-
-    pub fn nudge_all_at(&mut self, now: Millis) {
-        for (check_at, space) in &mut self.checks {
-            let watch = self.watches.get_mut(space).expect("a new leader has dropped no watch");
-            (*check_at, watch.check_at, watch.nudge_at) = (now, Some(now), now);
         }
     }
 
@@ -243,13 +237,8 @@ impl Leases {
         }
     }
 
-    pub fn with_epoch_below(&self, epoch: Epoch) -> Vec<Name> {
-        self.by_holder
-            .values()
-            .flatten()
-            .filter(|&space| self.watches[space].epoch < epoch)
-            .cloned()
-            .collect()
+    pub fn leased(&self) -> Vec<Name> {
+        self.by_holder.values().flatten().cloned().collect()
     }
 
     /// The busiest spaces go first, since each move costs a cold cache. But one that makes much of its

@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 
 use tidewell_model::request::Refusal;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
-use tidewell_model::{Message, Millis, Name, NodeId, Now, mark};
+use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
 
 use self::agenda::Agenda;
 use self::channels::Channels;
@@ -46,6 +46,9 @@ use crate::{Action, Config, Context, Stats};
 #[derive(Debug)]
 pub struct Shard {
     config: Config,
+    leadership: Leadership,
+    /// Each space's seq when this leadership began. No earlier one can have committed a higher.
+    inherited: HashMap<Name, Seq>,
     range: HashRange,
     opened_at: Millis,
     /// The age clock's reading at `opened_at`, and the last one that was written down.
@@ -89,6 +92,7 @@ impl Shard {
     /// `view` must hold every entry of earlier terms.
     pub fn open(
         config: Config,
+        leadership: Leadership,
         range: HashRange,
         view: &dyn View,
         now: Now,
@@ -97,6 +101,8 @@ impl Shard {
         let age = headers.iter().map(|(_, header)| header.age).max().unwrap_or(0);
         let mut shard = Self {
             config,
+            leadership,
+            inherited: headers.iter().map(|(space, header)| (space.clone(), header.seq)).collect(),
             range,
             opened_at: now.mono,
             age_at_open: age,
@@ -107,7 +113,7 @@ impl Shard {
             turns: Turns::default(),
             unreadable: Unreadable::default(),
             waiters: Waiters::default(),
-            channels: Channels::new(&(config.node, range.first, now.mono, now.wall)),
+            channels: Channels::new(&(leadership, config.node, range.first, now.mono, now.wall)),
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
@@ -120,8 +126,6 @@ impl Shard {
         for (space, header) in &headers {
             shard.track(space, &Header::default(), header, now.mono);
         }
-        // The last leader may have failed between a commit and its feed.
-        shard.leases.nudge_all_at(now.mono);
         Ok(shard)
     }
 
@@ -161,6 +165,7 @@ impl Shard {
             self.track(&space, &header, &Header::default(), context.now.mono);
         }
         let departs = |space: &Name| departing.contains(space.space_hash());
+        self.inherited.retain(|space, _| !departs(space));
         self.residents.remove_where(departs);
         self.timers.remove_where(departs);
         self.sweeps.remove_where(departs);
@@ -178,7 +183,7 @@ impl Shard {
     pub fn close(mut self) -> Vec<(NodeId, Message)> {
         let sends = self.send_away(|_| true).into_iter().filter_map(|action| match action {
             Action::Send(to, message) => Some((to, message)),
-            Action::Read(_) | Action::Http(_) => None,
+            Action::Read(_) | Action::Http(_) | Action::ReportRollback(..) => None,
         });
         sends.collect()
     }

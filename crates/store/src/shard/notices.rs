@@ -24,7 +24,7 @@ pub(super) fn notice_of(
 ) -> Option<Action> {
     let (true, [FeedItem::Event(event)]) = (rate < QUIET_SHARD, items) else { return None };
     let holder = after.holder()?;
-    let is_grant = before.lease.is_none() && before.epoch + 1 == after.epoch;
+    let is_grant = before.lease.is_none() && before.epoch.number + 1 == after.epoch.number;
     let is_worthwhile = matches!(event.source, Source::User { .. })
         && event.payload.byte_len() <= PAYLOAD_BYTES
         && before.pending_events == 0

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::outbox::Place;
 use tidewell_model::request::{HeldUp, Response};
 use tidewell_model::{ApiError, ErrorCode, HashMap, Millis, Name, SpaceHash};
 
@@ -20,7 +21,7 @@ type Ticket = (Millis, u64);
 type Bucket = (SpaceHash, u64);
 
 fn bucket_of(space: &Name, id: &EventId) -> Bucket {
-    let (EventId::Local { seq: number, .. } | EventId::Effect { number, .. }) = id;
+    let (EventId::Local { seq: number, .. } | EventId::Effect { place: Place { number, .. }, .. }) = id;
     (space.space_hash(), *number)
 }
 
@@ -116,8 +117,12 @@ mod tests {
     fn events_with_the_same_number_do_not_get_each_others_outcomes() {
         let (space, other) = (Name::new("a").unwrap(), Name::new("b").unwrap());
         let ids = [
-            EventId::Local { space: space.clone(), seq: 7 },
-            EventId::Effect { source: other, target: space.clone(), number: 7 },
+            EventId::Local { space: space.clone(), seq: 7, leadership: Default::default() },
+            EventId::Effect {
+                source: other,
+                target: space.clone(),
+                place: Place { number: 7, ..Place::default() },
+            },
         ];
         let status = |id: &EventId| EventStatus { id: id.clone(), seq: 7, finished: None };
         let mut waiters = Waiters::default();

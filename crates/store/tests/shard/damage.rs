@@ -59,8 +59,12 @@ fn a_copy_that_is_behind_gives_neither_an_old_value_nor_a_failure() {
     set_followers(world, &world.disk.clone(), [None; 2]);
     let min_seq = world.put("a", "doc-x", "9");
     world.disk.unreadable = Some("doc-x");
-    let load =
-        Request::Load(LoadBatch { epoch: 1, min_seq, is_early: false, loads: vec![Load::Doc(id("doc-x"))] });
+    let load = Request::Load(LoadBatch {
+        epoch: epoch(1),
+        min_seq,
+        is_early: false,
+        loads: vec![Load::Doc(id("doc-x"))],
+    });
     assert_eq!(
         (world.call("a", read(&["doc-x"])), world.call("a", load)),
         (Err(Refusal::Unsure), Err(Refusal::Unsure))
@@ -83,7 +87,10 @@ fn a_read_error_in_the_middle_of_a_wave_leaves_nothing_behind() {
         assert_eq!((&world.disk.tables, world.feeds.len(), world.read_errors), (&before, 0, 1));
         world.disk.unreadable = None;
         assert_eq!(world.judge("a", wave), Verdict::Committed);
-        assert_eq!((world.outbox("a", "b")[0].number, world.keys(Table::Queues, "a", 'c')), (1, vec![]));
+        assert_eq!(
+            (world.outbox("a", "b")[0].place.number, world.keys(Table::Queues, "a", 'c')),
+            (1, vec![])
+        );
     });
 }
 
@@ -96,7 +103,8 @@ fn a_malformed_event_fails_alone() {
         world.handle_next("a", failed(EventErrorCode::NoHandler), vec![]);
         assert_eq!(world.handle_next("a", Ok(json("1")), vec![]).id, next);
         let failure = world.failures("a").remove(0);
-        assert_eq!((failure.id, failure.error.code), (spoiled, EventErrorCode::LoadFailed));
+        assert_eq!((failure.id.to_string(), failure.error.code), ("a~2".into(), EventErrorCode::LoadFailed));
+        assert_eq!(world.outcome("a", &spoiled), Some(Err(Box::new(failure.error))));
     });
 }
 

@@ -1,5 +1,5 @@
 use tidewell_model::event::{EventId, Source};
-use tidewell_model::outbox::{Effect, Letter};
+use tidewell_model::outbox::{Effect, Letter, Place};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, EventErrorCode, limits};
@@ -31,10 +31,10 @@ fn two_drainers_deliver_each_effect_once_and_in_order() {
         world.emit("a", ["3", "4"].map(|payload| send("b", letter("p", payload))).into());
         let rows = world.outbox("a", "b");
         let marks = [&rows[2..], &rows[..2], &rows[..1], &rows[1..], &rows[..]]
-            .map(|part| world.deliver("a", "b", part));
+            .map(|part| world.deliver("a", "b", part).number);
         assert_eq!(marks, [0, 2, 2, 4, 4]);
         assert_eq!(payloads(world, "b"), ["1", "2", "3", "4"]);
-        let third = EventId::Effect { source: name("a"), target: name("b"), number: 3 };
+        let third = EventId::Effect { source: name("a"), target: name("b"), place: rows[2].place };
         assert_eq!((&world.pending("b")[2].id, world.outcome("b", &third)), (&third, None));
     });
 }
@@ -44,7 +44,7 @@ fn a_stuck_target_does_not_hold_up_the_others() {
     with_two_spaces(|world| {
         world.emit("a", ["stuck", "b", "stuck"].map(|target| send(target, letter("p", "1"))).into());
         world.drain("a", "b");
-        for mark in [0, 99] {
+        for mark in [0, 99].map(|number| Place { number, leadership: leadership(1) }) {
             world.ok("a", Request::Trim { marks: vec![(name("b"), mark), (name("unknown"), mark)] });
         }
         world.emit("a", vec![send("b", letter("p", "2"))]);
@@ -84,8 +84,8 @@ fn a_refused_effect_comes_back_as_a_failure_that_can_be_sent_afresh_unless_it_ha
         world.drain("b", "a");
         let failure = world.failures("a").remove(0);
         assert_eq!(
-            (failure.id.to_string().as_str(), failure.error.code),
-            ("a~b~1", EventErrorCode::Undeliverable)
+            (failure.id.to_string(), failure.error.code),
+            (format!("a~b~1-{}", leadership(1)), EventErrorCode::Undeliverable)
         );
         assert!(payloads(world, "a")[0].starts_with(r#"{"context":7,"error":{"code":"undeliverable""#));
 
@@ -180,7 +180,7 @@ fn timers_that_fell_due_during_an_outage_each_fire_once() {
     assert_eq!((rows.len(), world.status("a").pending_effects), (30_000, 30_000));
     let is_in_place = |row: &tidewell_model::outbox::OutboxRow| {
         matches!(&row.parcel, tidewell_model::outbox::Parcel::Letter { letter, .. }
-            if letter.payload == json(&(row.number - 1).to_string()))
+            if letter.payload == json(&(row.place.number - 1).to_string()))
     };
     assert!(rows.iter().all(is_in_place));
 }

@@ -62,7 +62,7 @@ fn an_event_is_found_only_in_its_space_and_for_its_poster() {
         for is_finished in [false, true] {
             assert_eq!(expect!(Response::Event, world.ok("a", ask("ann"))).finished.is_some(), is_finished);
             assert_eq!(code_of(world.call("a", ask("bob"))), ErrorCode::NotFound);
-            let foreign = EventId::Local { space: name("b"), seq: event.seq };
+            let foreign = EventId::Local { space: name("b"), seq: event.seq, leadership: leadership(1) };
             assert_eq!(code_of(world.event("a", &foreign)), ErrorCode::NotFound);
             if !is_finished {
                 world.handle_next("a", Ok(json("1")), vec![]);

@@ -4,7 +4,7 @@ use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
-use tidewell_model::{Epoch, Millis, NodeId};
+use tidewell_model::{Millis, NodeId};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -18,9 +18,9 @@ fn working() -> World {
     world
 }
 
-fn lease(world: &mut World) -> (Option<NodeId>, Epoch) {
+fn lease(world: &mut World) -> (Option<NodeId>, u64) {
     let status = world.status("a");
-    (status.executor, status.epoch)
+    (status.executor, status.epoch.number)
 }
 
 fn beat(world: &mut World, index: usize) -> &mut Beat {
@@ -45,7 +45,7 @@ fn an_event_that_arrives_as_the_space_goes_idle_keeps_or_gets_a_holder() {
     in_every_mode(|world| {
         world.install("a");
         world.emit("a", vec![]);
-        let release = Request::Release { epoch: 1, seen: world.status("a").seq };
+        let release = Request::Release { epoch: epoch(1), seen: world.status("a").seq };
         world.post("a");
         assert_eq!(world.ok("a", release.clone()), Response::Done);
         world.handle_next("a", Ok(json("1")), vec![]);
@@ -55,7 +55,7 @@ fn an_event_that_arrives_as_the_space_goes_idle_keeps_or_gets_a_holder() {
 
         world.feeds.clear();
         world.post("a");
-        assert_eq!((world.feeds[0].1.epoch, world.feeds[0].1.items.len()), (2, 1));
+        assert_eq!((world.feeds[0].1.epoch.number, world.feeds[0].1.items.len()), (2, 1));
         assert_eq!(world.ok("a", release), Response::Superseded);
     });
 }
@@ -70,7 +70,7 @@ fn a_silent_holder_loses_its_leases_after_about_a_second() {
     assert_eq!(lease(world), (Some(executor(0)), 1));
     world.pass(200);
     assert_eq!((lease(world), world.status("idle").executor), ((Some(executor(1)), 2), None));
-    assert_eq!(world.feeds.last().map(|(to, feed)| (*to, feed.epoch)), Some((executor(1), 2)));
+    assert_eq!(world.feeds.last().map(|(to, feed)| (*to, feed.epoch.number)), Some((executor(1), 2)));
 }
 
 #[test]
@@ -191,13 +191,14 @@ fn a_holder_whose_process_is_absent_loses_its_lease_at_once_and_gets_none_until_
 }
 
 #[test]
-fn a_new_leader_keeps_the_lease_and_repeats_the_feed() {
+fn a_new_leader_grants_the_lease_anew_to_its_holder() {
     let world = &mut working();
     world.feeds.clear();
-    world.reopen();
-    world.pass(10);
+    world.change_leader();
     let (to, feed) = world.feeds.remove(0);
-    assert_eq!((to, feed.epoch, feed.through), (executor(0), 1, world.status("a").seq));
+    assert_eq!((to, feed.epoch.number, feed.through), (executor(0), 2, world.status("a").seq));
+    assert_eq!(world.ok("a", Request::TakeTurn { epoch: epoch(1) }), Response::Superseded);
+    assert_eq!(world.ok("a", Request::TakeTurn { epoch: epoch(2) }), Response::Superseded);
 }
 
 #[test]

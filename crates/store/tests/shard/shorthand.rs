@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome, ReplyTo};
 use tidewell_model::hops::Hops;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded};
-use tidewell_model::outbox::{Effect, Letter, OutboxRow};
+use tidewell_model::outbox::{Effect, Letter, OutboxRow, Place};
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, Write};
@@ -220,12 +220,13 @@ impl World {
         self.commit_wave(space, |wave| wave.handled.push(handled(seq, effects)));
     }
 
-    pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> u64 {
-        let follows = rows.first().map_or(0, |row| row.number - 1);
+    pub fn deliver(&mut self, source: &str, target: &str, rows: &[OutboxRow]) -> Place {
+        let after = rows.first().map(OutboxRow::follows).unwrap_or_default();
         expect!(
             Response::Delivered,
-            self.ok(target, Request::Deliver { source: name(source), follows, rows: rows.to_vec() })
+            self.ok(target, Request::Deliver { source: name(source), after, rows: rows.to_vec() })
         )
+        .head()
     }
 
     pub fn drain(&mut self, source: &str, target: &str) {

@@ -221,8 +221,11 @@ fn a_late_copy_of_a_request_for_a_turn_blocks_nobody() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     world.post("a");
-    let late =
-        Message::Call { id: world.call_id(), space: name("a"), request: Request::TakeTurn { epoch: 1 } };
+    let late = Message::Call {
+        id: world.call_id(),
+        space: name("a"),
+        request: Request::TakeTurn { epoch: epoch(1) },
+    };
     take_turn(world);
     world.commit_wave("a", |_| {});
     world.drive(|shard, context| shard.handle(context, CLIENT, late));

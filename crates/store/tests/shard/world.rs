@@ -11,7 +11,7 @@ use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
 use tidewell_model::watch::Push;
-use tidewell_model::{Epoch, Message, Millis, Name, NodeId, Now, Seq};
+use tidewell_model::{Epoch, Leadership, Message, Millis, Name, NodeId, Now, Seq};
 use tidewell_store::{Action, Config, Context, Executors, HttpJob, Output, Shard, serve};
 
 use crate::shorthand::name;
@@ -105,6 +105,7 @@ pub struct World {
     pub feeds: Vec<(NodeId, Feed)>,
     pub replies: BTreeMap<u64, Answer>,
     pub http: Vec<HttpJob>,
+    pub rollbacks: Vec<Name>,
     pub notices: Vec<Notice>,
     pub pushes: Vec<Push>,
     pub last_delay: Millis,
@@ -116,6 +117,15 @@ pub struct World {
 /// Executor 0 is on the store's machine.
 pub fn executor(index: usize) -> NodeId {
     NodeId::of(&name(&format!("executor-{index}")))
+}
+
+pub fn leadership(term: u64) -> Leadership {
+    Leadership::draw(&[term])
+}
+
+/// One of the first leadership.
+pub fn epoch(number: u64) -> Epoch {
+    Epoch { number, leadership: leadership(1) }
 }
 
 fn config(mode: Mode) -> Config {
@@ -133,7 +143,7 @@ impl World {
         let mut world = Self {
             mode,
             now,
-            shard: Shard::open(config(mode), range, &disk, now).unwrap(),
+            shard: Shard::open(config(mode), leadership(1), range, &disk, now).unwrap(),
             disk,
             followers: BTreeMap::new(),
             executors: Executors::new(STORE, "machine-0".into()),
@@ -144,6 +154,7 @@ impl World {
             feeds: Vec::new(),
             replies: BTreeMap::new(),
             http: Vec::new(),
+            rollbacks: Vec::new(),
             notices: Vec::new(),
             pushes: Vec::new(),
             last_delay: 0,
@@ -166,8 +177,22 @@ impl World {
         world
     }
 
+    pub fn change_leader(&mut self) {
+        self.route.term += 1;
+        self.reopen();
+        self.drive(Shard::end_inherited_leases);
+    }
+
+    /// The same leadership, with nothing left in its memory.
     pub fn reopen(&mut self) {
-        let shard = Shard::open(config(self.mode), self.route.range, &self.disk, self.now).unwrap();
+        let shard = Shard::open(
+            config(self.mode),
+            leadership(self.route.term),
+            self.route.range,
+            &self.disk,
+            self.now,
+        )
+        .unwrap();
         for (to, message) in std::mem::replace(&mut self.shard, shard).close() {
             self.route_message(to, message);
         }
@@ -184,6 +209,7 @@ impl World {
                 Action::Send(to, message) => self.route_message(to, message),
                 Action::Read(job) => self.route_message(STORE, Message::Reread(Box::new(job))),
                 Action::Http(job) => self.http.push(*job),
+                Action::ReportRollback(space, _) => self.rollbacks.push(space),
             }
         }
     }

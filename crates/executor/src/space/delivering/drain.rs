@@ -1,6 +1,6 @@
 //! Runs the outbox's errands, and keeps handlers from filling it beyond its limit.
 
-use tidewell_model::outbox::Effect;
+use tidewell_model::outbox::{Effect, Place};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::RunOutput;
 use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits};
@@ -41,8 +41,8 @@ impl Space {
     pub(in crate::space) fn drain_outbox(&mut self, cx: &mut Context) {
         while let Some(errand) = self.outbox.next_errand() {
             match errand {
-                Errand::Deliver { target, follows, rows } => {
-                    let request = Request::Deliver { source: self.name.clone(), follows, rows };
+                Errand::Deliver { target, after, rows } => {
+                    let request = Request::Deliver { source: self.name.clone(), after, rows };
                     let token = (self.id, Purpose::Deliver { target: target.clone() });
                     cx.call(target, request, cx.now + DELIVERY_DEADLINE, token);
                 }
@@ -58,7 +58,26 @@ impl Space {
         answer: Option<Response>,
     ) {
         let mark = if let Some(Response::Delivered(mark)) = answer { Some(mark) } else { None };
-        cx.stats.effects_delivered += self.outbox.on_delivered(target, mark, cx.now);
+        match self.outbox.on_delivered(&target, mark, cx.now) {
+            Ok(passed) => cx.stats.effects_delivered += passed,
+            Err(mark) => {
+                let purpose = Purpose::Resume { target: target.clone(), head: mark.head() };
+                self.call(cx, Request::Resume { epoch: self.epoch, target, mark }, purpose);
+            }
+        }
+    }
+
+    pub(in crate::space) fn on_resumed(
+        &mut self,
+        cx: &mut Context,
+        target: Name,
+        head: Place,
+        answer: Option<Response>,
+    ) {
+        match answer {
+            Some(Response::Resume(delivered)) => self.outbox.on_resumed(target, head, delivered),
+            _ => self.outbox.back_off(target, cx.now),
+        }
     }
 
     pub(in crate::space) fn trim_if_due(&mut self, cx: &mut Context) {

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 use tidewell_model::feed::{Feed, FeedItem};
-use tidewell_model::outbox::OutboxRow;
+use tidewell_model::outbox::{OutboxRow, Place};
 use tidewell_model::request::Request;
 use tidewell_model::{BootId, Epoch, Message, Name, NodeId, Seq};
 
@@ -29,8 +29,8 @@ pub struct Audit {
     seqs: BTreeMap<(Name, Seq), FeedItem>,
     /// By epoch and number.
     waves: BTreeSet<(Name, Epoch, u64)>,
-    /// By source, target and number.
-    rows: BTreeMap<(Name, Name, u64), OutboxRow>,
+    /// By source, target and place.
+    rows: BTreeMap<(Name, Name, Place), OutboxRow>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -79,7 +79,7 @@ impl Audit {
             agree(
                 "two effects have one id",
                 &mut self.rows,
-                (source.clone(), target.clone(), row.number),
+                (source.clone(), target.clone(), row.place),
                 row,
             );
         }

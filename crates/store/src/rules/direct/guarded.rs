@@ -84,7 +84,7 @@ pub(super) fn miss(expect: Expect, version: Seq) -> Option<String> {
 
 fn response_of(answer: FirstAnswer) -> std::result::Result<Response, ApiError> {
     match answer {
-        FirstAnswer::Seq(seq) => Ok(Response::Committed(seq)),
+        FirstAnswer::Seq(seq) | FirstAnswer::Posted(seq, _) => Ok(Response::Committed(seq)),
         FirstAnswer::Mismatch(message) => Err(ApiError::new(ErrorCode::VersionMismatch, message)),
         FirstAnswer::Deployed(code, seq) => Ok(Response::Deployed { code, seq }),
         FirstAnswer::Retried(id, seq) => Ok(Response::Event(EventStatus { id, seq, finished: None })),

@@ -2,12 +2,13 @@
 //!
 //! The target takes only the row after its mark for that source, and moves the mark in the same
 //! write. So each row is applied once and in order, however many executors deliver it, however often.
-//! The mark skips only numbers that the source has no row for, which takes a loss of data on one side.
+//! After a rollback of either side no row may follow the mark. The source then says which comes next, and that
+//! holds only while the mark stands still: a compare-and-swap on a value that never recurs.
 
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Letter, OutboxRow, Parcel};
+use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
 use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
 use crate::format::rows::MARKS;
@@ -15,45 +16,51 @@ use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 impl Edit<'_> {
-    /// Returns the mark.
-    pub fn deliver(&mut self, source: &Name, follows: u64, rows: Vec<OutboxRow>) -> Result<u64> {
-        let old_mark = match self.cache.marks.get(source) {
+    pub fn deliver(&mut self, source: &Name, mut after: Place, rows: Vec<OutboxRow>) -> Result<Mark> {
+        let mut mark = match self.cache.marks.get(source) {
             Some(mark) => mark,
-            None => self.stored.get(&MARKS, source)?.unwrap_or(0),
+            None => self.stored.get(&MARKS, source)?.unwrap_or_default(),
         };
-        if rows.first().is_some_and(|row| row.number <= old_mark) {
-            mark!("an effect is delivered again");
-        }
-        let mut mark = old_mark;
-        if let Some(first) = rows.first().filter(|row| follows <= mark && mark + 1 < row.number) {
-            tracing::warn!(space = %self.space(), %source, "effects go on after a loss of data");
-            mark = first.number - 1;
-        }
-        for row in rows.into_iter().skip_while(|row| row.number <= old_mark) {
+        let old_head = mark.head();
+        for row in rows {
+            if mark.covers(row.place) {
+                mark!("an effect is delivered again");
+                if after != mark.head() {
+                    after = row.place;
+                }
+                continue;
+            }
             let must_wait = matches!(row.parcel, Parcel::Letter { .. })
                 && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS || self.is_full()?);
-            if row.number != mark + 1 || must_wait {
+            if after != mark.head() || must_wait {
                 mark!("an effect comes ahead of its turn");
                 break;
             }
-            mark += 1;
+            if row.follows().number > after.number {
+                let (taken, next) = (after.number, row.place.number);
+                let evidence =
+                    format!("it has taken {taken} effects from {source:?}, whose next is number {next}");
+                self.notice_rollback(0, evidence);
+            }
+            after = row.place;
+            mark.advance_to(row.place);
             self.counters.effects_accepted += 1;
             self.receive(source, row)?;
         }
-        if mark > old_mark {
+        if mark.head() != old_head {
             self.put(&MARKS, source, &mark);
-            self.cache.marks.set(source, mark);
+            self.cache.marks.set(source, mark.clone());
         }
         Ok(mark)
     }
 
-    fn receive(&mut self, source: &Name, OutboxRow { number, hops, parcel }: OutboxRow) -> Result<()> {
-        let id = EventId::Effect { source: source.clone(), target: self.space().clone(), number };
+    fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
+        let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {
             Parcel::Letter { sender, attempt, letter } => {
                 if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
                     mark!("an effect bounces");
-                    let bounce = Parcel::Bounce { number, sender, attempt, letter, reason };
+                    let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };
                     return self.send(source, hops.through_send(), bounce).map(drop);
                 }
                 let from = Source::Effect { space: source.clone(), program: sender };
@@ -65,10 +72,10 @@ impl Edit<'_> {
             Parcel::Reply { program, reply_to, outcome } => {
                 self.accept_reply(Some(id), hops, program, reply_to, &outcome)
             }
-            Parcel::Bounce { number, sender, attempt, letter, reason } => {
+            Parcel::Bounce { place, sender, attempt, letter, reason } => {
                 let error = EventError::new(EventErrorCode::Undeliverable, reason);
                 let reply_to = letter.reply_to.clone();
-                self.list_undeliverable(source, number, &sender, attempt, letter, error.clone());
+                self.list_undeliverable(source, place, &sender, attempt, letter, error.clone());
                 let Some(reply_to) = reply_to else { return Ok(()) };
                 self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))
             }

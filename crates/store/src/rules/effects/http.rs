@@ -10,7 +10,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq};
+use tidewell_model::{EventError, EventErrorCode, Leadership, Millis, Name, Seq};
 
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
@@ -36,10 +36,10 @@ pub struct Due {
 }
 
 impl Edit<'_> {
-    /// `seq` names the request for good: it is in its idempotency key, and in the id of its failure.
+    /// The seq and leadership name the request for good: they are in its idempotency key, and in the id of its failure.
     pub(in crate::rules) fn add_request(
         &mut self,
-        seq: Seq,
+        (seq, leadership): (Seq, Leadership),
         program: Name,
         request: HttpRequest,
         hops: Hops,
@@ -49,7 +49,17 @@ impl Edit<'_> {
         self.header.requests += 1;
         self.schedule_request(
             (now, seq),
-            &PendingRequest { program, request, hops, attempt, since: now, tries: 0, wait: 0, queued_at },
+            &PendingRequest {
+                leadership,
+                program,
+                request,
+                hops,
+                attempt,
+                since: now,
+                tries: 0,
+                wait: 0,
+                queued_at,
+            },
         );
     }
 
@@ -129,7 +139,7 @@ impl Edit<'_> {
                 self.give_up_request(key, pending, cause)?;
                 continue;
             }
-            match self.prepare(host, key, &pending.request) {
+            match self.prepare(host, key, &pending) {
                 Ok(job) => jobs.push(job),
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
@@ -137,13 +147,14 @@ impl Edit<'_> {
         Ok(jobs)
     }
 
-    fn prepare(&mut self, host: Host, key: RequestKey, request: &HttpRequest) -> Result<HttpJob> {
+    fn prepare(&mut self, host: Host, key: RequestKey, pending: &PendingRequest) -> Result<HttpJob> {
+        let request = &pending.request;
         let mut secrets = Vec::new();
         let mut fill = |part: &MaybeSecret| match part {
             MaybeSecret::Plain(text) => Ok(Secret(text.clone())),
             MaybeSecret::Secret(name) => self.secret(name).inspect(|secret| secrets.push(secret.clone())),
         };
-        let id = EventId::Local { space: self.space().clone(), seq: key.1 };
+        let id = EventId::Local { space: self.space().clone(), seq: key.1, leadership: pending.leadership };
         let mut headers = vec![(IDEMPOTENCY_KEY.into(), Secret(id.to_string()))];
         for (name, value) in
             request.headers.iter().filter(|(name, _)| !name.eq_ignore_ascii_case(IDEMPOTENCY_KEY))

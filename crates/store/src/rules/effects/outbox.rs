@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use tidewell_model::Name;
-use tidewell_model::era::Era;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{OutboxRow, Parcel};
+use tidewell_model::outbox::{Mark, OutboxRow, Parcel, Place};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
 use crate::format::{Reader, Span};
@@ -19,15 +18,18 @@ pub(in crate::rules) struct Outgoing {
     rows: Vec<OutboxRow>,
 }
 
+/// More rows than any outbox holds. Format 1 let the numbers leap further at a takeover.
+const GAP: u64 = 1 << 32;
+
 impl Reader<'_> {
-    /// Visits the numbers of the rows between these ends, as ranges.
+    /// Visits the numbers of the rows `delivered + 1 ..= last`, as ranges.
     fn outbox_numbers(
         &self,
         target: &Name,
-        OutboxEnds { delivered, last }: OutboxEnds,
+        (delivered, last): (u64, u64),
         mut visit: impl FnMut(Range<u64>),
     ) -> Result<()> {
-        if Era::of_number(delivered) == Era::of_number(last) {
+        if last.saturating_sub(delivered) < GAP {
             visit(delivered + 1..last + 1);
             return Ok(());
         }
@@ -43,30 +45,32 @@ impl Reader<'_> {
 
     pub fn outbox_count(&self, target: &Name, ends: OutboxEnds) -> Result<u64> {
         let mut count = 0;
-        self.outbox_numbers(target, ends, |numbers| count += numbers.end - numbers.start)?;
+        self.outbox_numbers(target, (ends.delivered, ends.last.number), |numbers| {
+            count += numbers.end - numbers.start
+        })?;
         Ok(count)
     }
 }
 
 impl Edit<'_> {
-    /// Adds a row and returns its number. If the target's numbering is lost, it lists a failure instead.
+    /// Adds a row and returns its place. If the target's numbering is lost, it lists a failure instead.
     pub(in crate::rules) fn send(
         &mut self,
         target: &Name,
         hops: Hops,
         parcel: Parcel,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Place>> {
         if !self.outgoing.contains_key(target) {
             let ends = match self.outbox_ends(target) {
                 Err(Problem::Malformed(kind)) => return self.report_loss(kind).map(|()| None),
                 ends => ends?.unwrap_or_default(),
             };
-            let ends = ends.in_era(self.setting.era);
             self.outgoing.insert(target.clone(), Outgoing { ends, rows: Vec::new() });
         }
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
-        ends.last += 1;
-        rows.push(OutboxRow { number: ends.last, hops, parcel });
+        let previous = ends.last.leadership;
+        ends.last = Place { number: ends.last.number + 1, leadership: self.setting.leadership };
+        rows.push(OutboxRow { place: ends.last, previous, hops, parcel });
         Ok(Some(ends.last))
     }
 
@@ -77,7 +81,7 @@ impl Edit<'_> {
         }
         for (target, Outgoing { ends, rows }) in std::mem::take(&mut self.outgoing) {
             for row in &rows {
-                self.put(&OUTBOX, &(target.clone(), row.number), row);
+                self.put(&OUTBOX, &(target.clone(), row.place.number), row);
             }
             self.set_outbox_ends(&target, ends);
             self.header.outbox_rows += rows.len() as u64;
@@ -85,22 +89,52 @@ impl Edit<'_> {
         }
     }
 
-    /// Deletes the rows up to each target's mark.
-    pub fn trim(&mut self, marks: &[(Name, u64)]) -> Result<()> {
-        for (target, mark) in marks {
-            let Some(ends) = absent_if_malformed(self.outbox_ends(target))? else { continue };
-            let delivered = ends.last.min(*mark);
-            if delivered <= ends.delivered {
-                continue;
+    /// Deletes the rows up to the one that each target has taken.
+    pub fn trim(&mut self, marks: &[(Name, Place)]) -> Result<()> {
+        for (target, place) in marks {
+            if let Some(ends) = absent_if_malformed(self.outbox_ends(target))?
+                && self.holds(target, ends, *place)?
+            {
+                self.trim_through(target, ends, place.number)?;
             }
-            let (trimmed, mut numbers) = (OutboxEnds { last: delivered, ..ends }, Vec::new());
-            self.stored.outbox_numbers(target, trimmed, |some| numbers.extend(some))?;
-            for &number in &numbers {
-                self.delete(&OUTBOX, &(target.clone(), number));
-            }
-            self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.len() as u64);
-            self.set_outbox_ends(target, OutboxEnds { delivered, ..ends });
         }
+        Ok(())
+    }
+
+    /// Deletes the rows that `mark` shows to have arrived, and returns the number that the rest lie above.
+    /// Every row that the target took before this request has committed, so a mark of no such row proves a rollback.
+    pub fn resume(&mut self, target: &Name, mark: &Mark) -> Result<u64> {
+        let (ends, head) = (self.outbox_ends(target)?.unwrap_or_default(), mark.head());
+        if head.number > ends.delivered && !self.holds(target, ends, head)? {
+            let evidence =
+                format!("{target:?} has taken effect number {} from it, which it never sent", head.number);
+            self.notice_rollback(0, evidence);
+        }
+        for &place in mark.places() {
+            if self.holds(target, ends, place)? {
+                return self.trim_through(target, ends, place.number).map(|()| place.number);
+            }
+        }
+        Ok(ends.delivered)
+    }
+
+    /// Whether the outbox has this very row, and not only one of its number. A malformed one is believed.
+    fn holds(&self, target: &Name, ends: OutboxEnds, place: Place) -> Result<bool> {
+        if place.number <= ends.delivered || place.number > ends.last.number {
+            return Ok(false);
+        }
+        let row = || absent_if_malformed(self.stored.get(&OUTBOX, &(target.clone(), place.number)));
+        Ok(place.leadership == ends.last.leadership || row()?.is_none_or(|row| row.place == place))
+    }
+
+    fn trim_through(&mut self, target: &Name, ends: OutboxEnds, delivered: u64) -> Result<()> {
+        let mut numbers = Vec::new();
+        self.stored.outbox_numbers(target, (ends.delivered, delivered), |some| numbers.extend(some))?;
+        for &number in &numbers {
+            self.delete(&OUTBOX, &(target.clone(), number));
+        }
+        self.header.outbox_rows = self.header.outbox_rows.saturating_sub(numbers.len() as u64);
+        self.set_outbox_ends(target, OutboxEnds { delivered, ..ends });
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 use serde::Serialize;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure};
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Letter, MaybeSecret, Parcel};
+use tidewell_model::outbox::{Letter, MaybeSecret, Parcel, Place};
 use tidewell_model::{ErrorCode, EventError, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::{is_foreign, user_of};
@@ -24,17 +24,17 @@ impl Edit<'_> {
         self.list(&FailureRow { failure, again });
     }
 
-    /// Lists the letter that was row `number` of the outbox for `target`, and came back.
+    /// Lists the letter that was at `place` in the outbox for `target`, and came back.
     pub(in crate::rules) fn list_undeliverable(
         &mut self,
         target: &Name,
-        number: u64,
+        place: Place,
         sender: &Name,
         attempt: u32,
         Letter { program, stream, payload, reply_to }: Letter,
         error: EventError,
     ) {
-        let id = EventId::Effect { source: self.space().clone(), target: target.clone(), number };
+        let id = EventId::Effect { source: self.space().clone(), target: target.clone(), place };
         let again = match reply_to {
             Some(_) => Again::Never,
             None => Again::Letter { sender: sender.clone(), target: target.clone(), stream: stream.clone() },
@@ -55,13 +55,13 @@ impl Edit<'_> {
             method: &'a str,
             url: &'a str,
         }
-        let PendingRequest { program, request, attempt, .. } = pending;
+        let PendingRequest { leadership, program, request, attempt, .. } = pending;
         let url = match &request.url {
             MaybeSecret::Plain(url) => url,
             MaybeSecret::Secret(_) => "[secret]",
         };
         let payload = Json::of(&Shown { method: &request.method, url });
-        let id = EventId::Local { space: self.space().clone(), seq };
+        let id = EventId::Local { space: self.space().clone(), seq, leadership };
         let (stream, failed_at) = (Text::default(), self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
         let again = match request.reply_to {
@@ -120,14 +120,15 @@ impl Edit<'_> {
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };
-                let number = self.send(&target, Hops::NONE, Parcel::Letter { sender, attempt, letter })?;
-                let number = number.ok_or_else(|| OUTBOX_ENDS.malformed())?;
-                id = EventId::Effect { source: self.space().clone(), target, number };
+                let place = self.send(&target, Hops::NONE, Parcel::Letter { sender, attempt, letter })?;
+                let place = place.ok_or_else(|| OUTBOX_ENDS.malformed())?;
+                id = EventId::Effect { source: self.space().clone(), target, place };
                 self.next_seq()
             }
             Again::Request { seq, request } => {
                 self.delete(&RECEIPTS, &id);
-                self.add_request(seq, program, *request, Hops::NONE, attempt);
+                let EventId::Local { leadership, .. } = id else { return Err(FAILURES.malformed()) };
+                self.add_request((seq, leadership), program, *request, Hops::NONE, attempt);
                 self.next_seq()
             }
         };

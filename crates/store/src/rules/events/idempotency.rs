@@ -8,7 +8,6 @@ use tidewell_model::{ErrorCode, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::encode;
 use crate::format::rows::{FirstAnswer, KEYS, KeyUse};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -22,7 +21,9 @@ pub(in crate::rules) struct Claim {
 
 impl Claim {
     pub fn new(user: &Text, key: &Text, request: &impl Serialize) -> Self {
-        Self::with_fingerprint(user, key, xxh3_64(&encode(request)))
+        // Stored fingerprints have this 1 in front, and must go on matching.
+        let bytes = postcard::to_stdvec(&(1u8, request)).expect("requests encode");
+        Self::with_fingerprint(user, key, xxh3_64(&bytes))
     }
 
     pub fn with_fingerprint(user: &Text, key: &Text, fingerprint: u64) -> Self {

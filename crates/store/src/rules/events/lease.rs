@@ -3,7 +3,7 @@
 //! Each grant raises the epoch, and a wave commits only under the current one. That alone keeps two
 //! executors from both handling an event; whom the lease goes to, and when, is a matter of speed.
 
-use tidewell_model::Seq;
+use tidewell_model::{Epoch, Seq, mark};
 
 use crate::executors::Lessee;
 use crate::problem::Result;
@@ -37,13 +37,21 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Comes before every rule. A holder from an earlier era may have lost commits in its cache.
-    pub(in crate::rules) fn enter_era(&mut self) -> Result<()> {
-        let floor = self.setting.era.floor();
-        if (1..floor).contains(&self.header.seq) {
-            self.header.seq = floor;
+    /// Comes before every rule. A lease ends with its leadership, since its holder may have lost commits in its
+    /// cache. One that has work starts afresh.
+    pub(in crate::rules) fn enter_leadership(&mut self) -> Result<()> {
+        if self.header.seq > 0 {
+            self.header.seq = self.header.seq.max(self.setting.seq_floor);
         }
-        if self.header.epoch < floor { self.revoke() } else { Ok(()) }
+        match self.header.lease.filter(|_| self.header.epoch.leadership != self.setting.leadership) {
+            Some(lessee) if self.header.is_busy() => {
+                mark!("a new leader grants a lease anew");
+                self.grant(lessee);
+                Ok(())
+            }
+            Some(_) => self.end_lease(),
+            None => Ok(()),
+        }
     }
 
     /// Lets the holder go, unless there is work or a watcher, or something that it has not seen.
@@ -62,7 +70,8 @@ impl Edit<'_> {
     }
 
     fn grant(&mut self, lessee: Lessee) {
-        self.header.epoch = self.header.epoch.max(self.setting.era.floor()) + 1;
+        self.header.epoch =
+            Epoch { number: self.header.epoch.number + 1, leadership: self.setting.leadership };
         self.header.lease = Some(lessee);
         self.header.last_wave = None;
         self.counters.leases_granted += 1;

@@ -32,10 +32,14 @@ pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> 
     }
     let found = match (stored.get(&RECEIPTS, id)?, id) {
         (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished)),
-        (None, EventId::Local { seq, .. }) => {
-            let event = stored.get(&EVENTS, seq)?.filter(|event| event.id == *id);
-            event.map(|event| (event.seq, user_of(&event.source), None))
-        }
+        (None, EventId::Local { seq, .. }) => match stored.get(&EVENTS, seq)?.filter(|event| event.id == *id)
+        {
+            Some(event) => Some((event.seq, user_of(&event.source), None)),
+            // A malformed event has lost the leadership in its id.
+            None => stored
+                .get(&RECEIPTS, &stand_in(stored.space, *seq).id)?
+                .map(|it| (it.seq, it.user, it.finished)),
+        },
         (None, EventId::Effect { .. }) => None,
     };
     let visible = found.filter(|(_, user, _)| only_for.is_none() || only_for == user.as_ref());

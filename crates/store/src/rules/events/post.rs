@@ -3,9 +3,10 @@
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::seniority::Ticket;
-use tidewell_model::{ErrorCode, Json, Name, Text, limits, mark};
+use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, limits, mark};
 
 use super::idempotency::Claim;
+use crate::format::rows::{FirstAnswer, KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, find_event};
 
@@ -20,9 +21,14 @@ pub struct Post {
 impl Edit<'_> {
     pub fn post(&mut self, Post { program, stream, payload, user, key }: Post) -> Result<EventStatus> {
         let claim = key.as_ref().map(|key| Claim::new(&user, key, &("post", &program, &stream, &payload)));
-        if let Some(seq) = self.earlier_answer(claim.as_ref())? {
+        if let Some(first) = self.first_answer(claim.as_ref())? {
             mark!("a post is repeated under its key");
-            let id = EventId::Local { space: self.space().clone(), seq };
+            let (seq, leadership) = match first {
+                FirstAnswer::Posted(seq, leadership) => (seq, leadership),
+                FirstAnswer::Seq(seq) => (seq, Leadership::NONE),
+                _ => return Err(KEYS.malformed()),
+            };
+            let id = EventId::Local { space: self.space().clone(), seq, leadership };
             let status = find_event(self.stored, &id, None)?;
             return Ok(status.unwrap_or(EventStatus { id, seq, finished: None }));
         }
@@ -32,7 +38,7 @@ impl Edit<'_> {
         let mut event = self.new_event(program, stream.as_str().into(), payload, Source::User { user });
         event.key = key;
         let status = EventStatus { id: event.id.clone(), seq: event.seq, finished: None };
-        self.remember_answer(claim, Ok(event.seq));
+        self.keep_first_answer(claim, FirstAnswer::Posted(event.seq, self.setting.leadership));
         self.accept(event)?;
         self.counters.events_posted += 1;
         Ok(status)

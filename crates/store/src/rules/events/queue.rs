@@ -3,7 +3,7 @@
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
-use tidewell_model::{EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
+use tidewell_model::{EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
 use crate::format::{Span, decode, number_in};
@@ -24,7 +24,7 @@ pub fn decode_event(space: &Name, seq: Seq, bytes: &[u8]) -> Event {
 
 pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
     Event {
-        id: EventId::Local { space: space.clone(), seq },
+        id: EventId::Local { space: space.clone(), seq, leadership: Leadership::NONE },
         seq,
         program: Name::new("_malformed").expect("a valid name"),
         stream: Text::default(),
@@ -58,7 +58,7 @@ impl Edit<'_> {
     ) -> Event {
         let seq = self.next_seq();
         Event {
-            id: EventId::Local { space: self.space().clone(), seq },
+            id: EventId::Local { space: self.space().clone(), seq, leadership: self.setting.leadership },
             seq,
             program,
             stream,

@@ -175,7 +175,13 @@ impl Edit<'_> {
             Effect::Cancel { key } => self.cancel_timer(sender, key),
             Effect::Request(request) => {
                 let seq = self.next_seq();
-                self.add_request(seq, sender.clone(), (**request).clone(), cause.hops.through_send(), 1);
+                self.add_request(
+                    (seq, self.setting.leadership),
+                    sender.clone(),
+                    (**request).clone(),
+                    cause.hops.through_send(),
+                    1,
+                );
                 Ok(())
             }
         }

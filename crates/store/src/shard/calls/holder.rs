@@ -6,10 +6,36 @@ use tidewell_model::{Epoch, ErrorCode, Seq, Text, mark};
 
 use super::{Answer, Call};
 use crate::Shard;
-use crate::problem::Problem;
+use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 impl Shard {
+    /// The answer is held, so a leader that has been replaced cannot end a lease of its successor.
+    pub(super) fn turn_away_former_holder(&mut self, call: &mut Call<'_, '_>, seen: Seq) -> Answer {
+        mark!("a holder's lease is from another leadership");
+        let inherited = self.inherited.get(call.space).copied().unwrap_or(0);
+        if seen > inherited {
+            let evidence = format!("an executor has seen seq {seen}, and its leader found it at {inherited}");
+            self.edit(call.context, call.space, |edit| {
+                edit.notice_rollback(seen, evidence);
+                Ok(())
+            })?;
+        }
+        Ok(Some(Response::Superseded))
+    }
+
+    pub(super) fn under_lease(
+        &mut self,
+        call: &mut Call<'_, '_>,
+        epoch: Epoch,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<Response>,
+    ) -> Answer {
+        self.run(
+            call,
+            |edit| if edit.header.is_leased_at(epoch) { rule(edit) } else { Ok(Response::Superseded) },
+        )
+    }
+
     pub(super) fn on_unreadable(
         &mut self,
         call: &mut Call<'_, '_>,

@@ -41,6 +41,9 @@ impl Shard {
     }
 
     fn answer(&mut self, call: &mut Call<'_, '_>, request: Request) -> Answer {
+        if let Some((_, seen)) = request.lease().filter(|(epoch, _)| epoch.leadership != self.leadership) {
+            return self.turn_away_former_holder(call, seen);
+        }
         match request {
             _ if can_outdate_a_wave(&request) && self.turns.is_taken(call.space) => {
                 mark!("a direct write waits for a turn");
@@ -81,11 +84,18 @@ impl Shard {
                 self.revoke(call.context, call.space).map(|()| Some(Response::Done))
             }
 
-            Request::Watch { targets, stamp } => {
+            Request::Watch { targets, stamp, seen } => {
                 let position =
                     self.channels.watch(call.asker, call.space, targets, stamp, call.context.now.mono)?;
                 // Every edit of a watched space grants a lease if it has none.
-                self.run(call, |_| Ok(Response::Channel(position)))
+                self.run(call, |edit| {
+                    if seen > edit.header.seq {
+                        let evidence =
+                            format!("a watcher has seen seq {seen}, and it is at {}", edit.header.seq);
+                        edit.notice_rollback(seen, evidence);
+                    }
+                    Ok(Response::Channel(position))
+                })
             }
             Request::Unwatch { targets, stamp } => {
                 self.channels.unwatch(call.asker, call.space, &targets, stamp);
@@ -105,9 +115,13 @@ impl Shard {
             }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
-            Request::Deliver { source, follows, rows } => {
-                self.run(call, |edit| edit.deliver(&source, follows, rows).map(Response::Delivered))
+            Request::Deliver { source, after, rows } => {
+                self.run(call, |edit| edit.deliver(&source, after, rows).map(Response::Delivered))
             }
+            Request::Resume { epoch, target, mark } => {
+                self.under_lease(call, epoch, |edit| edit.resume(&target, &mark).map(Response::Resume))
+            }
+            Request::CheckLease { epoch, .. } => self.under_lease(call, epoch, |_| Ok(Response::Done)),
             Request::Trim { marks } => self.run(call, |edit| edit.trim(&marks).map(|()| Response::Done)),
             Request::Unreadable { epoch, records, held_up } => {
                 self.on_unreadable(call, epoch, records, &held_up)
@@ -205,6 +219,7 @@ impl Shard {
                 stuck: stuck || unreadable.is_some(),
                 unreadable,
                 overloaded,
+                rollback_noticed_at: edit.header.rollback.map(|(at, _)| at),
             }))
         })
     }
