@@ -24,9 +24,6 @@ const FLAGS: &[&str] = &[
     "-msimd128",
 ];
 
-/// What `libraries.js` gives to each file in `guest/library/`.
-const FOR_LIBRARIES: &str = "host, Call, define, defineLazily, Library, utf8";
-
 pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let clang = ["clang-19", "clang"]
         .into_iter()
@@ -81,7 +78,7 @@ fn engine_sources(out: &Path) -> Result<PathBuf> {
     Ok(Path::new(path).with_file_name("quickjs"))
 }
 
-/// `abi.rs` for C, and as strings the libraries and the prelude, which starts with the numbers of calls and libraries.
+/// `abi.rs` for C, and the prelude as a string that starts with the numbers of the calls.
 fn header() -> Result<String> {
     let mut text = String::new();
     let mut prelude = String::from("const Call = {");
@@ -96,30 +93,21 @@ fn header() -> Result<String> {
     writeln!(text, "#define SHAPE_SLOTS {}", abi::SHAPE_SLOTS)?;
     writeln!(text, "#define VALUE_NESTING {}", abi::VALUE_NESTING)?;
     writeln!(text, "#define MODULE_NAME {:?}", abi::MODULE_NAME)?;
-    prelude += "}, Library = {";
-    let mut libraries = String::new();
-    for (number, name) in ["bytes", "intl", "locale", "url"].into_iter().enumerate() {
-        write!(prelude, "{name}:{number},")?;
-        let body = fs::read_to_string(format!("guest/library/{name}.js"))?;
-        let source = format!(
-            "(function (given) {{ 'use strict'; const {{ {FOR_LIBRARIES} }} = given; {body} return exported; }})"
-        );
-        write!(libraries, "{{{name:?}, {}}},", c_string(&source))?;
-    }
-    writeln!(text, "#define LIBRARIES {{{libraries}}}")?;
     prelude += "};";
+    // Each of these has a scope of its own, and is known by its name to the files that follow.
+    for name in ["bytes", "locale", "intl", "url"] {
+        let body = fs::read_to_string(format!("guest/library/{name}.js"))?;
+        write!(prelude, "const {name}Library = (() => {{ {body} return exported; }})();")?;
+    }
     for file in
-        ["guest/clone.js", "guest/globals.js", "guest/libraries.js", "guest/context.js", "guest/run.js"]
+        ["guest/clone.js", "guest/libraries.js", "guest/globals.js", "guest/context.js", "guest/run.js"]
     {
         prelude += &fs::read_to_string(file)?;
     }
-    let prelude = format!("(function (host, readLibrary, utf8) {{ 'use strict'; {prelude} return hooks; }})");
-    writeln!(text, "#define PRELUDE {}", c_string(&prelude))?;
+    let prelude = format!("(function (host, utf8) {{ 'use strict'; {prelude} return hooks; }})");
+    let bytes: String = prelude.bytes().map(|byte| format!("\\{byte:03o}")).collect();
+    writeln!(text, "#define PRELUDE \"{bytes}\"")?;
     Ok(text)
-}
-
-fn c_string(text: &str) -> String {
-    format!("\"{}\"", String::from_iter(text.bytes().map(|byte| format!("\\{byte:03o}"))))
 }
 
 fn run(command: &mut Command) -> Result<Vec<u8>> {

@@ -60,7 +60,7 @@ const console = {
 define(globalThis, {
   Date: EventDate,
   console,
-  crypto: { randomUUID: () => drawUuid() },
+  crypto: { randomUUID: () => drawUuid(), getRandomValues: bytesLibrary.getRandomValues },
   structuredClone,
 });
 Error.stackTraceLimit = 24;

@@ -32,7 +32,6 @@ static const uint8_t *next_part(void);
 
 #include "tape_in.h"
 #include "tape_out.h"
-#include "libraries.h"
 
 #define EXPORT(name) __attribute__((export_name(#name))) void name(void)
 
@@ -107,6 +106,16 @@ static JSValue js_bytecode_autoinit(JSContext *realm, JSObject *object, JSAtom k
 // `host(Call.Get)` in the prelude: a function that makes that call.
 static JSValue bind_call(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
     return JS_NewCFunctionMagic(ctx, call_host, "", 0, JS_CFUNC_generic_magic, JS_VALUE_GET_INT(arguments[0]));
+}
+
+// `utf8(text)` in the prelude: a Uint8Array.
+static JSValue encode_utf8(JSContext *realm, JSValueConst this, int count, JSValueConst *arguments) {
+    size_t length;
+    const char *text = JS_ToCStringLen(ctx, &length, arguments[0]);
+    if (!text) return JS_EXCEPTION;
+    JSValue bytes = JS_NewUint8ArrayCopy(ctx, (const uint8_t *)text, length);
+    JS_FreeCString(ctx, text);
+    return bytes;
 }
 
 // Passes a value on, or ends the run with the exception that it stands for.
@@ -190,9 +199,7 @@ EXPORT(initialize) {
     JS_AddIntrinsicWeakRef(ctx);
     JS_AddIntrinsicAToB(ctx);
 
-    compile_libraries();
-    JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, read_library, "", 1),
-                         JS_NewCFunction(ctx, encode_utf8, "", 1)};
+    JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1)};
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
     define_on_context("space", CallSpace);

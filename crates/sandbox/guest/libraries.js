@@ -1,7 +1,7 @@
-// The globals and methods that evaluate a file of library/ on their first use.
+// Puts what the files in library/ export into place.
 
-/** As `host`, but an error that names its class becomes one of it. */
-function libraryHost(call) {
+/** As `host`, for a call that can throw a `RangeError`. */
+function rangeHost(call) {
   const ask = host(call);
   // No call has more arguments, and spreading them is slow.
   return (a, b, c, d, e, f) => {
@@ -13,33 +13,23 @@ function libraryHost(call) {
   };
 }
 
-const libraries = [];
-const FOR_LIBRARIES = { host: libraryHost, Call, define, defineLazily, Library, utf8 };
-const library = (number) => (libraries[number] ??= readLibrary(number)(FOR_LIBRARIES));
-
-function defineLazily(target, number, names) {
-  for (const name of names) {
-    const set = (value) => Reflect.defineProperty(target, name, { value, writable: true });
-    const get = () => library(number)[name];
-    Object.defineProperty(target, name, { get, set, configurable: true });
-  }
-}
-
 /** Takes the name that `intl.js` exports for each method. */
 function defineByLocale(prototype, methods) {
   for (const [name, exportedAs] of Object.entries(methods)) {
     define(prototype, {
       [name](locales, given) {
-        return library(Library.intl)[exportedAs](this, locales, given);
+        return intlLibrary[exportedAs](this, locales, given);
       },
     });
   }
 }
 
-defineLazily(globalThis, Library.bytes, ["TextEncoder", "TextDecoder"]);
-defineLazily(globalThis, Library.intl, ["Intl"]);
-defineLazily(globalThis, Library.url, ["URL", "URLSearchParams"]);
-crypto.getRandomValues = (array) => library(Library.bytes).getRandomValues(array);
+define(globalThis, {
+  ...urlLibrary,
+  Intl: intlLibrary.Intl,
+  TextEncoder: bytesLibrary.TextEncoder,
+  TextDecoder: bytesLibrary.TextDecoder,
+});
 
 // A sort calls this many times, so the plain case goes straight to the host.
 const comparePlainly = host(Call.Compare);
@@ -50,7 +40,7 @@ define(String.prototype, {
       typeof this === "string" &&
       typeof other === "string"
       ? comparePlainly(this.toWellFormed(), other.toWellFormed())
-      : library(Library.intl).localeCompare(this, other, locales, given);
+      : intlLibrary.localeCompare(this, other, locales, given);
   },
 });
 defineByLocale(String.prototype, {

@@ -1,6 +1,6 @@
 // `TextEncoder`, `TextDecoder` and `crypto.getRandomValues`. Bytes cross to and from the host in Base64.
 
-const nameEncoding = host(Call.NameEncoding);
+const nameEncoding = rangeHost(Call.NameEncoding);
 const decode = host(Call.Decode);
 const drawBytes = host(Call.RandomBytes);
 

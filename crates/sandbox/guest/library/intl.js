@@ -1,8 +1,8 @@
 // `Intl`, and the built-ins' methods that take locales. This only converts arguments: the host checks them.
 
-const serve = host(Call.Intl);
-const describeLocale = host(Call.Locale);
-const changeCase = host(Call.ChangeCase);
+const serve = rangeHost(Call.Intl);
+const describeLocale = rangeHost(Call.Locale);
+const changeCase = rangeHost(Call.ChangeCase);
 
 const asText = (value) => `${value}`.toWellFormed();
 const asNumber = (value) => +value;
@@ -41,6 +41,9 @@ const OPTIONS = {
   RelativeTimeFormat: [[asText, "numberingSystem style numeric"]],
 };
 const kinds = {};
+for (const [kind, groups] of Object.entries(OPTIONS)) {
+  kinds[kind] = { ...optionsOf([asText, "localeMatcher"], ...groups), last: { values: [] } };
+}
 
 function tagsOf(locales) {
   if (locales === undefined) return [];
@@ -55,10 +58,7 @@ function tagsOf(locales) {
 
 /** What the host makes a service from. A loop mostly asks for the same again, which is then not rebuilt. */
 function recipeOf(kind, locales, given, shows) {
-  const { names, converters, last } = (kinds[kind] ??= {
-    ...optionsOf([asText, "localeMatcher"], ...OPTIONS[kind]),
-    last: { values: [] },
-  });
+  const { names, converters, last } = kinds[kind];
   const isPlain = locales === undefined || typeof locales === "string";
   let isSame = isPlain && last.recipe && last.locales === locales && last.shows === shows;
   const values = [];
@@ -100,7 +100,7 @@ function canonical(locales, isWanted) {
 const Intl = {};
 Object.defineProperty(Intl, Symbol.toStringTag, { value: "Intl", configurable: true });
 define(Intl, { getCanonicalLocales: (locales) => canonical(locales, () => true) });
-defineLazily(Intl, Library.locale, ["Locale"]);
+define(Intl, localeLibrary);
 
 /** Each method gets the recipe before its own arguments. The one named `bound` needs no `this`. */
 function service(kind, bound, methods) {

@@ -1,6 +1,6 @@
 // `Intl.Locale`: a language tag in its parts.
 
-const describeLocale = host(Call.Locale);
+const describeLocale = rangeHost(Call.Locale);
 
 const KEYWORDS = { calendar: "ca", caseFirst: "kf", collation: "co", hourCycle: "hc", numberingSystem: "nu" };
 /** Of a canonical tag: the language, script, region, variants, and the extensions around `-u`. */
