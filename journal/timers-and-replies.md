@@ -26,7 +26,7 @@ With no event pending in the space the timer fires at once, as before. Otherwise
 cache often knows that the pending events are all another program's, but no stored byte may depend on that cache.
 Timers without a key wait too, though only a removal can cancel them: that keeps a program's timers in the order of their due times.
 
-Scripts now cancel and replace each other's timers under a shared key. With the marker taken out again, 5 of 60 seeds
+Scripts now cancel and replace each other's timers under a shared key. With the marker taken out again, 4 of 60 seeds
 report `CancelIgnored`.
 
 ## One reply
@@ -46,4 +46,4 @@ Format 1 did not record whether a failure had been replied to, so its failures c
 A rejection was never listed, on the grounds that it is an answer. That holds only if someone gets it, so those of effects
 without `replyTo`, of replies and of `onChange` runs are now listed.
 
-With the old rules put back, 7 of 60 seeds report `WrongReply` for a retry, and nearly all miss a rejection.
+With the old rules put back, 7 of 60 seeds report `WrongReply` for a retry, and 43 report `EffectLost` for a rejection.
