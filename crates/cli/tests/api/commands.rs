@@ -55,6 +55,25 @@ fn no_command_rounds_a_large_integer() {
 }
 
 #[test]
+fn a_handler_that_changes_one_field_keeps_the_bytes_of_the_others() {
+    const REST: &str = r#""eth":1.000000000000000001,"usd":99999999999999.99,"a":[1.50]}"#;
+    let shell = Shell::new();
+    shell.write("p.ts", source("on: { go(ctx) { const d = ctx.get('d'); d.n++; ctx.set('d', d) } }"));
+    shell.prints("deploy p.ts");
+    shell.prints(&format!(r#"put d {{"n":0,{REST}"#));
+    shell.prints("post p/go null");
+    assert_contains(shell.prints("export"), &format!(r#"{{"n":1,{REST}"#));
+}
+
+#[test]
+fn a_javascript_file_is_deployed_as_javascript() {
+    let shell = Shell::new();
+    shell.write("p.js", source("on: { go: (ctx, x) => [x<0, 9>(x), String.raw`</script>`] }"));
+    shell.prints("deploy p.js");
+    assert_eq!(shell.json("post p/go 5")["result"], json!([false, true, "</script>"]));
+}
+
+#[test]
 fn put_list_and_delete() {
     let shell = Shell::new();
     shell.write("value.json", "{\n  \"a\": 1\n}\n");
