@@ -1,6 +1,32 @@
-//! The changes to the engine's source. `guest/names.h` says what they are for.
+//! The changes to the engine's source: corrections, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, ensure};
+
+/// Text of the engine's and what replaces it, each where `tests/differential` found it to differ from Node.js.
+const CORRECTIONS: &[(&str, &str)] = &[
+    // Of a negative BigInt and a negative number, the one with the greater exponent is the lesser.
+    ("if (f != e) {\n            if (f < e)", "if (f != e) { if ((f < e) != a_sign)"),
+    // Spreading a string into an object gives its characters.
+    (
+        "bool is_enumerable;\n\n    if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)",
+        "bool is_enumerable;
+        if (JS_IsString(source)) {
+            if (JS_IsException(val = JS_ToObject(ctx, source))) return -1;
+            ret = JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+            return JS_FreeValue(ctx, val), ret;
+        }
+        if (!JS_IsObject(source))",
+    ),
+    // RFC 3339 allows lower case.
+    ("string_skip_char(sp, &p, 'T')", "string_skip_char(sp, &p, 'T') || string_skip_char(sp, &p, 't')"),
+    ("if (sgn != 'Z') {", "if (sgn != 'Z' && sgn != 'z') {"),
+    // The source of a regular expression escapes every line terminator.
+    (
+        "case '/':\n            if (!bra) {",
+        r#"case 0x2028: case 0x2029: string_buffer_puts8(b, "\\u202"); c += '8' - 0x2028; break;
+        case '/': if (!bra) {"#,
+    ),
+];
 
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
@@ -24,6 +50,10 @@ const SEARCHES: &[(&str, &str)] = &[
 const NEARBY: usize = 300;
 
 pub fn apply(mut source: String) -> Result<String> {
+    for (wrong, right) in CORRECTIONS {
+        let at = only_place(&source, wrong)?;
+        source.replace_range(at..at + wrong.len(), right);
+    }
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

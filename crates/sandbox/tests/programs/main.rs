@@ -2,6 +2,7 @@
 
 mod compiling;
 mod context;
+mod differential;
 mod globals;
 mod isolation;
 mod limits;

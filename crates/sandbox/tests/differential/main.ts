@@ -1,0 +1,48 @@
+// `tsx main.ts language|packages FIRST_SEED COUNT` prints programs, each with payloads and the results that
+// Node.js gives for them, one a line. ../programs/differential.rs runs the same in the sandbox.
+
+import { fileURLToPath } from "node:url";
+import { buildSync } from "esbuild";
+import { expressions, PAYLOAD, programOf } from "./language.js";
+import { Random } from "./random.js";
+
+const EXPRESSIONS_IN_A_PROGRAM = 200;
+
+// The language leaves it to each engine whether to name the time zone.
+for (const method of ["toString", "toTimeString"] as const) {
+  const named = Date.prototype[method];
+  Date.prototype[method] = function () {
+    return named.call(this).replace(/ \(.*/, "");
+  };
+}
+
+async function print(source: string, inputs: { seed: number; payload: string }[]): Promise<void> {
+  const { default: program } = await import(
+    `data:text/javascript;base64,${Buffer.from(source).toString("base64")}`
+  );
+  const runs = inputs.map((it) => ({ ...it, expected: program.on.go(undefined, JSON.parse(it.payload)) }));
+  console.log(JSON.stringify({ source, runs }));
+}
+
+const [topic, first, count] = process.argv.slice(2);
+const seeds = Array.from({ length: Number(count) }, (_, index) => Number(first) + index);
+if (topic === "language") {
+  for (const seed of seeds) {
+    const source = programOf(expressions(EXPRESSIONS_IN_A_PROGRAM, new Random(seed)));
+    await print(source, [{ seed, payload: PAYLOAD }]);
+  }
+} else {
+  const entryPoints = [fileURLToPath(new URL("packages.ts", import.meta.url))];
+  const options = {
+    bundle: true,
+    format: "esm",
+    platform: "browser",
+    minify: true,
+    write: false,
+  } as const;
+  const [bundle] = buildSync({ entryPoints, ...options }).outputFiles;
+  await print(
+    `${bundle?.text}//# sourceURL=packages.js`,
+    seeds.map((seed) => ({ seed, payload: String(seed) })),
+  );
+}

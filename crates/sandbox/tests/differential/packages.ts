@@ -1,0 +1,81 @@
+// A program that puts seeded inputs through common packages.
+
+import * as dates from "date-fns";
+import { Decimal } from "decimal.js";
+import { enablePatches, produceWithPatches } from "immer";
+import * as _ from "lodash-es";
+import { marked } from "marked";
+import * as yaml from "yaml";
+import { z } from "zod";
+import { outcome } from "./outcome.js";
+import { Random } from "./random.js";
+
+enablePatches();
+
+const WORDS = ["fooBar", "Crème brûlée", "ann@example.com", "2024-02-29T13:05:09Z", "a: b", "012", "😀", ""];
+const MARKUP = [
+  "# ",
+  "**",
+  "_",
+  "`",
+  "\n",
+  "\n\n",
+  "- ",
+  "1. ",
+  "> ",
+  "[a](b)",
+  "</script>",
+  "|a|\n|-|\n",
+  "&",
+];
+
+function probes(random: Random): Record<string, () => unknown> {
+  const number = () => (random.below(2e6) - 1e6) / random.pick([1, 3, 100, 1e9]);
+  const text = () => random.several(2, () => random.pick(WORDS)).join(" ");
+  const date = () => new Date(random.below(4e12));
+  const row = () => ({ name: text(), amount: number(), tags: random.several(3, text), at: date() });
+  const rows = () => random.several(5, row);
+  const schema = z.object({
+    name: z.union([z.email(), z.iso.datetime(), z.string().min(9)]),
+    amount: z.number().multipleOf(0.01),
+    tags: z.array(z.string().trim().toUpperCase()).max(2),
+    at: z.coerce.date(),
+  });
+  return {
+    "lodash, collections": () => [_.groupBy(rows(), "tags.length"), _.orderBy(rows(), ["name", "amount"])],
+    "lodash, objects": () => [_.merge(row(), row()), _.cloneDeep(new Map([[row(), rows()]]))],
+    "lodash, text": () => [_.kebabCase(text()), _.deburr(text()), _.template("<%- a %>")({ a: text() })],
+    "lodash, numbers": () => [_.round(number(), 2), _.meanBy(rows(), "amount"), _.isEqual(rows(), rows())],
+    zod: () => {
+      const { data, error } = schema.safeParse(row());
+      return [data, error?.message];
+    },
+    "date-fns, text": () => [
+      dates.format(date(), "PPPPpppp RRRR-II QQQ"),
+      dates.formatDistance(date(), date()),
+      dates.parse(dates.format(date(), "d MMM yy h:mm a"), "d MMM yy h:mm a", date()),
+    ],
+    "date-fns, sums": () => [
+      dates.addBusinessDays(dates.endOfMonth(date()), random.below(99)),
+      dates.intervalToDuration({ start: date(), end: date() }),
+    ],
+    "decimal.js": () => [new Decimal(number()).div(number()).toFixed(12), Decimal.ln(number()).toString()],
+    immer: () =>
+      produceWithPatches({ rows: rows() }, (draft) => {
+        draft.rows.splice(random.below(3), 1, row());
+        for (const it of draft.rows) it.tags.sort();
+      }),
+    marked: () => marked.parse(random.several(12, () => random.pick(MARKUP) + text()).join("")),
+    yaml: () => {
+      const written = yaml.stringify(rows());
+      return [written, yaml.parse(written)];
+    },
+  };
+}
+
+export default {
+  on: {
+    go: (_ctx: unknown, seed: number) =>
+      Object.entries(probes(new Random(seed))).map(([name, probe]) => [name, outcome(probe)]),
+  },
+};

@@ -1,0 +1,64 @@
+//! Programs give what Node.js gives. `TIDEWELL_SEEDS=FIRST,COUNT` tries other seeds.
+
+use std::process::Command;
+
+use serde::Deserialize;
+
+use crate::support::*;
+
+/// What was computed, and what came of it.
+type Outcomes = Vec<(String, String)>;
+
+#[derive(Deserialize)]
+struct Program {
+    source: String,
+    runs: Vec<Run>,
+}
+
+#[derive(Deserialize)]
+struct Run {
+    seed: u32,
+    payload: String,
+    expected: Outcomes,
+}
+
+fn compare_with_node(topic: &str) {
+    let seeds = std::env::var("TIDEWELL_SEEDS").unwrap_or("1,100".into());
+    let mut node = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules/.bin/tsx"));
+    node.args(["tests/differential/main.ts", topic]).args(seeds.split(',')).env("TZ", "UTC");
+    let output = node.output().expect("this test needs Node.js, and `npm ci`");
+    assert!(output.status.success(), "{:.4000}", String::from_utf8_lossy(&output.stderr));
+
+    let (mut space, mut compared, mut differences) = (Space::new(), 0, Vec::new());
+    for program in serde_json::Deserializer::from_slice(&output.stdout).into_iter() {
+        let Program { source, runs } = program.unwrap();
+        let code = compile(&source);
+        for Run { seed, payload, expected } in runs {
+            space.event.payload = json(&payload);
+            let result = space.handle(&code).outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
+            let found: Outcomes = serde_json::from_slice(result.as_bytes()).unwrap();
+            assert_eq!(found.len(), expected.len());
+            compared += found.len();
+            for ((case, expected), (_, found)) in expected.iter().zip(&found).filter(|(a, b)| a != b) {
+                differences.push(format!("seed {seed}: {case}\n  Node.js: {expected}\n  sandbox: {found}"));
+            }
+        }
+    }
+    differences.sort_by_key(String::len);
+    let shortest = differences[..differences.len().min(40)].join("\n");
+    assert!(
+        compared > 0 && differences.is_empty(),
+        "{} of {compared} differ:\n{shortest}",
+        differences.len()
+    );
+}
+
+#[test]
+fn random_expressions_give_what_node_gives() {
+    compare_with_node("language");
+}
+
+#[test]
+fn common_packages_give_what_node_gives() {
+    compare_with_node("packages");
+}
