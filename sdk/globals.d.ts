@@ -30,7 +30,13 @@ declare const crypto: {
 declare function atob(base64: string): string;
 declare function btoa(bytes: string): string;
 declare function queueMicrotask(task: () => void): void;
-declare function structuredClone<Value>(value: Value): Value;
+declare function structuredClone<Value>(value: Value, options?: { transfer?: ArrayBuffer[] }): Value;
+
+interface JSON {
+  /** Stands for a number, or another value without members, that is to be written as exactly this text. */
+  rawJSON(text: string): { readonly rawJSON: string };
+  isRawJSON(value: unknown): value is { readonly rawJSON: string };
+}
 
 declare class DOMException extends Error {
   constructor(message?: string, name?: string);
