@@ -40,8 +40,8 @@ medians of three executions. The large document has 479 objects in one array.
 | 50 KB, one element of the array changed | 223; 224–378 | 249; 395–480 |
 | 50 KB, all of it read | 321; 326–432 | 322; 330–432 |
 
-Views win fifteenfold where they apply, and cost one more scan where they do not. They also let a number
-such as `1.50` keep its spelling when a handler changes the field beside it.
+Views win fifteenfold where they apply, and cost one more scan where they do not. They once also kept the spelling of a number
+such as `1.50`; [spelt-numbers.md](spelt-numbers.md) says what does now.
 
 Under `tidewell`, with one executor of a cluster parsing whole behind a throw-away switch, handlers took 200 against 159 µs for a committed event at
 8,000 a second, and 132 against 110 at 14,000. Both times that executor had fewer events, which by itself costs about a tenth. So views save about a tenth there.

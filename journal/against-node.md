@@ -1,0 +1,45 @@
+# Comparing programs with Node.js
+
+Four wrong answers were found by hand, each in another layer: our `structuredClone`, the parser's choice of language, the
+printer, and the writer of values. So the test runs whole sources through all the layers, and asks Node.js for the answers.
+
+`crates/sandbox/tests/differential` draws expressions from a grammar, 200 to a program, and puts seeded inputs through seven
+packages. An outcome shows types, holes, `-0`, shared references and the class of an error. Some operands are
+[spelt numbers](spelt-numbers.md), so the test also shows that no operation can tell one from a plain number.
+
+## What it found
+
+Before any fix, 2,032 of 20,000 expressions differed. The packages agreed from the start. After the four known faults, these were left:
+
+| Difference | |
+|---|---|
+| `-(2n ** 63n) >= -2147483648` was true. Any negative BigInt and negative float of different binary exponents compared backwards. | Patched in the engine. It showed in 3 of 100,000 expressions. |
+| `{ ..."ab" }` was empty. | Patched. |
+| `2024-02-29t13:05:09z`, which RFC 3339 allows, was no date. | Patched. |
+| A regular expression's `source` did not escape U+2028 and U+2029. | Patched. |
+| `(f) = function () {}` names the function `f`, where the language leaves it nameless. | Left, and taken out of the grammar. Only `f.name` shows it. |
+| A date's text lacks the zone's name, and errors' messages differ. | The language allows both. Changing them would change what deployed programs write. |
+| A function's text lacks its source. | By design: snapshots do not hold it. |
+
+It does not cover the order of promise jobs, or what is newer than Node.js 18.
+
+## Which language a source is in
+
+A deploy sends only text, and `[x<lo, x>(hi-1)]` is valid in both languages.
+
+| Rule | |
+|---|---|
+| Always TypeScript | The fault. It reached every bundled package too. |
+| JavaScript if it parses as that | Breaks TypeScript whose only type is in `ctx.get<number>("a")`. |
+| A new field of the request | One hash would stand for two programs, and callers that leave it out still get the wrong one. |
+| The source's last line, and else its names | Built. |
+
+The last line already could name the file or hold a bundle's map, and is part of the hash. A nameless source that is valid in both
+declares no types, so a type argument that names one of its variables must be a comparison. What stays ambiguous is a
+nameless source that compares only literals, imports or globals in that shape, as in `[a<0, 9>(b)]`.
+
+## `</script>`
+
+oxc's printer escapes it in every template, with no option against it, and a tag sees the backslash. We could skip the printer
+for JavaScript, but not for TypeScript. So when the output has such an escape, we print again with a letter that the output
+lacks in place of the slash, and then put the slash back.
