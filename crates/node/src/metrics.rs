@@ -66,6 +66,11 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("pending_effects", "Outbox rows not yet known as delivered", sum(|shard| shard.pending_effects)),
         ("stuck_spaces", "Spaces whose work is not moving", sum(|shard| shard.stuck_spaces)),
         (
+            "spaces_to_reencrypt",
+            "Spaces whose secrets are not known to be encrypted under the cluster's present secret",
+            sum(|shard| shard.spaces_to_reencrypt),
+        ),
+        (
             "strained_spaces",
             "Spaces that get more events than they finish",
             sum(|shard| shard.strained_spaces),

@@ -50,6 +50,9 @@ pub struct Options {
     /// A file with the cluster's secret, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: PathBuf,
+    /// The secret that the cluster had before, so that stores can encrypt programs' secrets under the new one
+    #[arg(long, value_name = "FILE")]
+    pub old_secret_file: Option<PathBuf>,
     /// The physical machine, which copies of a shard never share. Needed unless --listen is on loopback
     #[arg(long, value_parser = label)]
     pub machine: Option<String>,

@@ -41,7 +41,7 @@ const MAP_FILE: &str = "map";
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
     abort_on_panic();
-    // The data folder holds documents and secrets unencrypted.
+    // The data folder holds documents unencrypted.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     make_room_for_files().context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -154,12 +154,14 @@ impl Node {
         let space_bytes =
             self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
         let retention = self.options.retention.as_millis() as u64;
+        let old_secret = self.options.old_secret_file.as_deref().map(read_secret).transpose()?;
+        let keyring = tidewell_store::Keyring::new(&self.secret, old_secret.as_deref());
         let config = store_host::Config {
             machine: self.info.machine.clone(),
             replica: tidewell_replica::Config::new(node, self.boot, rand::random()).within(memory),
             shard: tidewell_store::Config {
                 space_bytes,
-                ..tidewell_store::Config::new(node, retention, memory / 4)
+                ..tidewell_store::Config::new(node, retention, memory / 4, keyring)
             },
             placement: tidewell_control::Policy::default(),
         };

@@ -30,7 +30,12 @@ impl Store {
         let config = Config {
             machine: "machine".into(),
             replica: tidewell_replica::Config::new(STORE, 1, 1),
-            shard: tidewell_store::Config::new(STORE, 86_400_000, 1 << 20),
+            shard: tidewell_store::Config::new(
+                STORE,
+                86_400_000,
+                1 << 20,
+                tidewell_store::Keyring::new(b"secret", None),
+            ),
             placement: Default::default(),
         };
         let mut host = StoreHost::open(config, Arc::new(log.clone()), engine.clone(), now).unwrap();

@@ -106,7 +106,8 @@ fn event(round: u64) -> [Request; 2] {
 
 fn main() -> Result<(), ReadError> {
     let (node, now, range, mut sink) = (NodeId(1), Now::default(), HashRange::ALL, Sink::default());
-    let mut shard = Shard::open(Config::new(node, 1, 256 << 20), Leadership::NONE, range, &sink, now)?;
+    let config = Config::new(node, 1, 256 << 20, tidewell_store::Keyring::new(b"secret", None));
+    let mut shard = Shard::open(config, Leadership::NONE, range, &sink, now)?;
     let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
     let (executors, mut out) = (one_executor(node), Output::default());
     let spaces: Vec<Name> = (0..SPACES).map(|number| name(&format!("space-{number}"))).collect();

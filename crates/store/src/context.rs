@@ -7,7 +7,7 @@ use tidewell_model::storage::{ReadError, Txn};
 use tidewell_model::{Message, Millis, Name, NodeId, Now, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
-use crate::{Executors, HttpJob};
+use crate::{Executors, HttpJob, Keyring};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -23,10 +23,11 @@ pub struct Config {
     pub trigger_bytes: usize,
     /// A space that stores more than this takes nothing new.
     pub space_bytes: u64,
+    pub keyring: Keyring,
 }
 
 impl Config {
-    pub fn new(node: NodeId, retention: Millis, cache_bytes: usize) -> Self {
+    pub fn new(node: NodeId, retention: Millis, cache_bytes: usize, keyring: Keyring) -> Self {
         Self {
             node,
             retention,
@@ -34,6 +35,7 @@ impl Config {
             wave_bytes: MAX_WRITTEN_BYTES,
             trigger_bytes: limits::TRIGGER_BYTES,
             space_bytes: u64::MAX,
+            keyring,
         }
     }
 }

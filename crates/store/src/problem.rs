@@ -3,6 +3,8 @@
 use tidewell_model::storage::ReadError;
 use tidewell_model::{ApiError, ErrorCode};
 
+use crate::keyring::KeyId;
+
 pub type Result<T> = std::result::Result<T, Problem>;
 
 #[derive(Debug)]
@@ -13,6 +15,8 @@ pub enum Problem {
     Disk(ReadError),
     /// A row of this kind was read, but makes no sense.
     Malformed(&'static str),
+    /// A secret is encrypted with a key that this node does not have.
+    NoKey(KeyId),
 }
 
 impl Problem {
@@ -29,6 +33,10 @@ impl Problem {
         match self {
             Self::Refused(error) => error,
             Self::Disk(error) => ApiError::new(ErrorCode::LoadFailed, error.to_string()),
+            Self::NoKey(key) => ApiError::new(
+                ErrorCode::LoadFailed,
+                format!("a stored secret is encrypted with the key {key}, of another secret of the cluster"),
+            ),
             Self::Malformed(kind) => {
                 ApiError::new(ErrorCode::LoadFailed, format!("a stored {kind} is malformed"))
             }

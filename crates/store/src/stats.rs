@@ -53,6 +53,8 @@ pub struct Stats {
     pub stuck_spaces: u64,
     /// Spaces whose posts are refused as soon as their events wait.
     pub strained_spaces: u64,
+    /// Spaces that may have secrets in plain text, or under another key than the current one.
+    pub spaces_to_reencrypt: u64,
     /// Requests a second, over the last few seconds.
     pub load: u64,
     /// The first hash of the upper part of a split that would halve the load.

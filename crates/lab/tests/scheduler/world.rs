@@ -115,7 +115,8 @@ fn clock(now: Millis) -> Now {
 }
 
 fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
-    let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20);
+    let keyring = tidewell_store::Keyring::new(b"secret", None);
+    let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20, keyring);
     let config = tidewell_store::Config { space_bytes: setup.space_bytes, ..config };
     Shard::open(config, Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
 }

@@ -14,7 +14,7 @@ use tidewell_model::wave::{GraphNode, WaveFate};
 use tidewell_model::{Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
-use super::{Header, Row, whole};
+use super::{Header, Row, Secrets, whole};
 use crate::executors::Lessee;
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
@@ -96,6 +96,7 @@ impl Row for Header {
             age,
             oldest_stamp,
             has_faults,
+            secrets: Secrets::Unknown,
             ..Self::default()
         })
     }
@@ -143,7 +144,11 @@ impl Row for FailureRow {
 
 impl Row for TimerKey {}
 
-impl Row for Secret {}
+impl Row for StoredSecret {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(Self::Plain)
+    }
+}
 
 impl Row for Size {}
 
@@ -203,7 +208,11 @@ impl Row for PendingRequest {
     }
 }
 
-impl Row for Vec<Secret> {}
+impl Row for Vec<StoredSecret> {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        Some(whole::<Vec<Secret>>(bytes)?.into_iter().map(StoredSecret::Plain).collect())
+    }
+}
 
 impl Row for KeyUse {}
 

@@ -6,6 +6,7 @@ use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use crate::executors::Lessee;
+use crate::keyring::KeyId;
 
 /// All that a new leader needs to know about a space, and the floors from which its queues are read.
 /// The default is a space that has never been written.
@@ -56,6 +57,22 @@ pub struct Header {
     pub skips_triggers: bool,
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
+    pub secrets: Secrets,
+}
+
+/// How a space's secrets are stored, so that a new leader need not look.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Secrets {
+    #[default]
+    None,
+    AllUnder(KeyId),
+    Unknown,
+}
+
+impl Secrets {
+    pub fn need_reencryption(self, current: KeyId) -> bool {
+        self != Self::None && self != Self::AllUnder(current)
+    }
 }
 
 impl Header {

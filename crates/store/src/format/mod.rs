@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use header::Header;
+pub use header::{Header, Secrets};
 pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor};
 pub use reader::{Reader, Span};
 

@@ -15,6 +15,7 @@ use tidewell_model::wave::GraphNode;
 use tidewell_model::{CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::Family;
+use crate::keyring::KeyId;
 
 pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
@@ -30,7 +31,7 @@ pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure")
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
-pub const SECRETS: Family<Name, Secret> = Family::new(Data, b'w', "secret");
+pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 
@@ -43,7 +44,8 @@ pub const TIMERS: Family<TimerKey, Timer> = Family::new(Queues, b't', "delayed s
 pub const DUE_TIMERS: Family<(Seq, u64), DueTimer> = Family::new(Queues, b'u', "delayed send that is due");
 pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h', "HTTP request");
 /// By a request's seq: the values of secrets that its attempts have carried.
-pub const CARRIED: Family<Seq, Vec<Secret>> = Family::new(Queues, b'w', "record of a request's secrets");
+pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
+    Family::new(Queues, b'w', "record of a request's secrets");
 
 /// By the length of the user's name, that name, and the key.
 pub const KEYS: Family<(u16, (Text, Text)), KeyUse> = Family::new(History, b'k', "idempotency key");
@@ -119,6 +121,17 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StoredSecret {
+    Encrypted {
+        key: KeyId,
+        bytes: Vec<u8>,
+    },
+    /// As format 1 had it. It is only ever read.
+    #[serde(skip)]
+    Plain(Secret),
 }
 
 /// When a request's next try is due, and the seq that names it.

@@ -19,7 +19,7 @@ use super::writes::Writes;
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::problem::{Problem, Result};
-use crate::{Counters, Executors};
+use crate::{Counters, Executors, Keyring};
 
 pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
@@ -41,6 +41,7 @@ pub struct Setting<'a> {
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
     pub space_bytes: u64,
+    pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,
 }
@@ -187,6 +188,11 @@ impl<'a> Edit<'a> {
 
     pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
         self.write(family, key, None::<&()>);
+    }
+
+    /// Replaces a row by the key that a scan gave.
+    pub(super) fn put_scanned<K, R: Serialize>(&mut self, family: &Family<K, R>, key: &[u8], row: &R) {
+        self.write(family, &key, Some(row));
     }
 
     /// Deletes a row by the key that a scan gave.

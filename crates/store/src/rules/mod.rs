@@ -15,6 +15,7 @@ pub use cache::Cache;
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, Finished, MAX_WRITTEN_BYTES, Setting};
 pub use effects::http::Due;
+pub use effects::secrets::Reencryption;
 pub use events::expiry::Sweep;
 pub use events::outcomes::{find_event, no_such_event};
 pub use events::post::Post;

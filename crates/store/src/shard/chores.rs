@@ -34,6 +34,7 @@ impl Shard {
         self.nudge_quiet_spaces(context);
         self.fire_timers(context);
         self.start_http(context);
+        self.reencrypt_secrets(context);
         self.sweep(context);
         self.count_rows(context);
     }

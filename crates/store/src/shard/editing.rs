@@ -29,6 +29,7 @@ impl Shard {
             wave_bytes: self.config.wave_bytes,
             trigger_bytes: self.config.trigger_bytes,
             space_bytes: self.config.space_bytes,
+            keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
         };
@@ -109,6 +110,9 @@ impl Shard {
         }
         if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
             self.outbound.agenda.set(space, (new.requests > 0).then_some(0));
+        }
+        if old.secrets != new.secrets {
+            self.track_secrets(space, old.secrets, new.secrets);
         }
         if old.oldest_stamp != new.oldest_stamp {
             self.sweeps.set(space, new.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention)));

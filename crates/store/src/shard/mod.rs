@@ -14,6 +14,7 @@ mod leases;
 mod meter;
 mod notices;
 mod outbound;
+mod reencryption;
 mod residents;
 mod strain;
 mod turns;
@@ -68,6 +69,8 @@ pub struct Shard {
     sweeping: Option<(Name, Sweep)>,
     counts: Counts,
     outbound: Outbound,
+    /// By the monotonic clock.
+    reencryptions: Agenda,
     with_faults: BTreeSet<Name>,
     meter: Meter,
     /// The counters, and the sums over all headers.
@@ -119,6 +122,7 @@ impl Shard {
             sweeping: None,
             counts: Counts::default(),
             outbound: Outbound::default(),
+            reencryptions: Agenda::default(),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),
@@ -245,6 +249,6 @@ fn report(context: &mut Context<'_>, space: &Name, problem: Problem) -> Refusal 
             tracing::error!(%space, kind, "a stored row is malformed");
             problem.into_error().into()
         }
-        Problem::Refused(error) => error.into(),
+        Problem::NoKey(_) | Problem::Refused(_) => problem.into_error().into(),
     }
 }

@@ -141,6 +141,10 @@ impl Shard {
             });
             match jobs {
                 Some(jobs) => {
+                    // Any that did not start may have been put off.
+                    if jobs.len() < keys.len() {
+                        self.outbound.agenda.set(&space, Some(context.now.mono));
+                    }
                     context.out.held.extend(jobs.into_iter().map(|job| Action::Http(Box::new(job))))
                 }
                 None => {

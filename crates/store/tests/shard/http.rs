@@ -27,7 +27,7 @@ pub fn set_secret(world: &mut World) {
     world.ok("a", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
 }
 
-fn requesting(count: usize) -> World {
+pub fn requesting(count: usize) -> World {
     let mut world = World::new(Mode::Warm);
     world.install("a");
     set_secret(&mut world);
@@ -36,7 +36,7 @@ fn requesting(count: usize) -> World {
     world
 }
 
-fn answer(world: &mut World, job: HttpJob, status: u16) {
+pub fn answer(world: &mut World, job: HttpJob, status: u16) {
     let headers = vec![("Echo".into(), "hunter2".into()), ("echo".into(), "2".into())];
     let result = HttpResult::Response { status, headers, body: HttpBody::Text("got hunter2".into()) };
     world.drive(|shard, context| shard.on_http(context, job.ticket, result));
@@ -75,11 +75,11 @@ fn a_secret_that_is_replaced_or_deleted_during_an_attempt_stays_hidden_in_its_an
     }
 }
 
-fn replace_secret(world: &mut World, value: &str) {
+pub fn replace_secret(world: &mut World, value: &str) {
     world.ok("a", Request::SetSecret { name: name("token"), value: Some(Secret(value.into())) });
 }
 
-fn only_reply(world: &mut World) -> String {
+pub fn only_reply(world: &mut World) -> String {
     let [reply] = world.pending("a").try_into().unwrap();
     assert_eq!(world.keys(Table::Queues, "a", 'w'), [], "an old secret has outlasted its request");
     reply.payload.to_string()

@@ -11,6 +11,7 @@ mod leases;
 mod loads;
 mod programs;
 mod random;
+mod secrets;
 mod shorthand;
 mod timers;
 mod triggers;

@@ -12,7 +12,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
 use tidewell_model::watch::Push;
 use tidewell_model::{Epoch, Leadership, Message, Millis, Name, NodeId, Now, Seq};
-use tidewell_store::{Action, Config, Context, Executors, HttpJob, Output, Shard, serve};
+use tidewell_store::{Action, Config, Context, Executors, HttpJob, Keyring, Output, Shard, serve};
 
 use crate::shorthand::name;
 
@@ -91,6 +91,8 @@ pub fn in_every_mode(scenario: impl Fn(&mut World)) {
 
 pub struct World {
     pub mode: Mode,
+    /// For the next leader.
+    pub keyring: Keyring,
     pub now: Now,
     pub disk: Disk,
     /// Followers that differ from the leader's disk.
@@ -128,8 +130,8 @@ pub fn epoch(number: u64) -> Epoch {
     Epoch { number, leadership: leadership(1) }
 }
 
-fn config(mode: Mode) -> Config {
-    Config::new(STORE, RETENTION, if mode == Mode::Uncached { 0 } else { 64 << 20 })
+fn config(mode: Mode, keyring: Keyring) -> Config {
+    Config::new(STORE, RETENTION, if mode == Mode::Uncached { 0 } else { 64 << 20 }, keyring)
 }
 
 impl World {
@@ -140,10 +142,12 @@ impl World {
     pub fn with_executors(mode: Mode, count: usize) -> Self {
         let (now, disk) = (Now { mono: 5_000, wall: 1_800_000_000_000 }, Disk::default());
         let (range, replicas) = (HashRange::ALL, vec![STORE, NodeId(2), NodeId(3)]);
+        let keyring = Keyring::new(b"first", None);
         let mut world = Self {
             mode,
+            keyring,
             now,
-            shard: Shard::open(config(mode), leadership(1), range, &disk, now).unwrap(),
+            shard: Shard::open(config(mode, keyring), leadership(1), range, &disk, now).unwrap(),
             disk,
             followers: BTreeMap::new(),
             executors: Executors::new(STORE, "machine-0".into()),
@@ -186,7 +190,7 @@ impl World {
     /// The same leadership, with nothing left in its memory.
     pub fn reopen(&mut self) {
         let shard = Shard::open(
-            config(self.mode),
+            config(self.mode, self.keyring),
             leadership(self.route.term),
             self.route.range,
             &self.disk,

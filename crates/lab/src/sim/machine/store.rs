@@ -54,6 +54,7 @@ pub struct SimStore {
 impl SimStore {
     pub fn open(port: &Arc<Port>, info: &NodeInfo, disk: &Disk) -> Self {
         let knobs = &port.world.knobs;
+        let keyring = tidewell_store::Keyring::new(b"secret", None);
         let config = Config {
             machine: info.machine.clone(),
             replica: tidewell_replica::Config {
@@ -69,7 +70,7 @@ impl SimStore {
                 wave_bytes: knobs.wave_bytes,
                 trigger_bytes: knobs.trigger_bytes,
                 space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
-                ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes)
+                ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes, keyring)
             },
             placement: knobs.placement,
         };

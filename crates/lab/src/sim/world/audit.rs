@@ -86,14 +86,14 @@ impl Audit {
     }
 }
 
-/// A secret goes to its shard's leader and on to the other copies, and nowhere else.
+/// A secret goes to its shard's leader, and from there only encrypted.
 pub fn check_for_secrets(message: &Message, encoded: &[u8]) {
     static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(SECRET_PREFIX));
     let may_hold_one = match message {
         Message::Call { request, .. } => matches!(request.unguarded(), Request::SetSecret { .. }),
-        _ => matches!(message, Message::Replica(_)),
+        _ => false,
     };
-    assert!(may_hold_one || FINDER.find(encoded).is_none(), "a secret has left the stores: {message:?}");
+    assert!(may_hold_one || FINDER.find(encoded).is_none(), "a secret is readable: {message:?}");
 }
 
 fn agree<K: Ord + Debug, V: Clone + PartialEq + Debug>(

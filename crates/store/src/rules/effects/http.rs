@@ -21,6 +21,7 @@ use crate::{Host, HttpJob, HttpTicket};
 const FIRST_BACKOFF: Millis = 250;
 const MAX_DOUBLINGS: u32 = 8;
 const LONGEST_BACKOFF: Millis = FIRST_BACKOFF << MAX_DOUBLINGS;
+const WAIT_FOR_KEY: Millis = 10_000;
 const GIVE_UP_AFTER: Millis = 60 * 60 * 1_000;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
@@ -141,6 +142,7 @@ impl Edit<'_> {
             }
             match self.prepare(host, key, &pending) {
                 Ok(job) => jobs.push(job),
+                Err(Problem::NoKey(_)) => self.wait_for_key(key, pending),
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
         }
@@ -194,6 +196,13 @@ impl Edit<'_> {
         self.delete(&REQUESTS, &key);
         self.schedule_request((due, key.1), &pending);
         Ok(())
+    }
+
+    /// A store that was started with the wrong secret must lose nothing, so this time does not count.
+    fn wait_for_key(&mut self, key: RequestKey, pending: PendingRequest) {
+        let now = self.setting.now.wall;
+        self.delete(&REQUESTS, &key);
+        self.schedule_request((now + WAIT_FOR_KEY, key.1), &PendingRequest { since: now, ..pending });
     }
 
     /// Whether its program has been removed, even if another has taken the name since.

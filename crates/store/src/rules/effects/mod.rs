@@ -4,5 +4,5 @@ mod deliver;
 pub mod http;
 pub mod outbox;
 mod responses;
-mod secrets;
+pub mod secrets;
 mod timers;

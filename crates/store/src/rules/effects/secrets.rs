@@ -4,17 +4,27 @@
 //! replaced and the shard have another leader. So a value is recorded in the write that starts the first
 //! attempt to carry it, and kept for as long as the request.
 
+use serde::Serialize;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
 use tidewell_model::{ErrorCode, Name, Seq, limits};
 
-use crate::format::rows::{CARRIED, SECRETS};
+use crate::format::rows::{CARRIED, SECRETS, StoredSecret};
+use crate::format::{Family, Row, Secrets, Span, decode};
+use crate::keyring::KeyId;
 use crate::problem::{Problem, Result};
 use crate::redaction::Redactor;
 use crate::rules::Edit;
 
 /// Bounds the record, and the work of redacting. It is more than an hour's attempts.
 const MAX_CARRIED: usize = 128;
+
+pub enum Reencryption {
+    Done,
+    Unfinished,
+    /// Done, but for values under a key that this node does not have.
+    Lacks(KeyId),
+}
 
 fn has_secret(request: &HttpRequest) -> bool {
     let mut parts = request.headers.iter().map(|(_, value)| value).chain([&request.url]);
@@ -28,22 +38,48 @@ impl Edit<'_> {
                 let message = format!("a secret has at most {} bytes", limits::SECRET_BYTES);
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
             }
-            Some(value) => self.check_room().map(|()| self.put(&SECRETS, name, value))?,
+            Some(value) => {
+                self.check_room()?;
+                let stored = self.encrypt(value);
+                self.put(&SECRETS, name, &stored);
+            }
             None => self.delete(&SECRETS, name),
         }
         Ok(self.next_seq())
     }
 
+    /// For a row that is about to be written.
+    fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
+        let current = self.setting.keyring.current();
+        let is_mixed = self.header.secrets.need_reencryption(current);
+        self.header.secrets = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
+        self.setting.keyring.encrypt(self.space(), secret)
+    }
+
+    fn decrypt(&self, stored: &StoredSecret) -> Result<Secret> {
+        self.setting.keyring.decrypt(self.space(), stored)
+    }
+
     pub(super) fn secret(&self, name: &Name) -> Result<Secret> {
-        (self.stored.get(&SECRETS, name)?)
-            .ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}")))
+        let stored = self.stored.get(&SECRETS, name)?;
+        self.decrypt(&stored.ok_or_else(|| Problem::not_found(format!("the space has no secret {name:?}")))?)
+    }
+
+    /// The record may name a missing key although the secrets have been set anew. No answer could then be shown.
+    fn carried(&self, seq: Seq) -> Result<Option<Vec<Secret>>> {
+        let decrypt = |stored| match self.decrypt(stored) {
+            Err(problem @ Problem::NoKey(_)) => Err(Problem::Refused(problem.into_error())),
+            secret => secret,
+        };
+        let stored = self.stored.get(&CARRIED, &seq)?;
+        stored.as_ref().map(|all| all.iter().map(decrypt).collect()).transpose()
     }
 
     pub(super) fn record_carried(&mut self, seq: Seq, secrets: Vec<Secret>) -> Result<()> {
         if secrets.is_empty() {
             return Ok(());
         }
-        let mut carried = self.stored.get(&CARRIED, &seq)?.unwrap_or_default();
+        let mut carried = self.carried(seq)?.unwrap_or_default();
         let known = carried.len();
         for secret in secrets {
             if carried.contains(&secret) {
@@ -56,7 +92,8 @@ impl Edit<'_> {
             carried.push(secret);
         }
         if carried.len() > known {
-            self.put(&CARRIED, &seq, &carried);
+            let stored = carried.iter().map(|secret| self.encrypt(secret)).collect();
+            self.put(&CARRIED, &seq, &stored);
         }
         Ok(())
     }
@@ -66,7 +103,7 @@ impl Edit<'_> {
         if !has_secret(request) {
             return Ok(Redactor::new(&[]));
         }
-        Ok(Redactor::new(&self.stored.get(&CARRIED, &seq)?.ok_or_else(|| CARRIED.malformed())?))
+        Ok(Redactor::new(&self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?))
     }
 
     /// `request` is `None` if it cannot be read.
@@ -74,5 +111,52 @@ impl Edit<'_> {
         if request.is_none_or(has_secret) {
             self.delete(&CARRIED, &seq);
         }
+    }
+
+    /// Rewrites about `budget` bytes of the rows that are not under the current key.
+    pub fn reencrypt_secrets(&mut self, mut budget: usize) -> Result<Reencryption> {
+        let mut lacking = None;
+        let secrets = self.reencrypt(&SECRETS, std::slice::from_mut, &mut budget, &mut lacking)?;
+        let records = self.reencrypt(&CARRIED, |row| row, &mut budget, &mut lacking)?;
+        let (secrets, progress) = match lacking {
+            _ if budget == 0 => (Secrets::Unknown, Reencryption::Unfinished),
+            Some(key) => (Secrets::Unknown, Reencryption::Lacks(key)),
+            None if secrets + records == 0 => (Secrets::None, Reencryption::Done),
+            None => (Secrets::AllUnder(self.setting.keyring.current()), Reencryption::Done),
+        };
+        self.header.secrets = secrets;
+        Ok(progress)
+    }
+
+    /// Returns how many rows it has seen. A malformed one is left as it is.
+    fn reencrypt<K, R: Row + Serialize>(
+        &mut self,
+        family: &Family<K, R>,
+        values_of: fn(&mut R) -> &mut [StoredSecret],
+        budget: &mut usize,
+        lacking: &mut Option<KeyId>,
+    ) -> Result<usize> {
+        let (stored, current, mut seen) = (self.stored, self.setting.keyring.current(), 0);
+        stored.scan(family, &Span::all(), |key, bytes| {
+            seen += 1;
+            let Some(mut row) = decode::<R>(bytes) else { return Ok(true) };
+            let mut has_changed = false;
+            for value in values_of(&mut row) {
+                if matches!(value, StoredSecret::Encrypted { key, .. } if *key == current) {
+                    continue;
+                }
+                match self.decrypt(value) {
+                    Ok(secret) => (*value, has_changed) = (self.encrypt(&secret), true),
+                    Err(Problem::NoKey(key)) => *lacking = Some(key),
+                    Err(_) => {}
+                }
+            }
+            if has_changed {
+                self.put_scanned(family, key, &row);
+                *budget = budget.saturating_sub(key.len() + bytes.len());
+            }
+            Ok(*budget > 0)
+        })?;
+        Ok(seen)
     }
 }

@@ -1,0 +1,102 @@
+//! Encrypts programs' secrets, with AES-256-SIV (RFC 5297) under a key derived from the cluster's secret.
+//!
+//! SIV needs no random numbers, which the rules do not have. It shows only a value's length, and which values of
+//! one space are equal. Each value names its key, so a key that is missing is told from a row that is damaged.
+
+use std::fmt;
+
+use aes_siv::KeyInit;
+use aes_siv::siv::Aes256Siv;
+use serde::{Deserialize, Serialize};
+use tidewell_model::Name;
+use tidewell_model::request::Secret;
+
+use crate::format::rows::StoredSecret;
+use crate::problem::{Problem, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyId([u8; 4]);
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", u32::from_be_bytes(self.0))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Key {
+    id: KeyId,
+    bytes: [u8; 64],
+}
+
+impl Key {
+    fn derive(cluster_secret: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("tidewell 2027-01 encryption of programs' secrets");
+        let (mut output, mut id, mut bytes) = (hasher.update(cluster_secret).finalize_xof(), [0; _], [0; _]);
+        output.fill(&mut bytes);
+        output.fill(&mut id);
+        Self { id: KeyId(id), bytes }
+    }
+
+    fn cipher(&self) -> Aes256Siv {
+        Aes256Siv::new(&self.bytes.into())
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "key {}", self.id)
+    }
+}
+
+/// The key that encrypts, and one more that only decrypts.
+#[derive(Clone, Copy, Debug)]
+pub struct Keyring {
+    current: Key,
+    old: Option<Key>,
+}
+
+impl Keyring {
+    pub fn new(cluster_secret: &[u8], old_secret: Option<&[u8]>) -> Self {
+        Self { current: Key::derive(cluster_secret), old: old_secret.map(Key::derive) }
+    }
+
+    pub(crate) fn current(&self) -> KeyId {
+        self.current.id
+    }
+
+    pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {
+        let bytes = self.current.cipher().encrypt([space.as_bytes()], secret.0.as_bytes());
+        StoredSecret::Encrypted { key: self.current.id, bytes: bytes.expect("SIV takes one header") }
+    }
+
+    pub(crate) fn decrypt(&self, space: &Name, stored: &StoredSecret) -> Result<Secret> {
+        let (id, bytes) = match stored {
+            StoredSecret::Plain(secret) => return Ok(secret.clone()),
+            StoredSecret::Encrypted { key, bytes } => (*key, bytes),
+        };
+        let key =
+            self.old.iter().chain([&self.current]).find(|key| key.id == id).ok_or(Problem::NoKey(id))?;
+        let text =
+            key.cipher().decrypt([space.as_bytes()], bytes).ok().and_then(|it| String::from_utf8(it).ok());
+        text.map(Secret).ok_or(Problem::Malformed("secret"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_opens_only_whole_with_its_key_and_in_its_space() {
+        let (a, b, secret) = (Name::new("a").unwrap(), Name::new("b").unwrap(), Secret("hunter2".into()));
+        let mut stored = Keyring::new(b"first", None).encrypt(&a, &secret);
+        let keys = Keyring::new(b"second", Some(b"first"));
+        assert_eq!(keys.decrypt(&a, &stored).unwrap(), secret);
+        assert!(matches!(Keyring::new(b"second", None).decrypt(&a, &stored), Err(Problem::NoKey(_))));
+        assert!(matches!(keys.decrypt(&b, &stored), Err(Problem::Malformed(_))));
+        let StoredSecret::Encrypted { bytes, .. } = &mut stored else { panic!("it is in plain text") };
+        bytes[20] ^= 1;
+        assert!(matches!(keys.decrypt(&a, &stored), Err(Problem::Malformed(_))));
+    }
+}

@@ -1,0 +1,44 @@
+//! Brings every space's secrets under the current key, from plain text or from the old key.
+
+use tidewell_model::{Millis, Name};
+
+use super::Shard;
+use super::chores::RETRY_AFTER;
+use crate::Context;
+use crate::format::Secrets;
+use crate::rules::Reencryption;
+
+const SPACES_PER_TICK: usize = 16;
+const BYTES_PER_STEP: usize = 256 << 10;
+/// By then its secrets may have been set anew.
+const LOOK_AGAIN_AFTER: Millis = 60_000;
+
+impl Shard {
+    pub(super) fn track_secrets(&mut self, space: &Name, old: Secrets, new: Secrets) {
+        let [was_due, is_due] = [old, new].map(|it| it.need_reencryption(self.config.keyring.current()));
+        self.totals.spaces_to_reencrypt =
+            self.totals.spaces_to_reencrypt + u64::from(is_due) - u64::from(was_due);
+        self.reencryptions.set(space, is_due.then_some(0));
+    }
+
+    pub(super) fn reencrypt_secrets(&mut self, context: &mut Context<'_>) {
+        let now = context.now.mono;
+        for _ in 0..SPACES_PER_TICK {
+            let Some(space) = self.reencryptions.first_due(now) else { return };
+            let wait = match self.chore(context, &space, |edit| edit.reencrypt_secrets(BYTES_PER_STEP)) {
+                Some(Reencryption::Done) => None,
+                Some(Reencryption::Unfinished) => Some(1),
+                Some(Reencryption::Lacks(key)) => {
+                    tracing::error!(
+                        %space, %key, own_key = %self.config.keyring.current(),
+                        "secrets were stored under another secret of the cluster, so the requests that carry them wait: \
+                         give the stores that one as --secret-file or --old-secret-file, or set the space's secrets again"
+                    );
+                    Some(LOOK_AGAIN_AFTER)
+                }
+                None => Some(RETRY_AFTER),
+            };
+            self.reencryptions.set(&space, wait.map(|wait| now + wait));
+        }
+    }
+}
