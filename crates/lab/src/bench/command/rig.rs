@@ -68,12 +68,13 @@ impl Args {
         let injects = matches!(self.subject, Subject::Workload(Choice::Cold { .. }) | Subject::Shapes(_))
             || self.fault == Some(Fault::Loads);
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
+        let hosts = (self.fault == Some(Fault::Hosts)).then(|| "--allow-host=127.0.0.1".to_owned());
         LocalCluster::start(local::Options {
             binary: self.binary.clone(),
             dir: self.dir.clone(),
             stores: self.stores,
             executors: self.executors,
-            flags: memory.chain(injects.then(|| "--allow-faults".to_owned())).collect(),
+            flags: memory.chain(hosts).chain(injects.then(|| "--allow-faults".to_owned())).collect(),
             cores: self.server_cores.as_ref().map(Cores::list),
         })
     }

@@ -1,5 +1,6 @@
 //! What faults, overload and runaway programs cost a workload.
 
+mod hosts;
 mod outage;
 mod overload;
 mod runaways;
@@ -28,6 +29,8 @@ pub enum Fault {
     Overload,
     /// Makes the documents unreadable that thousands of events wait for
     Loads,
+    /// Has hundreds of spaces call hosts that hang
+    Hosts,
 }
 
 impl Fault {
@@ -44,6 +47,7 @@ impl Fault {
             Self::Pause => vec![Outage::Pause.measure(run, plan, cluster?).await?],
             Self::None => vec![Outage::None.measure(run, plan, cluster?).await?],
             Self::Overload => overload::measure(run, plan).await?.into(),
+            Self::Hosts => vec![cluster.map(|_| hosts::measure(run, plan, scale))?.await?],
             Self::Loads => vec![waiters::measure(run, plan, scale).await?],
         })
     }
