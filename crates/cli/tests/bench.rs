@@ -74,7 +74,7 @@ fn every_fault_is_done_and_measured() {
     assert!(found("pause", "longest wait") > 0.0);
     assert!(found("none", "p99 before") > 0.0);
     assert!(found("overload", "of peak") > 0.0);
-    assert!(found("hosts", "in the same spaces") > 0.0);
+    assert!(found("hosts", "p99, same spaces") > 0.0);
     assert_eq!(found("loads", "waiters"), 160.0);
 }
 

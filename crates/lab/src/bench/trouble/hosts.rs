@@ -120,9 +120,9 @@ pub async fn measure(run: &Arc<Run>, plan: Plan, scale: f64) -> Result<Stage> {
         let (same, other) = tokio::try_join!(quick.probe(run, &blocked), quick.probe(run, &others))?;
         Ok(vec![
             Finding::count("hanging requests", u64::from(count) * HANGING_PER_SPACE as u64),
-            Finding::new("requests' p99 before", before, " ms"),
-            Finding::new("in the same spaces", same, " ms").at_most(TARGET_MS),
-            Finding::new("in other spaces", other, " ms").at_most(TARGET_MS),
+            Finding::new("p99 before", before, " ms"),
+            Finding::new("p99, same spaces", same, " ms").at_most(TARGET_MS),
+            Finding::new("p99, the others", other, " ms").at_most(TARGET_MS),
         ])
     };
     let plan = Plan { name: format!("{}, and other spaces call hosts that hang", plan.name), ..plan };

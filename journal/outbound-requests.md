@@ -1,0 +1,64 @@
+# Programs' HTTP requests: answers, and hosts that hang
+
+## Answers that were lost or never ended
+
+Each row has a test against real processes, which failed before the change.
+
+| Was | Cause | Now |
+|---|---|---|
+| A 401, 404 or 308 left no trace | Any status but 429 and 5xx counted as an answer, also with nobody to give it to. | Without `replyTo`, all but 2xx is listed, with the body's start. That is redacted before it is cut, since half a secret is not found. |
+| `José` in a header was never sent | `http` 1.6 takes only ASCII from a string, but any bytes. | UTF-8, as curl sends it. `fetch` sends Latin-1, which cannot spell most names. |
+| A 200 with 110 headers was sent for an hour | hyper stops at 100, and we took every error for the network's. | 1,000, and browsers' leniency. A head that still cannot be parsed is final, since the server has had the request. |
+| gzip arrived as garbage | Nothing decompressed it. | reqwest does, and the size limit counts what comes out. zstd would add a C library, and is not asked for. |
+| A large 200 failed a request that had no `replyTo` | The node judged the body before the rules saw the status. | The node only reports. All judging is in `rules/effects/responses.rs`. |
+
+reqwest gives the same kind of error for a body that breaks off and one that is corrupt. The first must be retried and the second not,
+so we look for hyper's error among the causes.
+
+**`Retry-After`** clashed with a guard against wrong clocks, which took any wait beyond the longest backoff for a mistake. Raising that
+bound to an hour would have let a clock that was ten minutes ahead delay new requests by as much. So each row keeps its own wait.
+
+**A removed program's requests** could be dropped, as its delayed sends are. But they are committed effects, so they are listed.
+They are found when their attempt would start, so a removal costs nothing however many there are.
+
+## A slow host
+
+A space had one queue with 16 attempts in flight, a shard 256 and a node 1,024, whatever the host.
+
+| Option | |
+|---|---|
+| Raise the bounds, or shorten the timeout | Not built. It only moves the cliff. |
+| Skip a full host's rows in each scan | Not built. Every start would cost as much as the backlog. |
+| Put the host in the stored key | Not built. Every row would need moving, and a secret URL's host changes under it. |
+| Lanes in the leader's memory | Built. A cursor reads each due row once, and its key joins the lane of its space and host. A new leader reads them again. |
+
+Places are shared by dynamic thresholds: a host may take one while it holds fewer than are free. That needs no guess at how many
+hosts will hang. On paper it fails for a while, though: hosts that hang one after another take 256, 128, 64… and ten of them leave nothing until
+the first timeout. So a host's first place is granted beyond the bound. The bounds were doubled, so that a lone host gets what it did.
+
+`tidewell-lab bench hot --rate 20 --fault hosts`, p99 from a post until its request reaches a host that answers. These are single runs on a machine that
+other work kept overloaded, with a release build of 37e8533 and a development build of the lanes, so only the orders of magnitude count.
+
+| | Hanging requests | Before they hang | In their spaces | In other spaces |
+|---|---|---|---|---|
+| 37e8533, `--scale 0.02` | 512 | 71 ms | 153 s | 28 ms |
+| Lanes, `--scale 0.02` | 512 | 31 ms | 22 ms | 23 ms |
+| Lanes | 25,600 | 39 ms | 28 ms | 30 ms |
+
+Left as it is: a request stays in the lane that it joined, so after a secret URL is mended, those already waiting need up to one timeout.
+And 512 distinct hosts or ports that all hang do fill a shard.
+
+## A slow name
+
+reqwest calls `getaddrinfo` in tokio's blocking pool, once for each connection, and the call outlives its request's timeout.
+Compiles and writes of the map use the same 512 threads.
+
+| Option | |
+|---|---|
+| hickory-dns | Not built. It is asynchronous, but bypasses the system's name service, so a name could resolve differently than for other programs. |
+| One look-up for each name, in the pool | Not built. Some hundreds of allowed hosts would still fill it when DNS is down. |
+| One look-up for each name, on a thread of its own | Built. The allowed hosts bound the threads. |
+
+With a preloaded `getaddrinfo` that takes 40 s for one name, and 200 spaces making 16 requests each to it, a store had 535 threads and
+a deploy took 36 s. Now it has 25, and a deploy takes 8 ms. The benchmark has no such case, since it cannot replace the system's resolver;
+a unit test has one with a mock.

@@ -1,0 +1,45 @@
+# Secrets at rest
+
+A test that set, replaced and deleted secrets, and then searched the cluster's folder, found them in all three logs. Deleting a row
+cannot help: the log and the state's files keep old bytes until they are rewritten. So a secret must never reach them readable.
+
+## The key
+
+| Option | |
+|---|---|
+| Derive it from the cluster's secret | Built. Every store has that already, outside its data, so encryption is on with no new step. |
+| A key file of its own | Not built. Every upgrade would need a step, or encryption would be off by default. |
+| A data key, wrapped by the cluster's secret | Not built. A rotation would rewrite one row, but the old wrapping stays in old files, so a leaked secret would open all later values too. And a backup of one space would need that row. |
+
+The rules have no random numbers, and a nonce made from seqs would repeat after a restore. AES-SIV needs none. It shows which values are
+equal, so the space's name is associated data, which keeps that within one tenant. Idempotency keys' fingerprints of a secret's
+request are keyed too, or a disk would serve to test guesses.
+
+Each value names its key by four bytes. That tells a wrong key from a damaged row, and lets a backup say which secret it needs.
+
+## A wrong key
+
+Restarting all nodes with a new secret was a way to change it, and would now have destroyed programs' secrets. Hence `--old-secret-file`.
+
+| Without the key | |
+|---|---|
+| Refuse to start | Not built. A lost secret would lock up all documents, which are not encrypted. |
+| Fail the requests | Not built. One with a `replyTo` has then had its final answer, so a mistyped path would lose work. |
+| Let them wait, and log an error each minute | Built. The wait does not count towards their hour. |
+
+A secret that is set again frees its requests. One that was attempted under the lost key fails instead, since its record of carried values
+cannot be read, and so no answer could be redacted.
+
+## Re-encrypting
+
+Looking at every space's secrets at each change of leader would add a cold read for each space to every failover. Doing it at a
+secret's first use would leave unused ones readable. So the header, which a new leader reads anyway, says which key all of a space's secrets are
+under. That is one byte for a space that has none. A header of format 1 reads as unknown, and is looked into once.
+
+The plain text that format 1 wrote stays in old files until the engines rewrite them. Nothing forces that, so the manual says to revoke those values or rebuild the stores.
+
+## Forms that we send
+
+Redaction knew a URL only as it was written. But reqwest sends it normalised and percent-encoded, and turns its user and password into
+`Authorization: Basic`. The redactor now parses it with the same library and hides those forms, and undoes escapes beyond ASCII.
+The host is sent too, but is not hidden: it is in the nodes' options, and hiding it would spoil every link in an answer.
