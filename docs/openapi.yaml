@@ -4,7 +4,8 @@ info:
   version: 0.1.0
   description: |
     Every node serves the whole API. `http-api.md` has the rules that a schema cannot state, and `live.md` the
-    messages of watches and of the WebSocket. Integers in values may exceed 2^53.
+    messages of watches and of the WebSocket. Integers in values may exceed 2^53. An answer about a space that
+    another node leads has that node's URL in the header `Tidewell-Leader`.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 servers: [{ url: "http://127.0.0.1:7400" }]
 security: [{ token: [] }]

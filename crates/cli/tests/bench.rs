@@ -7,7 +7,7 @@ use clap::Parser;
 use serde_json::json;
 use tidewell_lab::bench::workload::{Counter, Shape};
 use tidewell_lab::bench::{Args, Plan, Report, Run, Workload};
-use tidewell_lab::client::{Client, Request};
+use tidewell_lab::client::{Carrier, Client, Request};
 use tidewell_lab::local::{LocalCluster, Options};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
@@ -27,8 +27,9 @@ fn bench(words: &str, more: &[&str]) -> Report {
 #[test]
 fn tidewell_answers_rightly_on_new_data_and_again_on_the_same() {
     let dir = tempfile::tempdir().unwrap();
-    for _ in 0..2 {
-        let report = bench("tidewell --scale 0.001 --rate 0,200", &["--dir", dir.path().to_str().unwrap()]);
+    for client in ["http", "shared"] {
+        let more = ["--client", client, "--dir", dir.path().to_str().unwrap()];
+        let report = bench("tidewell --scale 0.001 --rate 0,200", &more);
         let [idle, loaded] = &report.stages[..] else { panic!("a stage for each rate") };
         assert_eq!((idle.commit.count(), idle.nodes.len()), (0, 5));
         assert!(loaded.commit.count() > 200 && loaded.effect.count() > 0 && loaded.write.count() > 0);
@@ -111,8 +112,14 @@ async fn an_event_or_effect_that_was_never_accepted_fails_the_check() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_goes_on_through_the_death_of_nodes() {
+    for carrier in [Carrier::Http, Carrier::Shared] {
+        run_through_deaths(carrier).await;
+    }
+}
+
+async fn run_through_deaths(carrier: Carrier) {
     let (mut cluster, client, workload) = start();
-    let run = Run::new(workload, client, 2);
+    let run = Run::new(workload, client.following_leaders().over(carrier), 2);
     run.prepare().await.unwrap();
     let kill = async {
         tokio::time::sleep(Duration::from_secs(1)).await;

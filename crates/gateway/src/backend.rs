@@ -3,7 +3,7 @@
 use futures_util::future::BoxFuture;
 use tidewell_model::cluster::{Answer, Question};
 use tidewell_model::program::Code;
-use tidewell_model::{ApiError, Message, Name, NodeId, Now};
+use tidewell_model::{ApiError, Message, Name, NodeId, Now, Text};
 
 pub trait Backend: Send + Sync + 'static {
     /// Called on any thread, and must not block. The message may be lost. `to` may be this node.
@@ -13,6 +13,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// From the cached map.
     fn name_of(&self, node: NodeId) -> Option<Name>;
+
+    /// Where clients reach another node, from the cached map. `None` for this one.
+    fn url_of_other(&self, node: NodeId) -> Option<Text>;
 
     /// The gateway stops waiting after some seconds.
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>>;

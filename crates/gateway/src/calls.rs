@@ -16,7 +16,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId};
+use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId, Text};
 use tokio::sync::{Notify, oneshot};
 
 use crate::turns::Turns;
@@ -105,11 +105,21 @@ impl Calls {
         deadline: Millis,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         let (waiter, answer) = oneshot::channel();
-        let lane = &self.lanes[thread_number() % self.lanes.len()];
+        let lane = self.own_lane();
         if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
             lane.busy.notify_one();
         }
         async { answer.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
+    }
+
+    /// The URL of the space's leader, if that is another node.
+    pub fn leader_elsewhere(&self, space: &Name) -> Option<Text> {
+        let leader = self.own_lane().caller.lock().leader(space.space_hash())?;
+        self.backend.url_of_other(leader)
+    }
+
+    fn own_lane(&self) -> &Lane {
+        &self.lanes[thread_number() % self.lanes.len()]
     }
 
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {

@@ -62,6 +62,10 @@ impl Backend for Cluster {
         None
     }
 
+    fn url_of_other(&self, _: NodeId) -> Option<tidewell_model::Text> {
+        None
+    }
+
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
         let status = ClusterStatus { id: None, nodes, shards: 1, under_replicated: 0, changing: 0 };

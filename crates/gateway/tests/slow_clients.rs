@@ -48,6 +48,10 @@ impl Backend for Stalled {
         None
     }
 
+    fn url_of_other(&self, _: NodeId) -> Option<tidewell_model::Text> {
+        None
+    }
+
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         Box::pin(std::future::pending())
     }

@@ -32,6 +32,10 @@ impl Backend for NodeBackend {
         self.switchboard.parts().membership.name_of(node)
     }
 
+    fn url_of_other(&self, node: NodeId) -> Option<tidewell_model::Text> {
+        (node != self.me).then(|| self.switchboard.parts().membership.url_of(node))?
+    }
+
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         Box::pin(self.switchboard.parts().membership.ask(question))
     }

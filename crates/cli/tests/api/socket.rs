@@ -1,9 +1,12 @@
 //! The WebSocket.
 
-use serde_json::{Value, json};
-use tidewell_lab::client::{Client, Mirror, Received, Socket};
+use std::sync::Arc;
 
-use crate::support::{COUNTER, Space, assert_contains};
+use serde_json::{Value, json};
+use tidewell_lab::client::{Carrier, Client, Method, Mirror, Received, Request, Socket};
+use tidewell_lab::local::LocalCluster;
+
+use crate::support::{COUNTER, Space, assert_contains, options};
 
 fn client(space: &Space, token: &str) -> Client {
     Client::new(&space.cluster.urls(), token).unwrap()
@@ -75,6 +78,63 @@ async fn one_connection_carries_many_posts_and_watches_at_once() {
             Some(202) => accepted += 1,
             _ => mirrors[message.id.unwrap() as usize - 1].apply(message).unwrap(),
         }
+    }
+}
+
+#[tokio::test]
+async fn an_array_carries_many_messages_each_way() {
+    let space = Space::running(COUNTER);
+    let post = |id| request(&space, id, "POST programs/p/streams/add?wait=90", json!({ "body": 1 }));
+    let mut socket = client(&space, "none").open_socket(0).await.unwrap();
+    let others = [json!({ "id": 0, "token": space.cluster.token }), json!({ "id": 1, "metod": "GET" })];
+    socket.send(json!(others)).await.unwrap();
+    socket.send(Value::from_iter((2..502).map(post))).await.unwrap();
+    let (mut answers, mut arrays) = (Vec::new(), 0);
+    while answers.len() < 502 {
+        match serde_json::from_slice(&socket.receive_text().await.unwrap()).unwrap() {
+            Value::Array(several) => {
+                arrays += 1;
+                answers.extend(several);
+            }
+            one => answers.push(one),
+        }
+    }
+    answers.sort_by_key(|answer| answer["id"].as_u64());
+    assert_eq!((&answers[0]["status"], &answers[1]["status"]), (&json!(200), &json!(400)));
+    let mut results: Vec<_> = answers[2..].iter().map(|it| it["body"]["result"].as_u64().unwrap()).collect();
+    results.sort_unstable();
+    assert!(arrays > 0 && results.into_iter().eq(1..=500));
+
+    socket.send(Value::from_iter((1_000..2_025).map(post))).await.unwrap();
+    assert_contains(
+        socket.receive().await.unwrap_err(),
+        "4400: the array cannot be read: it has more than 1024",
+    );
+    assert_eq!(space.get("docs/count").is(200), 500);
+}
+
+#[tokio::test]
+async fn answers_name_the_leader_unless_they_come_from_it() {
+    let space = Space::on(Arc::new(LocalCluster::start(options("")).unwrap()), "led");
+    space.put("a", 1);
+    let (urls, read) = (space.cluster.urls(), Request::doc(Method::GET, &space.name, "a"));
+    for carrier in [Carrier::Http, Carrier::Shared] {
+        let client = client(&space, &space.cluster.token).following_leaders().over(carrier);
+        let (leader, hints) = loop {
+            let leader = client.status(&space.name).await.unwrap().leader;
+            let mut hints = Vec::new();
+            for node in 0..urls.len() {
+                let answer = client.send(node, &read).await.unwrap().success().unwrap();
+                hints.push(answer.headers.get("tidewell-leader").map(|url| url.to_str().unwrap().to_owned()));
+            }
+            // A new cluster moves its leaders about.
+            if client.status(&space.name).await.unwrap().leader == leader {
+                break (space.cluster.nodes.iter().position(|node| node.name == leader).unwrap(), hints);
+            }
+        };
+        let expected = (0..urls.len()).map(|node| (node != leader).then(|| urls[leader].clone()));
+        assert_eq!(hints, Vec::from_iter(expected));
+        assert_eq!([0; 3].map(|attempt| client.itinerary(&read)(attempt)), [leader; 3]);
     }
 }
 

@@ -35,8 +35,8 @@ use tidewell_model::{ApiError, Json, Name};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::http::{
-    JSON, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply, query_params,
-    reply_of,
+    JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply,
+    query_params, reply_of,
 };
 use route::{Route, SpaceRoute};
 use scope::Scope;
@@ -164,11 +164,16 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Up
             let space = name(space)?;
             claims.require_space(&space)?;
             let scope = Scope { gateway, claims: &claims, space, headers: &head.headers, query };
-            match route {
+            let mut reply = match route {
                 SpaceRoute::Post { program, stream } => events::post(&scope, program, stream, body).await,
                 // Boxed, so that a post does not pay for the size of the others' futures.
                 route => Box::pin(follow_in_space(&scope, route, body)).await,
+            }?;
+            let leader = gateway.calls.leader_elsewhere(&scope.space);
+            if let Some(url) = leader.and_then(|url| HeaderValue::from_str(&url).ok()) {
+                reply.headers_mut().insert(LEADER, url);
             }
+            Ok(reply)
         }
     }
 }

@@ -11,7 +11,7 @@ use tidewell_model::{ApiError, ErrorCode};
 pub use body::{BodyMemory, Source, Tab, Upload};
 pub use fields::{Pairs, parse_object, present};
 pub use origins::{AllowedOrigin, Origins, is_preflight};
-pub use reply::{JSON, Reply, error_reply, error_reply_with, json_reply, reply_of};
+pub use reply::{JSON, LEADER, Reply, error_reply, error_reply_with, json_reply, reply_of};
 pub use url::{decode, decode_path, page_limit, parse_param, query_pairs, query_params};
 
 pub fn bad_request(message: impl Into<String>) -> ApiError {

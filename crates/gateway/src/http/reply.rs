@@ -1,11 +1,13 @@
 //! Replies, and the one shape that errors have.
 
-use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use hyper::{Response, StatusCode};
 use serde::Serialize;
 use tidewell_model::{ApiError, ErrorCode};
 
 pub const JSON: &str = "application/json";
+/// The URL of the node that leads the space, where the next request saves a hop.
+pub const LEADER: HeaderName = HeaderName::from_static("tidewell-leader");
 
 pub type Reply = Response<Vec<u8>>;
 

@@ -23,6 +23,8 @@ use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
 const MAX_WATCHES: usize = 10_000;
+/// Larger answers go alone, so that they are not copied and stay charged until the client takes them.
+const ARRAY_BYTES: usize = 32 * 1024;
 
 /// Futures that each have an id, by which they can be stopped.
 struct Running<'a, T, Note> {
@@ -78,12 +80,14 @@ pub struct Session<'a> {
     answers: VecDeque<Bytes>,
     /// Answers and updates take turns.
     last_was_answer: bool,
+    /// The client has sent an array, so it can read one.
+    takes_arrays: bool,
 }
 
 impl<'a> Session<'a> {
     pub fn new(gateway: &'a Arc<Gateway>) -> Self {
         let (requests, watches, answers) = (Running::new(), Running::new(), VecDeque::new());
-        Self { gateway, token: None, requests, watches, answers, last_was_answer: false }
+        Self { gateway, token: None, requests, watches, answers, last_was_answer: false, takes_arrays: false }
     }
 
     /// How long the token is still good for, if there is one.
@@ -97,8 +101,14 @@ impl<'a> Session<'a> {
         self.answers.len() >= MAX_REQUESTS
     }
 
-    /// Gives the claims if the message was a token. An error ends the connection.
-    pub fn on_message(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
+    /// Gives the claims if the text had a token. An error ends the connection.
+    pub fn on_text(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
+        let Some(messages) = wire::split(text, MAX_REQUESTS) else { return self.on_message(text) };
+        self.takes_arrays = true;
+        messages?.iter().try_fold(None, |claims, message| Ok(self.on_message(message)?.or(claims)))
+    }
+
+    fn on_message(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
         let (id, wish) = wire::parse(text, self.token.as_ref().map(|(header, _)| header))?;
         let is_running = self.requests.by_id.contains_key(&id) || self.watches.by_id.contains_key(&id);
         let started = match (wish, &self.token) {
@@ -167,7 +177,26 @@ impl<'a> Session<'a> {
         let is_updates_turn = self.answers.is_empty() || self.last_was_answer;
         let update = is_updates_turn.then(|| self.next_update(context)).flatten();
         self.last_was_answer = update.is_none() && !self.answers.is_empty();
-        update.or_else(|| self.answers.pop_front())
+        update.or_else(|| self.next_answers())
+    }
+
+    fn next_answers(&mut self) -> Option<Bytes> {
+        let mut bytes = 1;
+        let fits = |answer: &&Bytes| {
+            bytes += answer.len() + 1;
+            self.takes_arrays && bytes <= ARRAY_BYTES
+        };
+        let count = self.answers.iter().take_while(fits).count();
+        if count < 2 {
+            return self.answers.pop_front();
+        }
+        let mut array = Vec::with_capacity(bytes.min(ARRAY_BYTES));
+        for answer in self.answers.drain(..count) {
+            array.push(if array.is_empty() { b'[' } else { b',' });
+            array.extend_from_slice(&answer);
+        }
+        array.push(b']');
+        Some(array.into())
     }
 
     fn next_update(&mut self, context: &mut Context<'_>) -> Option<Bytes> {

@@ -1,17 +1,19 @@
 //! The JSON of a WebSocket's messages.
 
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use hyper::http::request::Parts;
-use serde::Deserialize;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Json, Name, Text};
 
 use crate::auth::unauthorized;
-use crate::http::{JSON, Reply, bad_request, error_reply, parse_object, present};
+use crate::http::{JSON, LEADER, Reply, bad_request, error_reply, parse_object, present};
 use crate::live::targets;
 
 pub enum Wish {
@@ -46,6 +48,37 @@ struct Watch {
     ids: Vec<Text>,
     #[serde(default)]
     prefixes: Vec<Text>,
+}
+
+/// The messages in an array, or `None` if the text is no array. Each is a copy, so that none keeps the whole.
+pub fn split(text: &[u8], most: usize) -> Option<Result<Vec<Bytes>, ApiError>> {
+    struct Messages(usize);
+
+    impl<'de> Visitor<'de> for Messages {
+        type Value = Vec<Bytes>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an array")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Self::Value, A::Error> {
+            let mut messages = Vec::new();
+            while let Some(message) = array.next_element::<&RawValue>()? {
+                if messages.len() == self.0 {
+                    return Err(A::Error::custom(format_args!("it has more than {} messages", self.0)));
+                }
+                messages.push(Bytes::copy_from_slice(message.get().as_bytes()));
+            }
+            Ok(messages)
+        }
+    }
+
+    text.trim_ascii_start().starts_with(b"[").then(|| {
+        let mut json = serde_json::Deserializer::from_slice(text);
+        let messages =
+            json.deserialize_seq(Messages(most)).and_then(|messages| json.end().map(|()| messages));
+        messages.map_err(|error| bad_request(format!("the array cannot be read: {error}")))
+    })
 }
 
 /// The outer error is for a message that cannot be answered, since it has no id.
@@ -101,9 +134,11 @@ fn wish(fields: Fields<'_>, text: &Bytes, authorization: Option<&HeaderValue>) -
 /// Makes the reply's body the message that carries it.
 pub fn enclose(id: u64, reply: &mut Reply) {
     let mut text = format!(r#"{{"id":{id},"status":{}"#, reply.status().as_u16()).into_bytes();
-    if let Some(etag) = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok()) {
-        text.extend_from_slice(br#","etag":"#);
-        text.extend_from_slice(Json::of(&etag).as_bytes());
+    for (name, field) in [(ETAG, r#","etag":"#), (LEADER, r#","leader":"#)] {
+        if let Some(value) = reply.headers().get(name).and_then(|value| value.to_str().ok()) {
+            text.extend_from_slice(field.as_bytes());
+            text.extend_from_slice(Json::of(&value).as_bytes());
+        }
     }
     if !reply.body().is_empty() {
         text.reserve(reply.body().len() + 16);

@@ -39,7 +39,7 @@ impl Run {
             }
             FirstAttempt::Failed => {
                 flight.missed(&op, due);
-                (self.client.send_retrying(&request).await?, true)
+                (self.sender.send_retrying(&request).await?, true)
             }
         };
         let record = self.conclude(&op, &request, response).await?;
@@ -60,7 +60,7 @@ impl Run {
     /// A refusal does not say whether the operation took effect, so it is repeated under its key.
     pub(super) async fn resolve(&self, op: &Op) -> Result<()> {
         let request = self.request(op);
-        self.conclude(op, &request, self.client.send_retrying(&request).await?).await.map(drop)
+        self.conclude(op, &request, self.sender.send_retrying(&request).await?).await.map(drop)
     }
 
     fn request(&self, op: &Op) -> Request {
@@ -77,8 +77,8 @@ impl Run {
             ..request.clone()
         });
         let request = hurried.as_ref().unwrap_or(request);
-        for node in (0..self.client.node_count().min(NODES_TRIED)).map(self.client.itinerary(request)) {
-            match self.client.send(node, request).await {
+        for node in (0..self.sender.node_count().min(NODES_TRIED)).map(self.sender.itinerary(request)) {
+            match self.sender.send(node, request).await {
                 Ok(response) if response.status == 429 => return FirstAttempt::Overloaded,
                 Ok(response) if !response.is_retryable() => return FirstAttempt::Answered(response),
                 Err(error) if !error.may_have_been_sent => {}
@@ -100,7 +100,7 @@ impl Run {
         let began = Instant::now();
         while response.status == 202 {
             ensure!(began.elapsed() < PATIENCE, "{request} is still pending: {response}");
-            response = self.client.send_retrying(request).await?;
+            response = self.sender.send_retrying(request).await?;
         }
         ensure!(
             response.status == 200,

@@ -35,12 +35,15 @@ pub use stage::{Second, Stage};
 pub use trouble::{Finding, Runaway};
 pub use workload::Workload;
 
-use crate::client::Client;
+use crate::client::{Carrier, Client};
 use workload::{Draw, Record};
 
 pub struct Run {
     workload: Arc<dyn Workload>,
+    /// For loading and checking, always over HTTP.
     client: Client,
+    /// For the operations that are measured.
+    sender: Client,
     /// Starts every idempotency key. It is not drawn from the seed, which may be used again.
     tag: u32,
     draw: Mutex<Draw>,
@@ -57,7 +60,8 @@ impl Run {
             audience: OnceLock::new(),
             tag: rand::random(),
             workload,
-            client,
+            client: client.over(Carrier::Http),
+            sender: client,
         })
     }
 

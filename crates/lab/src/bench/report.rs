@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::Stage;
 use super::workload::{Shape, Size};
+use crate::client::Carrier;
 
 /// Beyond either, the figures may describe the generator more than the cluster.
 const GENERATOR_LAG_P99_MS: f64 = 5.0;
@@ -18,6 +19,7 @@ const GENERATOR_BUSY: f64 = 0.85;
 pub struct Report {
     pub workload: String,
     pub seed: u64,
+    pub client: Carrier,
     pub shape: Shape,
     pub size: Size,
     /// The cores that the nodes were pinned to.
@@ -135,6 +137,7 @@ impl fmt::Display for Report {
             [size.spaces.into(), size.programs, size.documents].map(HumanCount);
         row(f, "size", format_args!("spaces {spaces}, programs {programs}, documents {documents}"))?;
         row(f, "scale", format_args!("{}, documents {}", shape.scale, shape.doc_scale))?;
+        row(f, "client", if self.client == Carrier::Http { "HTTP" } else { "shared" })?;
         if let Some(share) = self.uncached_share {
             row(f, "uncached", format_args!("{:.1}% of events named a new document", 100.0 * share))?;
         }

@@ -1,4 +1,4 @@
-//! An HTTP client for a cluster's public interface.
+//! A client for a cluster's public interface.
 //!
 //! [`Client::send`] makes exactly one attempt at one node, and its error says whether the request
 //! may have arrived. [`Client::send_retrying`] and the typed helpers go from node to node until
@@ -7,6 +7,8 @@
 mod api;
 mod cluster;
 mod homes;
+mod leaders;
+mod link;
 mod pool;
 mod request;
 mod socket;
@@ -16,6 +18,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
 use tokio::time::Instant;
@@ -24,6 +27,8 @@ pub use api::{Doc, Docs, EventReply, EventState, SpaceStatus};
 pub use cluster::{ClusterView, NodeView};
 pub use homes::Homes;
 pub use hyper::Method;
+use leaders::{LEADER, Leaders};
+use link::Fields;
 pub use pool::Connector;
 use pool::Pool;
 pub use request::{Request, Response, TransportError, escape};
@@ -31,6 +36,17 @@ pub use socket::{Mirror, Received, Socket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+
+/// How requests travel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Carrier {
+    /// One request at a time on each connection
+    #[default]
+    Http,
+    /// Many requests on one WebSocket for each node
+    Shared,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -62,6 +78,9 @@ pub struct Client {
     pools: Arc<[Pool]>,
     next_node: Arc<AtomicUsize>,
     homes: Option<Arc<Homes>>,
+    leaders: Option<Arc<Leaders>>,
+    carrier: Carrier,
+    token: Arc<String>,
     authorization: HeaderValue,
     limits: Limits,
 }
@@ -78,6 +97,9 @@ impl Client {
             pools,
             next_node: Arc::default(),
             homes: None,
+            leaders: None,
+            carrier: Carrier::Http,
+            token: Arc::new(token.to_owned()),
             authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
             limits: Limits::default(),
         })
@@ -99,6 +121,16 @@ impl Client {
         Self { homes: Some(homes), ..self }
     }
 
+    /// Tries first the node that answers have named as the space's leader.
+    pub fn following_leaders(self) -> Self {
+        Self { leaders: Some(Arc::default()), ..self }
+    }
+
+    /// Over a shared connection, bodies must be JSON.
+    pub fn over(&self, carrier: Carrier) -> Self {
+        Self { carrier, ..self.clone() }
+    }
+
     /// A client of simulated nodes.
     pub fn through(connectors: Vec<Connector>, token: &str) -> anyhow::Result<Self> {
         let pool = |(index, connector)| Ok(Pool::new(&format!("http://node-{index}"))?.through(connector));
@@ -110,16 +142,20 @@ impl Client {
         self.pools.len()
     }
 
-    /// Each node in turn. A client with homes passes over those that have lately failed to answer.
+    /// Each node in turn. A client with homes or leaders passes over those that have lately failed to answer.
     pub fn next_node(&self) -> usize {
         let next = || self.next_node.fetch_add(1, Ordering::Relaxed) % self.pools.len();
-        let is_hopeful = |&node: &usize| self.homes.as_ref().is_none_or(|homes| !homes.is_shunned(node));
+        let is_hopeful = |&node: &usize| {
+            self.homes.as_ref().is_none_or(|homes| !homes.is_shunned(node))
+                && self.leaders.as_ref().is_none_or(|leaders| !leaders.is_doubted(node))
+        };
         std::iter::repeat_with(next).take(self.pools.len()).find(is_hopeful).unwrap_or_else(next)
     }
 
     /// Gives the node for each attempt at a request, counted from 0.
     pub fn itinerary<'a>(&'a self, request: &'a Request) -> impl Fn(usize) -> usize + 'a {
-        let first = self.next_node();
+        let leader = self.leaders.as_ref().and_then(|leaders| leaders.of(request.space()?));
+        let first = leader.unwrap_or_else(|| self.next_node());
         move |attempt| match &self.homes {
             Some(homes) => homes.choose(request.space(), attempt),
             None => (first + attempt) % self.pools.len(),
@@ -129,6 +165,42 @@ impl Client {
     /// One attempt at one node. Any status is a `Response`.
     pub async fn send(&self, node: usize, request: &Request) -> Result<Response, TransportError> {
         let pool = &self.pools[node];
+        let deadline = Instant::now() + self.limits.attempt_timeout + request.wait;
+        let outcome = match self.carrier {
+            Carrier::Http => {
+                pool.exchange(self.http_message(pool, request)?, deadline, request.patience).await
+            }
+            Carrier::Shared => {
+                let fields = Fields::of(request).map_err(TransportError::unsent)?;
+                pool.exchange_shared(fields, &self.token, deadline, request.patience).await
+            }
+        };
+        if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
+            homes.shun(node);
+            pool.drop_idle_connections();
+        }
+        match (&outcome, &self.leaders) {
+            (_, None) => {}
+            (Ok(Response { status: 503, .. }) | Err(_), Some(leaders)) => leaders.doubt(node),
+            (Ok(response), Some(leaders)) => {
+                if let Some((leader, space)) = self.leader_named_in(response).zip(request.space()) {
+                    leaders.learn(space, leader);
+                }
+            }
+        }
+        outcome
+    }
+
+    fn leader_named_in(&self, response: &Response) -> Option<usize> {
+        let host = response.headers.get(LEADER)?.as_bytes().strip_prefix(b"http://")?;
+        self.pools.iter().position(|pool| pool.host() == host)
+    }
+
+    fn http_message(
+        &self,
+        pool: &Pool,
+        request: &Request,
+    ) -> Result<hyper::Request<Full<Bytes>>, TransportError> {
         let mut message = hyper::Request::new(Full::new(request.body.clone()));
         *message.method_mut() = request.method.clone();
         *message.uri_mut() = request.uri().map_err(TransportError::unsent)?;
@@ -138,13 +210,7 @@ impl Client {
         for (name, value) in &request.headers {
             headers.insert(*name, HeaderValue::from_str(value).map_err(TransportError::unsent)?);
         }
-        let deadline = Instant::now() + self.limits.attempt_timeout + request.wait;
-        let outcome = pool.exchange(message, deadline, request.patience).await;
-        if let (Err(_), Some(homes)) = (&outcome, &self.homes) {
-            homes.shun(node);
-            pool.drop_idle_connections();
-        }
-        outcome
+        Ok(message)
     }
 
     /// Repeats `request` on each node in turn until the answer is neither a transport error nor
@@ -173,7 +239,7 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use hyper::body::{Bytes, Incoming};
+    use hyper::body::Incoming;
     use hyper::server::conn::http1;
     use hyper::service::service_fn;
     use hyper_util::rt::TokioIo;

@@ -1,5 +1,6 @@
-//! Keep-alive connections to one node.
+//! Keep-alive connections and shared WebSockets to one node.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,10 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until, timeout};
 
+use super::link::{Fields, Link};
 use super::{Limits, Response, TransportError};
 
 /// As in common clients. A node closes an idle connection a little later, and a request must not meet that.
@@ -35,10 +38,11 @@ pub(super) struct Pool {
     address: String,
     host: HeaderValue,
     machine_timeout: Duration,
-    /// One for each connection in use. A new one is opened only when none is idle.
+    /// One for each request under way. A new connection is opened only when none is idle.
     permits: Semaphore,
     /// Each with the time of its last answer. The most recent is last, and is taken first.
     idle: Mutex<Vec<(Instant, Connection)>>,
+    links: Mutex<Vec<Link>>,
     answered_at: Mutex<Option<Instant>>,
 }
 
@@ -55,6 +59,7 @@ impl Pool {
             machine_timeout: Limits::default().machine_timeout,
             permits: Semaphore::new(Limits::default().connections_per_node),
             idle: Mutex::default(),
+            links: Mutex::default(),
             answered_at: Mutex::default(),
         })
     }
@@ -68,6 +73,7 @@ impl Pool {
             machine_timeout: limits.machine_timeout,
             permits: Semaphore::new(limits.connections_per_node),
             idle: Mutex::default(),
+            links: Mutex::default(),
             answered_at: Mutex::default(),
         }
     }
@@ -106,19 +112,56 @@ impl Pool {
             *self.answered_at.lock() = Some(Instant::now());
             anyhow::Ok(Response { status: head.status.as_u16(), headers: head.headers, body })
         };
+        let outcome = self.within(attempt, deadline, patience).await.flatten();
+        outcome.map_err(|error| self.failure(may_have_been_sent, error))
+    }
+
+    /// Uses the first WebSocket that has room.
+    pub(super) async fn exchange_shared(
+        &self,
+        fields: Fields,
+        token: &str,
+        deadline: Instant,
+        patience: Option<Duration>,
+    ) -> Result<Response, TransportError> {
+        let mut used = None;
         let attempt = async {
-            tokio::select! {
-                biased;
-                outcome = attempt => outcome,
-                () = self.falls_silent(patience) => bail!("the node has fallen silent"),
-            }
+            let _permit = self.permits.acquire().await.map_err(TransportError::unsent)?;
+            let answer = {
+                let links = &mut *self.links.lock();
+                links.retain(|link| !link.has_ended());
+                let place = links.iter().position(Link::has_room).unwrap_or_else(|| {
+                    links.push(Link::open(self.open_socket(), token.to_owned()));
+                    links.len() - 1
+                });
+                used = Some(links[place].task.clone());
+                links[place].ask(fields)
+            };
+            answer.await.inspect(|_| *self.answered_at.lock() = Some(Instant::now()))
         };
-        let problem = match timeout_at(deadline, attempt).await {
-            Ok(Ok(response)) => return Ok(response),
-            Ok(Err(error)) => format!("{error:#}"),
-            Err(_) => "timed out".to_owned(),
-        };
-        Err(TransportError { may_have_been_sent, message: format!("{}: {problem}", self.address) })
+        match self.within(attempt, deadline, patience).await {
+            Ok(answer) => answer.map_err(|error| self.failure(error.may_have_been_sent, error)),
+            // As over HTTP, a connection that brought no answer is not used again.
+            Err(error) => Err(self.failure(used.inspect(AbortHandle::abort).is_some(), error)),
+        }
+    }
+
+    async fn within<T>(
+        &self,
+        attempt: impl Future<Output = T>,
+        deadline: Instant,
+        patience: Option<Duration>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            biased;
+            outcome = attempt => Ok(outcome),
+            () = self.falls_silent(patience) => bail!("the node has fallen silent"),
+            () = sleep_until(deadline) => bail!("timed out"),
+        }
+    }
+
+    fn failure(&self, may_have_been_sent: bool, problem: impl Display) -> TransportError {
+        TransportError { may_have_been_sent, message: format!("{}: {problem:#}", self.address) }
     }
 
     /// Giving up on a node that is only slow would cost it a new connection and a repeat on top.
@@ -143,13 +186,17 @@ impl Pool {
         Ok(connection)
     }
 
-    pub(super) async fn dial(&self) -> anyhow::Result<Box<dyn Stream>> {
-        if let Some(connector) = &self.connector {
-            return Ok(Box::new(connector()?));
+    pub(super) fn dial(&self) -> impl Future<Output = anyhow::Result<Box<dyn Stream>>> + use<> {
+        let (connector, address, patience) =
+            (self.connector.clone(), self.address.clone(), self.machine_timeout);
+        async move {
+            if let Some(connector) = connector {
+                return Ok(Box::new(connector()?) as Box<dyn Stream>);
+            }
+            let stream = timeout(patience, TcpStream::connect(address)).await??;
+            SockRef::from(&stream).set_tcp_user_timeout(Some(patience))?;
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream))
         }
-        let stream = timeout(self.machine_timeout, TcpStream::connect(&self.address)).await??;
-        SockRef::from(&stream).set_tcp_user_timeout(Some(self.machine_timeout))?;
-        stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
     }
 }

@@ -81,11 +81,16 @@ impl Request {
     }
 
     pub(super) fn uri(&self) -> Result<Uri, hyper::http::uri::InvalidUri> {
+        self.target().try_into()
+    }
+
+    /// The path with all of its query.
+    pub(super) fn target(&self) -> String {
         if self.wait.is_zero() {
-            return self.path.parse();
+            return self.path.clone();
         }
         let separator = if self.path.contains('?') { '&' } else { '?' };
-        format!("{}{separator}wait={}", self.path, self.wait.as_secs_f64()).try_into()
+        format!("{}{separator}wait={}", self.path, self.wait.as_secs_f64())
     }
 }
 

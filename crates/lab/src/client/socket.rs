@@ -12,13 +12,13 @@ use tidewell_model::Seq;
 use tokio::time::timeout;
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
-use super::pool::Stream;
+use super::pool::{Pool, Stream};
 use super::{Client, Doc};
 
 /// Three of a node's heartbeats.
 const SILENCE: Duration = Duration::from_secs(45);
 
-pub struct Socket(WebSocketStream<Box<dyn Stream>>);
+pub struct Socket(pub(super) WebSocketStream<Box<dyn Stream>>);
 
 /// Anything that a node sends. A heartbeat has no id, and an update no status.
 #[derive(Debug, Default, Deserialize)]
@@ -33,20 +33,35 @@ pub struct Received {
     pub docs: Vec<Doc>,
 }
 
+impl Pool {
+    pub(super) fn open_socket(&self) -> impl Future<Output = Result<Socket>> + use<> {
+        let (host, stream) = (self.host().clone(), self.dial());
+        async move {
+            let builder = ClientBuilder::new().uri(&format!("ws://{}/v1/connect", host.to_str()?))?;
+            Ok(Socket(builder.connect_on(stream.await?).await?.0))
+        }
+    }
+}
+
+/// `None` for a heartbeat, or a frame that is no text.
+pub(super) fn text_of(next: Option<Result<Message, tokio_websockets::Error>>) -> Result<Option<Bytes>> {
+    let message = next.context("the connection has ended")??;
+    if let Some((code, reason)) = message.as_close() {
+        bail!("closed with {}: {reason}", u16::from(code));
+    }
+    Ok((message.is_text() && **message.as_payload() != *b"{}").then(|| message.into_payload().into()))
+}
+
 impl Client {
     /// A WebSocket on which nothing has been said yet.
     pub async fn open_socket(&self, node: usize) -> Result<Socket> {
-        let pool = &self.pools[node];
-        let builder = ClientBuilder::new().uri(&format!("ws://{}/v1/connect", pool.host().to_str()?))?;
-        let open = async { anyhow::Ok(builder.connect_on(pool.dial().await?).await?.0) };
-        Ok(Socket(timeout(self.limits.attempt_timeout, open).await??))
+        timeout(self.limits.attempt_timeout, self.pools[node].open_socket()).await?
     }
 
     /// A WebSocket that has taken the client's token, under the id 0.
     pub async fn connect(&self, node: usize) -> Result<Socket> {
         let mut socket = self.open_socket(node).await?;
-        let token = self.authorization.to_str()?.trim_start_matches("Bearer ");
-        socket.send(json!({ "id": 0, "token": token })).await?;
+        socket.send(json!({ "id": 0, "token": *self.token })).await?;
         let answer = socket.receive().await?;
         ensure!(answer.status == Some(200), "the token got {answer:?}");
         Ok(socket)
@@ -62,12 +77,8 @@ impl Socket {
     pub async fn receive_text(&mut self) -> Result<Bytes> {
         loop {
             let message = timeout(SILENCE, self.0.next()).await.context("the node has fallen silent")?;
-            let message = message.context("the connection has ended")??;
-            if let Some((code, reason)) = message.as_close() {
-                bail!("closed with {}: {reason}", u16::from(code));
-            }
-            if message.is_text() && **message.as_payload() != *b"{}" {
-                return Ok(message.into_payload().into());
+            if let Some(text) = text_of(message)? {
+                return Ok(text);
             }
         }
     }

@@ -127,6 +127,11 @@ impl<T> Caller<T> {
         self.pending.len()
     }
 
+    /// The leader of a hash's shard, if that is where calls go.
+    pub fn leader(&self, hash: SpaceHash) -> Option<NodeId> {
+        self.router.leader(hash)
+    }
+
     /// When a call is next to be sent again or given up.
     pub fn next_tick(&self) -> Option<Millis> {
         self.wakes.first().map(|&(at, _)| at)

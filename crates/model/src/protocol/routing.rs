@@ -40,6 +40,12 @@ impl Router {
         self.by_first_hash.range(..=hash).next_back().map(|(_, known)| known.target)
     }
 
+    /// The target, unless it is only a guess.
+    pub fn leader(&self, hash: SpaceHash) -> Option<NodeId> {
+        let (_, Known { route, target, .. }) = self.by_first_hash.range(..=hash).next_back()?;
+        route.leader.filter(|leader| leader == target && route.range.contains(hash))
+    }
+
     /// The shard that has the hash, or had it before a split.
     pub fn route(&self, hash: SpaceHash) -> Option<&Route> {
         self.by_first_hash.range(..=hash).next_back().map(|(_, known)| &known.route)

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use tidewell_control::Badge;
-use tidewell_model::cluster::{Answer, MapChange, Question};
+use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, ErrorCode, HashMap, Name, NodeId, Text};
 use tidewell_net::Admission;
 use tokio::sync::{mpsc, oneshot};
@@ -30,8 +30,7 @@ pub(super) enum Input {
 
 pub(crate) struct Membership {
     inbox: mpsc::Sender<Input>,
-    /// Every node's name and address.
-    directory: RwLock<HashMap<NodeId, (Name, Text)>>,
+    directory: RwLock<HashMap<NodeId, NodeInfo>>,
     has_map: AtomicBool,
     pub(super) badge: RwLock<Badge>,
     /// Set in the handshake itself, so that nothing commits while the member saves it.
@@ -51,17 +50,21 @@ impl Membership {
 
     pub(super) fn on_map(&self, change: &MapChange) {
         let mut directory = self.directory.write();
-        directory.extend(change.nodes.iter().map(|it| (it.id(), (it.name.clone(), it.address.clone()))));
+        directory.extend(change.nodes.iter().map(|it| (it.id(), it.clone())));
         change.retired.iter().for_each(|node| drop(directory.remove(node)));
         self.has_map.store(true, Ordering::Relaxed);
     }
 
     pub fn name_of(&self, node: NodeId) -> Option<Name> {
-        self.directory.read().get(&node).map(|(name, _)| name.clone())
+        self.directory.read().get(&node).map(|info| info.name.clone())
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<Text> {
-        self.directory.read().get(&node).map(|(_, address)| address.clone())
+        self.directory.read().get(&node).map(|info| info.address.clone())
+    }
+
+    pub fn url_of(&self, node: NodeId) -> Option<Text> {
+        self.directory.read().get(&node).map(|info| info.url.clone())
     }
 
     pub fn badge(&self) -> Badge {

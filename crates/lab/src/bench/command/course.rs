@@ -22,6 +22,7 @@ impl Args {
     pub(super) async fn drive(&self, choice: Choice, rig: Rig<'_>, seed: u64) -> Result<Report> {
         let plans = self.plans(choice, rig.nodes());
         let Rig { client, cluster, threads: generator_cores, burst_threads, connections } = rig;
+        let client = client.over(self.client);
         let mut service = None;
         let workload: Arc<dyn Workload> = match choice {
             Choice::Tidewell => service.insert(Arc::new(Tidewell::new(&self.shape))).clone(),
@@ -61,6 +62,7 @@ impl Args {
         Ok(Report {
             workload: choice.name(),
             seed,
+            client: self.client,
             shape: self.shape.clone(),
             size,
             pinned_cores: self.server_cores.as_ref().map(Cores::count),

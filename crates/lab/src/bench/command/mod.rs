@@ -17,6 +17,7 @@ use super::cores::Cores;
 use super::trouble::{Fault, Runaway};
 use super::workload::Shape;
 use super::{Report, shapes};
+use crate::client::Carrier;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -28,6 +29,9 @@ pub struct Args {
     /// Events a second; several are run in turn, and 0 measures the idle cluster [default: by workload]
     #[arg(long, value_delimiter = ',', global = true)]
     rate: Vec<u32>,
+    /// How the measured requests travel. Both follow the hint to the leader
+    #[arg(long, value_enum, default_value_t, global = true)]
+    client: Carrier,
     /// The measured time at each rate
     #[arg(long, default_value = "30s", value_parser = parse_duration, global = true)]
     duration: Duration,

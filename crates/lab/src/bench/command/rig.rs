@@ -43,7 +43,7 @@ impl Args {
             None => (self.url.clone(), self.token.as_ref().context("--url needs --token")?),
         };
         let limits = Limits { connections_per_node: (connections / urls.len()).max(1), ..Limits::default() };
-        let client = Client::new(&urls, token)?.limited(limits);
+        let client = Client::new(&urls, token)?.limited(limits).following_leaders();
 
         cores.pin_this_thread()?;
         let threads = cores.count().min(GENERATOR_THREADS);

@@ -72,6 +72,10 @@ impl Backend for Port {
         self.names.lock().get(&node).cloned()
     }
 
+    fn url_of_other(&self, _: NodeId) -> Option<tidewell_model::Text> {
+        None
+    }
+
     fn ask_cluster(&self, question: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         let (asker, answer) = oneshot::channel();
         self.questions.lock().push((question, asker));
