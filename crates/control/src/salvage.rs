@@ -73,7 +73,10 @@ impl Salvage {
             let newest = best.into_iter().chain(atlas.route(group)).max_by_key(|route| route.generation);
             let members = newest.map_or(atlas.control(), |route| &route.replicas);
             let is_missing = |member: &NodeId| copies.iter().all(|(node, _)| node != member);
-            if copies.iter().any(|(_, copy)| copy.leads) || !members.iter().any(is_missing) {
+            // Copies from snapshots wait for ever to be shown the members that the map remembers.
+            let is_behind_map = best.map(|it| it.generation) < newest.map(|it| it.generation);
+            if copies.iter().any(|(_, copy)| copy.leads) || !(is_behind_map || members.iter().any(is_missing))
+            {
                 continue;
             }
             // A copy that has missed a split would claim spaces that another group serves.

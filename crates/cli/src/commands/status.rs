@@ -1,5 +1,7 @@
 //! `tidewell status`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::Result;
 use serde::Deserialize;
 use tidewell_model::Name;
@@ -33,6 +35,7 @@ struct Space {
     stuck: bool,
     unreadable: Option<String>,
     overloaded: bool,
+    rollback_noticed_at: Option<u64>,
 }
 
 impl Status {
@@ -78,5 +81,9 @@ fn print_space(space: Space) -> Result<()> {
         ),
         ("overloaded", space.overloaded.to_string()),
     ];
-    output::table(rows.map(|(name, value)| [name.into(), value]))
+    let rollback = space.rollback_noticed_at.map(|at| {
+        let at = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(at));
+        ("rolled back", format!("found at {at} to have lost acknowledged work"))
+    });
+    output::table(rows.into_iter().chain(rollback).map(|(name, value)| [name.into(), value]))
 }

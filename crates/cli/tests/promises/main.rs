@@ -6,6 +6,7 @@ mod handover;
 mod ledger;
 mod loads;
 mod restarts;
+mod restores;
 mod under_load;
 mod watches;
 

@@ -148,10 +148,10 @@ impl Watcher {
             docs.extend(client.list(&self.space, prefix).await?);
         }
         let mut due: Vec<_> =
-            docs.iter().filter(|doc| doc.version > 0).map(|doc| (&doc.id, doc.version)).collect();
-        due.sort();
+            docs.iter().filter(|doc| doc.version > 0).map(|doc| (&doc.id, doc.version, &doc.value)).collect();
+        due.sort_by_key(|(id, ..)| *id);
         due.dedup();
         let mirror = self.mirror.lock();
-        Ok(mirror.seq.is_some() && mirror.docs.iter().map(|(id, doc)| (id, doc.version)).eq(due))
+        Ok(mirror.seq.is_some() && mirror.docs.iter().map(|(id, doc)| (id, doc.version, &doc.value)).eq(due))
     }
 }

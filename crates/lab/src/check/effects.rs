@@ -62,7 +62,8 @@ impl<'a> Sends<'a> {
 
 pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures, verdict: &mut Verdict) {
     let by_tag: BTreeMap<Tag, &Sent> = sent.iter().map(|sent| (sent.send.script.tag, sent)).collect();
-    for (&tag, plan) in index.plans.iter().filter(|(_, plan)| plan.send.is_some()) {
+    for plan in index.judged_plans().filter(|plan| plan.send.is_some()) {
+        let tag = plan.script.tag;
         let has_left =
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag);
         match by_tag.get(&tag) {
@@ -131,7 +132,7 @@ struct Arrivals<'a> {
 
 fn check_order(index: &Index, sent: &[Sent], verdict: &mut Verdict) {
     let mut pairs: BTreeMap<(&str, &str), Arrivals> = BTreeMap::new();
-    for sent in sent.iter().filter(|sent| sent.send.delay_ms == 0) {
+    for sent in sent.iter().filter(|sent| sent.send.delay_ms == 0 && index.is_judged(sent.send.script.tag)) {
         let runs = index.runs(sent.send.script.tag);
         let Some(run) = runs.first().filter(|run| run.receipt.attempt == 1) else { continue };
         let arrivals = pairs.entry((sent.by.space, run.space)).or_default();

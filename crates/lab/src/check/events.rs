@@ -44,10 +44,10 @@ fn is_heard(plan: &Plan) -> bool {
 
 pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
     let failures = check_failures(history, index, verdict);
-    check_ids(history, verdict);
+    check_ids(history, index, verdict);
     check_retries(history, verdict);
     check_refusals(history, index, verdict);
-    index.plans.values().for_each(|plan| check_runs(index, plan, &failures, verdict));
+    index.judged_plans().for_each(|plan| check_runs(index, plan, &failures, verdict));
     for record in history {
         let Entry::Post { script, answer: Some(answer), .. } = &record.entry else { continue };
         verdict.count("accepted posts");
@@ -178,7 +178,7 @@ fn is_true(index: &Index, plan: &Plan, answer: &Accepted) -> bool {
 }
 
 /// A script has one id wherever it is seen, and no id is that of two runs.
-fn check_ids(history: &[Record], verdict: &mut Verdict) {
+fn check_ids(history: &[Record], index: &Index, verdict: &mut Verdict) {
     let mut ids: BTreeMap<Tag, &Text> = BTreeMap::new();
     let mut causes: BTreeMap<&Text, &Cause> = BTreeMap::new();
     for record in history {
@@ -198,7 +198,7 @@ fn check_ids(history: &[Record], verdict: &mut Verdict) {
             }
             _ => continue,
         };
-        if let Some(other) = ids.insert(tag, id).filter(|&other| other != id) {
+        if let Some(other) = ids.insert(tag, id).filter(|&other| other != id && index.is_judged(tag)) {
             verdict.flag(
                 Violation::UnstableId,
                 &record.space,

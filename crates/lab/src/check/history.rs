@@ -87,6 +87,8 @@ pub enum Entry {
     SizesLimited,
     /// Throughout, one commit had no room for the triggers of a [flood](Script::floods).
     TriggersLimited,
+    /// Stores came back from snapshots. It was sent before the first was taken, and answered once they had stopped.
+    Restored,
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.

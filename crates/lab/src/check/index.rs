@@ -1,6 +1,6 @@
 //! A history, arranged by space and by tag.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::{Seq, Text};
 
@@ -38,6 +38,8 @@ pub struct Index<'a> {
     /// The spans in which any space may have been full.
     size_limits: Vec<(Micros, Micros)>,
     are_triggers_limited: bool,
+    /// The scripts and calls that follow from a post before the last restore.
+    before_restore: BTreeSet<Tag>,
     secrets: BTreeMap<&'a str, Vec<(&'a Text, Option<Seq>)>>,
 }
 
@@ -68,7 +70,24 @@ impl<'a> Index<'a> {
                 _ => {}
             }
         }
+        let restores = history.iter().filter(|record| record.entry == Entry::Restored);
+        let restored = restores.map(|record| record.answered).max();
+        for plan in index.plans.values().filter(|plan| Some(plan.posted) <= restored) {
+            let call_in = |step: &Step| if let Step::Request(call) = step { Some(call.tag) } else { None };
+            index
+                .before_restore
+                .extend(plan.script.steps.iter().filter_map(call_in).chain([plan.script.tag]));
+        }
         index
+    }
+
+    /// A restore may have cut the work of an earlier post anywhere, so it may be lost in part or done twice.
+    pub fn is_judged(&self, tag: Tag) -> bool {
+        !self.before_restore.contains(&tag)
+    }
+
+    pub fn judged_plans(&self) -> impl Iterator<Item = &Plan<'a>> {
+        self.plans.values().filter(|plan| self.is_judged(plan.script.tag))
     }
 
     fn plan(&mut self, plan: Plan<'a>) {

@@ -11,6 +11,7 @@ mod index;
 mod releases;
 mod replay;
 mod requests;
+mod restores;
 pub mod script;
 mod state;
 #[cfg(test)]
@@ -38,6 +39,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 pub fn check(history: &[Record]) -> Verdict {
     let mut verdict = Verdict::default();
+    let history = &*restores::without_lost_answers(history, &mut verdict);
     let index = Index::new(history);
     for record in history {
         if let Entry::Surprise { request, code, .. } = &record.entry

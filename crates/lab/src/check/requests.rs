@@ -25,12 +25,14 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
     for Record { space, entry, .. } in history {
         let Entry::Attempt(attempt) = entry else { continue };
         verdict.count("attempts at requests");
-        if made.get(&attempt.tag).is_none_or(|made| made.stamp != attempt.stamp) {
+        let is_judged = index.is_judged(attempt.tag);
+        if is_judged && made.get(&attempt.tag).is_none_or(|made| made.stamp != attempt.stamp) {
             verdict.flag(Violation::PhantomRequest, space, format_args!("no committed run made {attempt:?}"));
         }
         let earlier = attempts.entry(attempt.tag).or_default();
         let owner = *owners.entry(&attempt.key).or_insert(attempt.tag);
-        if owner != attempt.tag || earlier.first().is_some_and(|first| first.key != attempt.key) {
+        if owner != attempt.tag || is_judged && earlier.first().is_some_and(|first| first.key != attempt.key)
+        {
             let detail = format_args!("{attempt:?} has the key of call {owner}, after {earlier:?}");
             verdict.flag(Violation::UnstableId, space, detail);
         }
@@ -41,7 +43,10 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = entry else { continue };
         listed.extend(refusal_in(failure).map(|answer| (space.as_str(), answer)));
     }
-    for plan in index.plans.values() {
+    let unjudged = attempts.values().flatten().filter(|attempt| !index.is_judged(attempt.tag));
+    let unjudged = BTreeSet::from_iter(unjudged.filter_map(|attempt| attempt.answer));
+    listed.retain(|(_, answer)| !unjudged.contains(answer));
+    for plan in index.judged_plans() {
         for step in &plan.script.steps {
             let Step::Request(Call { tag, .. }) = step else { continue };
             if let Some(made) = made.get(tag) {

@@ -207,6 +207,27 @@ fn lost_doubled_and_phantom_events_are_found() {
 }
 
 #[test]
+fn after_a_restore_only_later_work_is_judged_and_no_id_may_recur() {
+    // The restore follows a post that never ran, and whose seq the second post takes again.
+    let violations = |lost_id: &str, breakage: fn(&mut Story)| {
+        let mut story = Story::sound();
+        let at = story.record("second post").sent;
+        let answer = Some(Accepted { id: lost_id.into(), seq: 8, outcome: Outcome::Pending });
+        let lost = Entry::Post { program: "a.0".into(), script: script(90, vec![], End::Return), answer };
+        for entry in [lost, Entry::Restored] {
+            story.0.push(("", Record { space: "one".into(), sent: at - 3, answered: at - 1, entry }));
+        }
+        breakage(&mut story);
+        story.violations()
+    };
+    assert_eq!(violations("lost", |story| story.remove("delayed effect")), []);
+    assert_eq!(violations("one-8", |_| {}), [Violation::UnstableId]);
+    assert!(violations("lost", |story| story.remove("second run")).contains(&Violation::EventLost));
+    assert!(violations("lost", |story| story.remove("answer")).contains(&Violation::WrongReply));
+    assert!(violations("lost", |story| story.remove("commit receipt")).contains(&Violation::CommitLost));
+}
+
+#[test]
 fn a_run_that_saw_a_placeholder_an_old_state_or_old_code_is_found() {
     finds(Violation::WrongRunRead, |story| story.receipt("run").saw = vec![None]);
     finds(Violation::WrongRunRead, |story| story.receipt("second run").number = 2);

@@ -66,6 +66,7 @@ pub struct SpaceStatus {
     pub pending_events: u64,
     pub pending_effects: u64,
     pub oldest_pending_ms: u64,
+    pub rollback_noticed_at: Option<u64>,
 }
 
 impl Response {

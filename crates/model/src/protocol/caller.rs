@@ -207,6 +207,14 @@ impl<T> Caller<T> {
                     self.learn(route);
                 }
                 self.avoid_last_target(&pending);
+                // After a restore the true route is older than the known one, and may have other copies.
+                if let (Some(hash), Some(route)) = (pending.call.hash(), route)
+                    && let Some(leader) = route.leader.filter(|_| pending.attempts >= ATTEMPTS_BEFORE_A_GUESS)
+                    && self.router.route(hash).is_some_and(|known| !known.replicas.contains(&leader))
+                    && pending.sent_to != Some(leader)
+                {
+                    self.router.try_out(hash, leader);
+                }
                 self.retry(now, pending);
             }
         }

@@ -71,6 +71,13 @@ impl Router {
         is_news
     }
 
+    /// Sends the requests for a hash to `node`, until it is avoided.
+    pub fn try_out(&mut self, hash: SpaceHash, node: NodeId) {
+        if let Some((_, known)) = self.by_first_hash.range_mut(..=hash).next_back() {
+            known.target = node;
+        }
+    }
+
     /// Moves on to the shard's next copy, if requests for the hash still go to `node`.
     pub fn avoid(&mut self, hash: SpaceHash, node: NodeId) {
         let Some((_, known)) = self.by_first_hash.range_mut(..=hash).next_back() else { return };

@@ -34,6 +34,7 @@ use crate::wire::{Answer, Message};
 
 /// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
 const PROBES_WHEN_LAGGING: u32 = 4;
+const PROBES_BETWEEN_ALARMS: u32 = 100;
 
 pub(super) struct Recovery {
     /// Names this attempt. An answer that carries it was given after the copy stopped taking part.
@@ -245,6 +246,18 @@ impl<T> Group<T> {
                 let mut nodes = self.survey(context).contenders;
                 nodes.extend(recovery.contacts.iter().chain(recovery.survivors.iter().flatten()));
                 nodes.extend(self.rumoured_members(context));
+                let has_answered =
+                    |node: &NodeId| *node == context.me() || recovery.answers.contains_key(node);
+                if (recovery.probes_sent + 1).is_multiple_of(PROBES_BETWEEN_ALARMS)
+                    && nodes.iter().all(has_answered)
+                    && self.survey(context).last_generation < context.rumour(self.id).generation
+                {
+                    tracing::error!(
+                        group = self.id,
+                        "every copy is older than the map, so the group has been rolled back; \
+                         it waits for `tidewell cluster recover`"
+                    );
+                }
                 nodes.into_iter().for_each(|node| self.send_probe(context, node, Some(nonce)));
                 wait = context.config.heartbeat_ms;
             }

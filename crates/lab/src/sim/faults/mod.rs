@@ -1,11 +1,12 @@
 //! Faults that begin and end at random and overlap, within the fault model: any number of nodes may be
-//! down or cut off, but only one store at a time has a disk that is damaged.
+//! down or cut off, but only one store at a time has a disk that is damaged. Only `restore` goes beyond that.
 
 mod disks;
 mod healing;
 mod links;
 mod outage;
 mod placement;
+mod restore;
 mod revival;
 mod work;
 
@@ -130,6 +131,7 @@ impl Injector {
             Kind::Wipe => self.wipe(store).await?,
             Kind::RollBack => self.roll_back(store).await?,
             Kind::Corrupt => self.corrupt(store).await?,
+            Kind::Restore => self.restore().await?,
             Kind::Amnesia => self.leave_one_copy_that_knows().await?,
             Kind::Evict => self.evict(),
             Kind::DisturbLoads => self.disturb_loads().await?,

@@ -49,6 +49,11 @@ impl Audit {
         }
     }
 
+    /// After a restore they may be given out again. Epochs and effects' places may not.
+    pub fn forget_seqs(&mut self) {
+        self.seqs.clear();
+    }
+
     fn read_feed(&mut self, from: NodeId, to: NodeId, feed: &Feed) {
         let space = &feed.space;
         self.hotspot = Some(Hotspot { space: space.clone(), leader: from, holder: to });
