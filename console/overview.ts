@@ -8,6 +8,7 @@ type Status = Record<"seq" | "pendingEvents" | "pendingEffects" | "oldestPending
   replicas: string[];
   stuck: boolean;
   overloaded: boolean;
+  rollbackNoticedAt: number | null;
 };
 type Backlog = { pending: number; waitingFor: string };
 type Queue = {
@@ -27,6 +28,9 @@ function drawStatus(status: Status) {
   return group(
     figures({
       State: state(status),
+      ...(status.rollbackNoticedAt && {
+        "Rolled back": badge(`noticed ${new Date(status.rollbackNoticedAt).toLocaleString()}`, "bad"),
+      }),
       Seq: count(status.seq),
       "Pending events": count(status.pendingEvents),
       "Pending effects": count(status.pendingEffects),

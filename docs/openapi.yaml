@@ -36,6 +36,7 @@ paths:
                   stuck: { type: boolean }
                   unreadable: { type: [string, "null"] }
                   overloaded: { type: boolean }
+                  rollbackNoticedAt: { type: [integer, "null"] }
         default: &error { $ref: "#/components/responses/Error" }
 
   /v1/spaces/{space}/programs/{program}/streams/{stream}:

@@ -65,3 +65,5 @@ the order to replace the leases lived in the heir's memory, so its crash left a 
 The era is the count of takeovers, which the group's generation already holds, so it is durable and passes to both halves
 of a split. Seqs, epochs and outbox numbers go on from the era times 2^44. The cost is that the drainer now has one
 thing to get right: it tells a target to skip only what a load from a committed snapshot has shown to be empty.
+
+Eras need someone to declare the loss. For leases and outbox rows they have given way to [random leaderships](restores.md), and now cover only seqs.

@@ -1,7 +1,8 @@
 // All of a client's watches, over one WebSocket that exists while there are any.
 //
 // A watch gets a new id each time that it is sent, so nothing from an earlier attempt can reach it,
-// and each attempt starts with the whole state. A state older than the last one shown is never shown.
+// and each attempt starts with the whole state. A state older than the last one shown is shown only if
+// the next connection has it too, since the space has then been rolled back.
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
 import { parse } from "./json.js";
@@ -41,6 +42,8 @@ interface Link {
   /** Whether the node has accepted a token. */
   isAdmitted?: boolean;
   isProbed?: boolean;
+  /** Whether the last link that answered had an older state than was shown. */
+  takesOlder?: boolean;
   /** The watches that have been sent, by id. */
   sent: Map<number, Watch>;
   stopWatchdog?: () => void;
@@ -56,6 +59,7 @@ export class Live {
   #failures = 0;
   /** Whether the last link ended because its first token was refused. */
   #wasRefused = false;
+  #wasStale = false;
 
   constructor(
     private readonly nodes: Nodes,
@@ -134,14 +138,19 @@ export class Live {
   #receive(link: Link, text: string): void {
     this.#expectWithin(link, SILENCE_MS);
     link.isProbed = false;
+    link.takesOlder ??= this.#wasStale;
+    this.#wasStale = false;
     const message = parse(text);
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
     else if (message.status === 401) this.#refused(link, refusal(401, message.body.error));
     else if (!watch) return;
     else if (message.status) this.#ended(link, watch, message);
-    else if (!watch.isAheadOf(message)) watch.show(message);
-    else this.#drop(link, new TidewellError("stale", `${link.url} has an older state than was shown`));
+    else if (link.takesOlder || !watch.isAheadOf(message)) watch.show(message);
+    else {
+      this.#wasStale = true;
+      this.#drop(link, new TidewellError("stale", `${link.url} has an older state than was shown`));
+    }
   }
 
   #ended(

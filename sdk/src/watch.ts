@@ -34,9 +34,9 @@ export class Watch {
   }
 
   show({ seq, reset, docs }: Update): void {
-    const isNew = seq !== this.#shown?.seq;
-    this.#shown = snapshotAt(seq, docs, reset ? undefined : this.#shown);
-    const shown = this.#shown;
+    const shown = snapshotAt(seq, docs, reset ? undefined : this.#shown);
+    const isNew = !this.#shown || !isSame(this.#shown, shown);
+    this.#shown = shown;
     const wasLive = this.#isLive;
     this.#isLive = true;
     if (isNew) shielded(() => this.listener(shown));
@@ -54,6 +54,13 @@ export class Watch {
       this.options.onError(error);
     });
   }
+}
+
+/** A rollback may give a seq out again, for other values. */
+function isSame(a: Snapshot, b: Snapshot): boolean {
+  const text = (_: string, value: unknown) => (typeof value === "bigint" ? `${value}` : value);
+  const entries = ({ docs }: Snapshot) => [...docs].sort(([x], [y]) => (x < y ? -1 : 1));
+  return a.seq === b.seq && JSON.stringify(entries(a), text) === JSON.stringify(entries(b), text);
 }
 
 /** What an application's callback throws is reported as unhandled, and disturbs no other watch. */

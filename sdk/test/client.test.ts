@@ -211,7 +211,7 @@ test("a watch outlives its tokens, and ends visibly without one", async (t) => {
   assert.deepEqual(errors.sort(), ["401", "403"]);
 });
 
-test("a watch that reconnects is never shown an older state", async (t) => {
+test("a watch that reconnects is not shown an older state that one connection alone has", async (t) => {
   const sockets: WebSocket[] = [];
   let first: string | undefined;
   /** The second connection is answered with the first one's first state. */
@@ -238,6 +238,33 @@ test("a watch that reconnects is never shown an older state", async (t) => {
   await eventually("a third connection", () => statuses.length > 1 && statuses.at(-1));
   assert.deepEqual([...new Set(counts)], [undefined, 1]);
   assert.deepEqual([counts.at(-1), sockets.length], [1, 3]);
+});
+
+test("a watch follows a space that was rolled back, also to a seq that it has shown", async (t) => {
+  const sockets: WebSocket[] = [];
+  let restored: { seq: number; docs: unknown[] } | undefined;
+  class Restored extends WebSocket {
+    override emit(event: string, ...parts: unknown[]) {
+      if (event === "open") sockets.push(this);
+      const message = event === "message" && JSON.parse(`${parts[0]}`);
+      if (message.reset && restored) parts[0] = JSON.stringify({ ...message, ...restored });
+      return super.emit(event, ...parts);
+    }
+  }
+  const { client } = await open({ WebSocket: Restored });
+  t.after(() => client.close());
+  await client.put("count", 0);
+  await client.put("count", 1);
+  let count: unknown;
+  client.watch({ ids: ["count"] }, (it) => {
+    count = it.get("count");
+  });
+  await eventually("the first state", () => count === 1);
+  for (const value of ["older", "other"]) {
+    restored = { seq: 1, docs: [{ id: "count", version: 1, value }] };
+    sockets.at(-1)?.terminate();
+    await eventually(`the ${value} state`, () => count === value);
+  }
 });
 
 test("a watch uses the global WebSocket, or says what is needed", async (t) => {

@@ -13,7 +13,7 @@ use crate::client::{Client, Refusal, Request, encode, fresh_key};
 use crate::output;
 
 #[derive(clap::Args)]
-#[command(after_help = "Example: tidewell failures --space demo retry demo~17")]
+#[command(after_help = "Example: tidewell failures --space demo retry demo~17-9f2c41d07a")]
 pub struct Failures {
     /// What to do with the failures named [default: list them all]
     #[arg(requires = "ids")]

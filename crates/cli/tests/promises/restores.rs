@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidewell_lab::chaos::until;
-use tidewell_lab::check::history::Entry;
 use tidewell_lab::client::{Client, Mirror, Request};
 use tidewell_lab::local::{LocalCluster, Role};
 use tokio::time::timeout;
@@ -42,7 +41,7 @@ fn work_accepted_after_a_restore_from_staggered_snapshots_keeps_every_promise() 
         for _ in 0..2 {
             scene.make_headway().await?;
             restore(scene.injector.cluster)?;
-            scene.clients.recorder.record("", since, Entry::Restored);
+            scene.clients.note_restore(since);
             scene.injector.cluster.restart_killed()?;
             scene.injector.wait_until_whole().await?;
         }

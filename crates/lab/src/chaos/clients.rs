@@ -39,6 +39,7 @@ pub struct Clients {
     pub outside: Option<Text>,
     last_tag: AtomicU32,
     answers: AtomicU64,
+    pub(super) restores: AtomicU32,
     pub(super) overtime: AtomicBool,
 }
 
@@ -51,12 +52,19 @@ impl Clients {
             outside,
             last_tag: 0.into(),
             answers: 0.into(),
+            restores: 0.into(),
             overtime: false.into(),
         }
     }
 
     pub fn new_tag(&self) -> Tag {
         self.last_tag.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// While the stores are down. The first of their snapshots was taken after `since`.
+    pub fn note_restore(&self, since: Micros) {
+        self.restores.fetch_add(1, Ordering::Relaxed);
+        self.recorder.record("", since, Entry::Restored);
     }
 
     /// How many requests have had a final answer.

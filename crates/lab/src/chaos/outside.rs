@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,8 +22,9 @@ pub struct Outside {
     clients: Arc<Clients>,
     /// How many attempts at each call have been failed.
     failed: Mutex<BTreeMap<Tag, u32>>,
-    /// The secrets that each call's attempts have carried, one after another.
-    secrets: Mutex<BTreeMap<Tag, String>>,
+    /// The secrets that each call's attempts have carried, one after another. By its key and the count of
+    /// restores, since a store cannot hide what a lost attempt carried.
+    secrets: Mutex<BTreeMap<(String, u32), String>>,
 }
 
 /// What the server does with one attempt.
@@ -71,14 +73,14 @@ impl Outside {
             status,
             body: format!(
                 "{number}{}",
-                secret.map(|secret| self.with_earlier_secrets(call.tag, secret)).unwrap_or_default()
+                secret.map(|secret| self.with_earlier_secrets(key, secret)).unwrap_or_default()
             ),
         }
     }
 
-    fn with_earlier_secrets(&self, call: Tag, secret: &str) -> String {
+    fn with_earlier_secrets(&self, key: &str, secret: &str) -> String {
         let mut secrets = self.secrets.lock();
-        let all = secrets.entry(call).or_default();
+        let all = secrets.entry((key.into(), self.clients.restores.load(Ordering::Relaxed))).or_default();
         *all += secret;
         all.clone()
     }

@@ -43,9 +43,6 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = entry else { continue };
         listed.extend(refusal_in(failure).map(|answer| (space.as_str(), answer)));
     }
-    let unjudged = attempts.values().flatten().filter(|attempt| !index.is_judged(attempt.tag));
-    let unjudged = BTreeSet::from_iter(unjudged.filter_map(|attempt| attempt.answer));
-    listed.retain(|(_, answer)| !unjudged.contains(answer));
     for plan in index.judged_plans() {
         for step in &plan.script.steps {
             let Step::Request(Call { tag, .. }) = step else { continue };
@@ -59,6 +56,9 @@ pub fn check(history: &[Record], index: &Index, made: &[Made], verdict: &mut Ver
                 verdict.flag(Violation::WrongReply, plan.space, detail);
             }
         }
+    }
+    for attempt in attempts.values().flatten().filter(|attempt| !index.is_judged(attempt.tag)) {
+        listed.retain(|&(_, answer)| Some(answer) != attempt.answer);
     }
     for (space, answer) in listed {
         let detail =

@@ -145,6 +145,10 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
         // A delay is measured on wall clocks, and is only as exact as they are.
         verdict.violations.remove(&Violation::EffectEarly);
     }
+    if injector.done.contains_key("ClockJump") {
+        // A clock that was set back stamps a late cancellation as early.
+        verdict.violations.remove(&Violation::CancelIgnored);
+    }
     let checked = verdict.into_result()?.checked;
     injector.demand_equal_copies().await?;
     injector.demand_expiry().await?;

@@ -9,7 +9,6 @@ use rand::seq::SliceRandom;
 use tidewell_model::{Millis, ShardId};
 
 use super::{Cure, Injector};
-use crate::check::history::Entry;
 use crate::sim::machine::Machine;
 
 /// Longer than the stores' readings lag.
@@ -44,7 +43,7 @@ impl Injector {
                 self.cure_later(Cure::Start(*store));
             }
             self.count("Restore, done".into());
-            clients.recorder.record("", since, Entry::Restored);
+            clients.note_restore(since);
             self.world.network().audit.forget_seqs();
             if self.rng.random_ratio(3, 4) {
                 break;

@@ -1,0 +1,67 @@
+# Restores from snapshots
+
+With six stores copied 300 ms apart under load and then put back, 412 effects of new events vanished with no failure, and
+1,995 event ids were given out again. So were UUIDs and requests' keys, which come from the id. Executors that kept running
+ignored their new leases, whose epochs were lower than those they held, and watchers kept the lost values.
+
+All of these were counters, and a restored disk counts again. [Eras](outbox.md#after-a-loss-of-data) did not help, since nobody
+declares a restore. Options marked *reasoned* were not built.
+
+## What tells two histories apart
+
+| Option | Verdict |
+|---|---|
+| The Raft term (*reasoned*) | Two restores of one snapshot reach the same term. |
+| The wall clock (*reasoned*) | No safety argument may use one, and a restored machine's is often wrong. |
+| A random id for each event (*reasoned*) | 16 bytes in each key and outcome, an index to find a pending event, and nothing for leases or effects. |
+| A random value for each leadership | Chosen. A restore always ends the leadership. |
+
+It has 5 bytes, since it has only to differ from the leaderships that one shard has lost: a thousand lost and a thousand new ones
+collide once in a million times, and must then also meet at one seq. It adds 5 bytes to a key's row and 5 to an outcome's key.
+Zero stands for format 1, and is left out of keys and of an id's text, so old ids and their random numbers stay as they were.
+
+## Leases
+
+| Option | Verdict |
+|---|---|
+| Renew leases only after a restart (*reasoned*) | A follower that lagged and kept running can lead after the other two were restored. |
+| Keep the lease, and compare seqs (*reasoned*) | New posts can carry the store past the holder's seq before the two speak. |
+| Keep the lease, and put the lineage of leaderships in each feed, load and wave (*reasoned*) | Sound, and keeps the cache warm, but adds a check to every message of a holder. |
+| A lease ends with its leadership | Chosen. The epoch holds the leadership, so every existing check of the epoch is the fence. |
+
+The cost is a cold cache for a shard's spaces after each change of leader, as after an executor's death. It was not measured.
+Epochs of two leaderships have no order, so an executor that hears of a second one asks the store whether its own still stands.
+Letting the higher number win looked enough, and is not: a late feed from the lost history would close a good space, which would
+then open again under the same epoch with its last wave still in flight.
+
+## Effects
+
+| Option | Verdict |
+|---|---|
+| A mark for each source and leadership (*reasoned*) | Exact, and the simplest. But no mark can ever be deleted, since a late duplicate of a forgotten leadership looks like a new row. |
+| Only the last few such marks (*reasoned*) | Doubles an effect after a long pause, with no restore at all. |
+| The drainer decides that a mark is from a lost history (*reasoned*) | A replaced holder that loads from a replaced leader would decide the same of a true mark. |
+| Rows form a chain, and the source's leader mends it | Chosen. |
+
+Each row names the one before, as in Raft's log matching, and the target takes only the row that follows its mark. If none does, the
+holder shows the mark to its own leader, whose answer is confirmed by a quorum and names the next row. That delivery is a
+compare-and-swap on the mark, which never recurs, so a late copy does nothing. The mark also keeps the last number of three earlier
+leaderships. Safety for new rows does not rest on those: they only keep rows that the restore brought back from being applied again.
+A trim names its row's leadership too, or a late one from the lost history would delete new rows.
+
+This replaced the leaps of epochs and outbox numbers. Eras remain for seqs alone, because a takeover promises not to repeat them.
+
+## Noticing
+
+A replaced leader sees its successor's work as evidence of a rollback. So the report is an edit, and the log line and the metric are
+held until that commits. A holder's seq is compared with the seq at which the leadership began, not the present one, which new posts
+may have carried past it.
+
+## What the tests found
+
+| Finding | Outcome |
+|---|---|
+| A malformed event's stand-in cannot know the leadership in its id, so its poster could not find the outcome. | A look-up falls back to the id without one. |
+| In 7 of 300 seeds an answer quoted a secret. Lost attempts had carried it, and the restored store had no record of them. | Lost by nature, and documented. The simulated server now forgets at a restore. |
+| A running node refuses routes older than the one it knows, so it may never find a restored shard (from reading the code). | A call that keeps being redirected tries the leader that the redirect names. |
+| A map that is newer than all copies of a group stops their recovery for good (from reading the code). | Going on unasked would weaken the [guard against former members](former-members.md). The stores log it, and `cluster recover` takes the group over. A lost split has no remedy. |
