@@ -5,6 +5,7 @@
 
 mod conflicts;
 mod derived;
+mod fairness;
 mod full_space;
 mod handover;
 mod language;

@@ -12,6 +12,7 @@ use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
 use crate::size::Size;
 use crate::space::Space;
 use crate::space::deriving::graph::nearest;
+use crate::space::deriving::query::ANSWER_BYTES;
 
 #[derive(Default)]
 pub struct DerivedPart {
@@ -28,10 +29,12 @@ impl Space {
     pub(super) fn cut_derived(&mut self, max_bytes: usize) -> DerivedPart {
         let mut part = DerivedPart { stale_count: self.graph.dirty_count, ..DerivedPart::default() };
         let max_values = self.values_for_a_wave();
+        let awaited = self.awaited_values();
         self.graph.unsent_bytes = 0;
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
             let before = self.cache[ix].ledger;
+            let max_bytes = max_bytes + if awaited.contains(&ix) { ANSWER_BYTES } else { 0 };
             let must_wait = before.value_changed && part.values >= max_values;
             let update = match &self.cache[ix].node {
                 None if must_wait && before.stored != StoredNode::Missing => self.postponement(ix, &mut part),

@@ -4,7 +4,7 @@
 //! marked already, because a clean node reads only clean nodes. A suspect node goes through its inputs
 //! in the order in which it read them, and runs only if one of them turns out to have changed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::LogLine;
@@ -41,6 +41,8 @@ pub struct Graph {
     pub dirty_count: u64,
     /// Nodes to bring up to date before the next wave.
     pub outdated: VecDeque<CellIx>,
+    /// The jobs that were started from that line.
+    pub unasked: BTreeSet<JobId>,
     /// Cells that the next wave must look at, and the size of what they have to tell.
     pub unsent: Vec<CellIx>,
     pub unsent_bytes: usize,
@@ -151,7 +153,8 @@ impl Space {
             let Some(node) = self.cache.node(ix) else { continue };
             node.queued = false;
             if node.status != Status::Clean && node.job.is_none() && !node.stuck {
-                self.start_deriving(ix);
+                let job = self.start_deriving(ix);
+                self.graph.unasked.insert(job);
                 return true;
             }
         }

@@ -10,9 +10,11 @@ use tidewell_model::request::{Docs, Refusal, Response, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
-use tidewell_model::{ApiError, DocId, ErrorCode, EventError, EventErrorCode, NodeId, Seq, limits, mark};
+use tidewell_model::{
+    ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, NodeId, Seq, limits, mark,
+};
 
-use crate::cache::{JobId, Value};
+use crate::cache::{CellIx, Edge, JobId, Value};
 use crate::context::Context;
 use crate::size::{MIB, Size};
 use crate::space::Space;
@@ -22,7 +24,7 @@ use crate::space::running::view::View;
 
 const QUERIES_AT_ONCE: usize = 4096;
 const PAGE_BYTES: usize = 4 * MIB;
-const ANSWER_BYTES: usize = 32 * MIB;
+pub const ANSWER_BYTES: usize = 32 * MIB;
 /// Stands for the seq of the wave that a query rides with.
 const UNCOMMITTED: Seq = Seq::MAX;
 
@@ -137,6 +139,14 @@ impl Space {
             self.queries.parked.extract_if(.., |id| !only_spoiled || self.jobs[id].spoiled).collect();
         due.iter().for_each(|id| self.wake(*id, false));
         !due.is_empty()
+    }
+
+    /// What the oldest parked query has read. Were these values left to take their chances, a query that needs
+    /// more of them than a wave carries would wait for as long as they keep changing.
+    pub(in crate::space) fn awaited_values(&self) -> HashSet<CellIx> {
+        let oldest = self.queries.parked.iter().filter(|id| !self.jobs[id].spoiled).min();
+        let reads = oldest.into_iter().flat_map(|id| &self.jobs[id].attempt.reads);
+        reads.filter_map(|edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None }).collect()
     }
 
     /// Takes the parked queries' answers from the view as the wave that is being cut will commit it.

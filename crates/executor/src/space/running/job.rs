@@ -249,7 +249,10 @@ impl Space {
         job.held_cells.iter().for_each(|ix| self.cache.unpin(*ix));
         self.end_private_jobs(job.attempt.overlay.take());
         match job.task {
-            Task::Derive(ix) => self.cache.node(ix).into_iter().for_each(|node| node.job = None),
+            Task::Derive(ix) => {
+                self.graph.unasked.remove(&id);
+                self.cache.node(ix).into_iter().for_each(|node| node.job = None);
+            }
             Task::Private { owner, cell } => {
                 let overlay = self.jobs.get_mut(&owner).and_then(|owner| owner.attempt.overlay.as_mut());
                 overlay.map(|overlay| overlay.jobs.remove(&cell));

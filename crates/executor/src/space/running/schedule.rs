@@ -3,11 +3,13 @@
 //! It goes round in two phases. Handlers run for a short while, or for as long as a wave is in flight.
 //! Then the space *closes*: it brings derived values and queries up to date, once for all those runs,
 //! and cuts the wave. Handlers get at least as long as the last closing took, so neither starves.
+//! Between closings, jobs that only read go first, but for no longer than handlers then get.
 
 use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name};
 
 use super::job::{Losses, Task};
+use crate::cache::JobId;
 use crate::context::Context;
 use crate::engine::Engine;
 use crate::line::{Appetite, Standing};
@@ -28,6 +30,9 @@ const TURN_COST: u32 = 20;
 const RUN_COST: u32 = 8;
 /// Any run may lose a slice or two, to the kernel or to compiling its code.
 const LONG_RUN_SLICES: u64 = 3;
+/// How long jobs that only read may keep a handler waiting.
+const READERS_FIRST_FOR: Millis = 2;
+/// Handlers and the derived values that nobody waits for each have this many, so neither can be crowded out.
 const JOBS_WHEN_SHORT_OF_MEMORY: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +49,10 @@ pub struct Pace {
     batch_since: Option<Millis>,
     closing_since: Option<Millis>,
     last_closing: Millis,
+    /// The newest job when the closing began.
+    closes_after: Option<JobId>,
+    readers_since: Option<Millis>,
+    handlers_until: Millis,
 }
 
 impl Space {
@@ -92,18 +101,20 @@ impl Space {
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
         let closing_for = self.update_phase(cx);
-        if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.contention.holds_turn() {
+        if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.must_use_turn() {
             return self.end_closing(cx);
         }
         // A preempted run may be waiting for the memory of another, so none may be left standing.
         if self.preempted.len() > usize::from(self.has_room_for_a_run()) {
             return self.resume_preempted(cx, engine);
         }
-        if let Some(job) = self.ready_readers.pop_front() {
+        if (closing_for.is_some() || self.readers_go_first(cx))
+            && let Some(job) = self.ready_readers.pop_front()
+        {
             return self.step_job(cx, engine, job);
         }
         if closing_for.is_some() {
-            let may_derive = self.graph.unsent_bytes < cx.config.derived_bytes && self.may_take_on_more(cx);
+            let may_derive = self.graph.unsent_bytes < cx.config.derived_bytes && self.may_derive_more(cx);
             let more_to_do = (may_derive && self.derive_next()) || self.wake_parked_queries(true);
             return if more_to_do { Progress::Little } else { self.end_closing(cx) };
         }
@@ -118,6 +129,29 @@ impl Space {
         self.ready_writers.pop_front().map_or(Progress::Little, |job| self.step_job(cx, engine, job))
     }
 
+    fn readers_go_first(&mut self, cx: &Context) -> bool {
+        if self.ready_readers.is_empty() || !self.can_run_handler(cx) {
+            self.pace.readers_since = None;
+            return true;
+        }
+        if cx.now >= self.pace.handlers_until {
+            let took = cx.now - *self.pace.readers_since.get_or_insert(cx.now);
+            if took >= READERS_FIRST_FOR {
+                (self.pace.readers_since, self.pace.handlers_until) = (None, cx.now + took);
+            }
+        }
+        cx.now >= self.pace.handlers_until
+    }
+
+    /// A turn is for the work that lost to direct writes, and not for reads that have come since.
+    fn must_use_turn(&self) -> bool {
+        let is_new_read = |id: &JobId| {
+            Some(*id) > self.pace.closes_after
+                && self.jobs.get(id).is_some_and(|job| matches!(job.task, Task::Answer(_)))
+        };
+        self.contention.holds_turn() && !self.ready_readers.front().is_some_and(is_new_read)
+    }
+
     /// How long the space has been closing, if it is.
     fn update_phase(&mut self, cx: &Context) -> Option<Millis> {
         if self.waves.in_flight() || !self.turn_allows_wave() {
@@ -128,7 +162,7 @@ impl Space {
             let least = least.max(self.pace.last_closing);
             if !self.can_run_handler(cx) || self.pace.batch_since.is_some_and(|since| cx.now >= since + least)
             {
-                self.pace.closing_since = Some(cx.now);
+                (self.pace.closing_since, self.pace.closes_after) = (Some(cx.now), Some(self.last_job));
                 self.wake_parked_queries(false);
             }
         }
@@ -144,12 +178,12 @@ impl Space {
 
     pub(in crate::space) fn has_wave_work(&self, cx: &Context) -> bool {
         let marks_to_time = !self.graph.unsent.is_empty() && self.waves.is_quiet();
-        let to_derive = !self.graph.outdated.is_empty() && self.may_take_on_more(cx);
+        let to_derive = !self.graph.outdated.is_empty() && self.may_derive_more(cx);
         self.must_send_wave(cx.now) || to_derive || marks_to_time
     }
 
     fn can_run_handler(&self, cx: &Context) -> bool {
-        let may_start = self.growth.rests_until.is_none() && self.may_take_on_more(cx);
+        let may_start = self.growth.rests_until.is_none() && may_add_to(self.queue.busy, cx);
         let has_work = !self.ready_writers.is_empty() || (self.queue.has_turns() && may_start);
         has_work && self.has_room_for_a_run()
     }
@@ -158,8 +192,8 @@ impl Space {
         !self.journal.is_full() && !self.expects_held_writes()
     }
 
-    fn may_take_on_more(&self, cx: &Context) -> bool {
-        self.jobs.len() < JOBS_WHEN_SHORT_OF_MEMORY || !cx.is_short_of_memory()
+    fn may_derive_more(&self, cx: &Context) -> bool {
+        may_add_to(self.graph.unasked.len(), cx)
     }
 
     /// A program that has waited for loads gets its next turn at once, while what it loaded is still cached.
@@ -187,4 +221,8 @@ impl Space {
             None => {}
         }
     }
+}
+
+fn may_add_to(jobs: usize, cx: &Context) -> bool {
+    jobs < JOBS_WHEN_SHORT_OF_MEMORY || !cx.is_short_of_memory()
 }

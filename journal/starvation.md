@@ -1,0 +1,54 @@
+# Reads that starved handlers
+
+## The problem
+
+At 37e8533, `tidewell-lab sim --seed 88400027 --strained` failed every time: one program's oldest event stood still for
+11 s while the cluster was healthy. The seed has 16 KiB of executor memory and 200 bytes of derived values for each wave.
+
+The marks pointed at the wrong place. "A job that keeps losing is shielded" came 3,055 times, so the first guess was
+that shields kept putting the handler off. A line of log at each wave, with the state of every job, showed that there
+was no handler to put off:
+
+| At | Events queued | Handlers begun | Reads waiting for a wave | Derived values in line |
+|---|---|---|---|---|
+| 8.8 s | 702 | 0 | 277 | 41 |
+| 15.6 s | 878 | 0 | 157 | 41 |
+
+## Two causes, which fed each other
+
+1. A space that is short of memory began a handler or a derived value only while it had fewer than 16 jobs. Clients'
+   reads are jobs too, and begin without asking. So 16 waiting reads stopped all handlers, and also the derived
+   values whose staleness sent reads to the executor in the first place.
+2. A read's answer rides with a wave, and so waits until a wave carries every value in it. A read of more values than
+   one wave carries waited for as long as they kept changing. With default settings that takes over 4 MiB of them.
+
+Looking for the same kind elsewhere found a third, which this seed does not reach:
+
+3. Jobs that only read always went before handlers, and a wave that held a turn was not cut while any was ready. More
+   reads than the thread could answer thus stopped the space's handlers for good.
+
+## The fix
+
+1. Handlers have 16 jobs of their own, and so have the derived values that nobody waits for.
+2. A wave carries all that the oldest waiting read needs. An answer is at most 32 MiB, which a wave has room for.
+3. Readers go first for 2 ms, and then handlers get as long as the readers had. Reads that come after a wave has begun
+   to close do not keep its turn open.
+
+Each was applied to 37e8533 behind a switch, since on later commits the seed means something else:
+
+| Fix | Seed 88400027 |
+|---|---|
+| None | Fails |
+| 1 | Passes |
+| 2 | Passes |
+| 3 | Fails, as before |
+| All | Passes |
+
+One seed proves little, as any change moves all that follows it. So each cause has a scripted test in
+`crates/lab/tests/scheduler/fairness.rs`, and all three failed before.
+
+## Not chosen
+
+- **Making reads wait for one of the 16 jobs.** A read that waits for a slow load would then hold up other reads.
+- **Answering with a value that the wave leaves out.** The value is right, but it has no version yet. If it then changed
+  back, the stored one would keep its old version, and a client would see versions fall.
