@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::protocol::{Holding, Order, ShardReport, ToForeman, ToMember, divides};
@@ -52,7 +53,13 @@ impl Foreman {
                 None
             }
             ToForeman::Survey => Some(Errand::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
-            ToForeman::TakeOver { group, survivors } => Some(Errand::TakeOver { group, survivors }),
+            ToForeman::TakeOver { group, generation, survivors } => {
+                // A repeated command may have surveyed the group before the first one's takeover was done.
+                let has_leapt = |copy: &Holding| {
+                    copy.route.shard == group && copy.route.generation >= generation + FORCED_LEAP
+                };
+                (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver { group, survivors })
+            }
         }
     }
 

@@ -47,6 +47,8 @@ pub(crate) enum ToMember {
     TakeOver {
         fences: Vec<Fence>,
         group: ShardId,
+        /// Of the heir's copy, when it was surveyed.
+        generation: u64,
         survivors: Vec<NodeId>,
     },
 }
@@ -85,6 +87,8 @@ pub(crate) enum ToForeman {
     Survey,
     TakeOver {
         group: ShardId,
+        /// Of the heir's copy, when it was surveyed.
+        generation: u64,
         survivors: Vec<NodeId>,
     },
 }

@@ -20,6 +20,7 @@ const SURVEY_TIME: Millis = 2_000;
 pub(crate) struct Heir {
     pub store: NodeId,
     pub group: ShardId,
+    pub generation: u64,
     pub survivors: Vec<NodeId>,
 }
 
@@ -74,7 +75,12 @@ impl Salvage {
             let members = newest.map_or(atlas.control(), |route| &route.replicas);
             let is_missing = |member: &NodeId| copies.iter().all(|(node, _)| node != member);
             // Copies from snapshots wait for ever to be shown the members that the map remembers.
-            let is_behind_map = best.map(|it| it.generation) < newest.map(|it| it.generation);
+            let mapped = if group == CONTROL_GROUP {
+                Some(atlas.control_generation())
+            } else {
+                atlas.route(group).map(|it| it.generation)
+            };
+            let is_behind_map = best.map(|it| it.generation) < mapped;
             if copies.iter().any(|(_, copy)| copy.leads) || !(is_behind_map || members.iter().any(is_missing))
             {
                 continue;
@@ -87,7 +93,7 @@ impl Salvage {
                 members.iter().copied().filter(|it| is_silent(it) && !atlas.is_retired(*it)).collect();
             stranded.push(Stranded { group, survivors: names(&survivors), silent: names(&silent) });
             if let Some(&store) = survivors.first().filter(|_| self.takes_over && silent.is_empty()) {
-                heirs.push(Heir { store, group, survivors });
+                heirs.push(Heir { store, group, generation: copies[0].1.route.generation, survivors });
             }
         }
         Ok(Answer::Stranded(stranded))

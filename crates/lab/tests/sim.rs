@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use tidewell_lab::sim::{Batch, Passed, Summary, run_lost_majority, run_seed, run_strained_seed};
+use tidewell_lab::sim::{
+    Batch, Passed, Summary, run_copies_behind_the_map, run_lost_majority, run_seed, run_strained_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: tidewell_node::Allocator = tidewell_node::Allocator;
@@ -42,6 +44,11 @@ fn the_strained_seeds_that_once_kept_a_slow_client_out_pass() {
 #[test]
 fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() {
     run_all(0..40, run_lost_majority);
+}
+
+#[test]
+fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() {
+    run_all(0..20, run_copies_behind_the_map);
 }
 
 #[test]

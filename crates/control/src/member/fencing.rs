@@ -80,9 +80,15 @@ impl Member {
         }
     }
 
-    pub(super) fn take_over(&mut self, fences: &[Fence], group: ShardId, survivors: Vec<NodeId>) {
+    pub(super) fn take_over(
+        &mut self,
+        fences: &[Fence],
+        group: ShardId,
+        generation: u64,
+        survivors: Vec<NodeId>,
+    ) {
         self.hear_of_fences(fences);
-        self.send(self.info.id(), ToForeman::TakeOver { group, survivors });
+        self.send(self.info.id(), ToForeman::TakeOver { group, generation, survivors });
     }
 
     /// The message only causes the handshake. In a large cluster, few nodes do this.

@@ -194,8 +194,11 @@ impl Member {
         if !heirs.is_empty() {
             self.fence(salvage.lost.into_iter());
         }
-        for Heir { store, group, survivors } in heirs {
-            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), group, survivors });
+        for Heir { store, group, generation, survivors } in heirs {
+            self.send(
+                store,
+                ToMember::TakeOver { fences: self.atlas.fences.clone(), group, generation, survivors },
+            );
         }
         self.actions.push(MemberAction::Answer { number, answer });
     }
@@ -263,7 +266,9 @@ impl Member {
             }
             ToMember::AskInstead(_) => {}
             ToMember::Fences(fences) => self.hear_of_fences(&fences),
-            ToMember::TakeOver { fences, group, survivors } => self.take_over(&fences, group, survivors),
+            ToMember::TakeOver { fences, group, generation, survivors } => {
+                self.take_over(&fences, group, generation, survivors)
+            }
             ToMember::Holdings(holdings) => self.salvage.as_mut().map_or((), |it| it.hear(from, holdings)),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),
         }

@@ -1,5 +1,4 @@
-//! Two of three stores stall, and the operator recovers the cluster without them. Then they wake, and nothing that
-//! they send gets out. The promises do not cover this, so it is no fault of the ordinary runs.
+//! Losses that only `cluster recover` mends. The promises do not cover them, so they are no faults of the ordinary runs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +22,40 @@ const SPACES: usize = 6;
 const TIME_TO_FENCE: Duration = Duration::from_secs(2);
 const LONGEST_STALL: Millis = 20_000;
 
+/// Every copy comes back from before a change of members that the map remembers.
+pub fn run_copies_behind_the_map(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::of_a_fleet(rng) });
+        tokio::task::spawn_local(world.clone().carry_packets());
+        let mut machines = Machine::all(&world);
+        machines.iter_mut().for_each(Machine::start);
+        let client = connect(&machines)?;
+        client.found().await;
+        write_everywhere(&client, "before").await?;
+        await_three_copies(&client).await?;
+
+        let snapshots = Vec::from_iter(machines[..3].iter().map(|store| store.disk.copy(&mut *world.rng())));
+        machines[0].kill().await;
+        sleep(Duration::from_millis(2 * world.knobs.demote_after)).await;
+        for (store, old) in machines.iter_mut().zip(snapshots) {
+            store.kill().await;
+            (store.disk.log, store.disk.engine) = (old.log, old.engine);
+        }
+        machines.iter_mut().for_each(Machine::start);
+        sleep(Duration::from_millis(LONGEST_STALL)).await;
+        let recover = Request::new(Method::POST, "/v1/cluster/recover")
+            .json(&json!({ "lost": [], "acceptDataLoss": true }));
+        let is_led = async || Ok(client.call::<Value>(&recover).await?["groups"] == json!([]));
+        ensure!(!is_led().await?, "no group waited for the operator");
+        until("every group to have a leader", is_led).await?;
+        write_everywhere(&client, "after").await?;
+        await_three_copies(&client).await?;
+        Ok(Passed::of(&world, Default::default()))
+    })
+}
+
+/// Two of three stores stall, and the operator recovers the cluster without them. Then they wake, and nothing that
+/// they send gets out.
 pub fn run_lost_majority(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::draw(rng) });

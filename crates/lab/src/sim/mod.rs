@@ -24,7 +24,7 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::fleet::run_fleet;
-pub use self::lost_majority::run_lost_majority;
+pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority};
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed, run_strained_seed};
 

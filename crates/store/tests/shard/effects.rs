@@ -40,6 +40,30 @@ fn two_drainers_deliver_each_effect_once_and_in_order() {
 }
 
 #[test]
+fn effects_in_flight_in_format_1_arrive_once_under_their_old_ids_and_ahead_of_new_ones() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", letter("p", "0")); 3]);
+        let rows = world.outbox("a", "b");
+        world.deliver("a", "b", &rows[..2]);
+        for _ in 0..2 {
+            world.handle_next("b", Ok(json("1")), vec![]);
+        }
+        let mut old = vec![(world.keys(Table::Data, "b", 'm').remove(0), vec![1, 2])];
+        old.push((world.keys(Table::Data, "a", 's').remove(0), vec![1, 0, 3]));
+        for (key, row) in world.keys(Table::Queues, "a", 'o').into_iter().zip(rows) {
+            old.push((key, postcard::to_stdvec(&(1u8, row.place.number, 1u8, row.parcel)).unwrap()));
+        }
+        world.disk.tables.0.extend(old.into_iter().map(|(key, row)| (key, bytes::Bytes::from(row))));
+        world.change_leader();
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        world.drain("a", "b");
+        let ids = Vec::from_iter(world.pending("b").iter().map(|event| event.id.to_string()));
+        assert_eq!(ids, ["a~b~3".into(), format!("a~b~4-{}", leadership(2))]);
+        assert_eq!((world.status("a").pending_effects, world.rollbacks.len()), (0, 0));
+    });
+}
+
+#[test]
 fn a_stuck_target_does_not_hold_up_the_others() {
     with_two_spaces(|world| {
         world.emit("a", ["stuck", "b", "stuck"].map(|target| send(target, letter("p", "1"))).into());
