@@ -541,6 +541,9 @@ components:
         streams: *texts
         derived: *texts
         onChange: *texts
+        indexes:
+          type: array
+          items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text } }
         source: *text
         annotation: *text
 

@@ -70,7 +70,10 @@ export default program({
       save(ctx, id, { ...load(ctx, id), state: error ? "unpaid" : "paid" });
     },
   },
+  indexes: {
+    byState: { prefix: "expenses/", key: (expense: Expense) => [expense.state] },
+  },
   derive: {
-    waiting: (ctx) => ctx.list<Expense>("expenses/").filter(({ value }) => value.state === "waiting").length,
+    waiting: (ctx) => ctx.index("byState").count(["waiting"]),
   },
 });

@@ -15,6 +15,25 @@ export interface Context<Config = Untyped> {
   getMany<Value = Untyped>(ids: readonly string[]): (Value | undefined)[];
   /** The documents whose ids start with `prefix`, in byte order of id. */
   list<Value = Untyped>(prefix: string, options?: ListOptions): { id: string; value: Value }[];
+  /** One of this program's `indexes`. */
+  index(name: string): Index;
+}
+
+/** Keys sort part by part: null, false, true, numbers, strings. A part that is undefined is null. */
+export type Key = readonly (string | number | boolean | null | undefined)[];
+
+/** Each method covers the documents whose keys start with `prefix`, this run's own writes included. */
+export interface Index {
+  count(prefix?: Key): number;
+  /** The exact sum, rounded once. */
+  sum(prefix?: Key): number;
+  /** In order of key, then id. */
+  list<Value = Untyped>(prefix?: Key, options?: IndexListOptions): { id: string; key: Key; value: Value }[];
+}
+
+export interface IndexListOptions extends Omit<ListOptions, "after"> {
+  /** Starts past this entry, or past all whose keys start so, in the direction of the listing. */
+  after?: { id: string; key: Key } | Key;
 }
 
 export interface ListOptions {

@@ -1,4 +1,4 @@
-import type { Context, HandlerContext, Untyped } from "./context.js";
+import type { Context, HandlerContext, Key, Untyped } from "./context.js";
 
 /**
  * Runs exactly once for each event. What it returns is the event's result. If it throws, the event
@@ -16,11 +16,22 @@ export interface Change<Value = Untyped> {
   after: Value | undefined;
 }
 
+/** Both functions must depend only on a document and its id. */
+export interface IndexDefinition<Value = Untyped> {
+  /** Of the ids of the documents that it covers, whoever writes them. */
+  prefix: string;
+  /** `undefined` leaves the document out. */
+  key(value: Value, id: string): Key | undefined;
+  sum?(value: Value, id: string): number | null | undefined;
+}
+
 export interface Definition {
   /** The handler of each stream. Clients cannot post to one whose name starts with `_`. */
   on?: Record<string, Handler>;
   /** Values that are kept current, and read like documents with the id `@program/name`. */
   derive?: Record<string, Derivation>;
+  /** Documents in the order of a key, with counts and sums, for `ctx.index`. */
+  indexes?: Record<string, IndexDefinition>;
   /** By prefix of ids, a handler that runs once for each commit that changes such a document. */
   onChange?: Record<string, Handler<Change>>;
 }

@@ -24,5 +24,8 @@ export const result: ReturnType<typeof typed.on.add> = 1;
 // @ts-expect-error: a handler's result keeps its type
 export const wrongResult: ReturnType<typeof typed.on.add> = "1";
 
+// @ts-expect-error: a key is an array
+program({ indexes: { byName: { prefix: "users/", key: (user: { name: string }) => user.name } } });
+
 // @ts-expect-error: a misspelt section
 program({ on: {}, derived: {} });

@@ -144,6 +144,7 @@ impl Size for Program {
     fn size(&self) -> usize {
         let manifest = &self.manifest;
         let names = manifest.streams.len() + manifest.derived.len() + manifest.triggers.len();
+        let names = names + 2 * manifest.indexes.len() + manifest.queries.len();
         RECORD + self.config.size() + (names + self.accept_from.len()) * size_of::<Text>()
     }
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewell_model::event::{Event, LogLine};
+use tidewell_model::index::IndexQuery;
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
@@ -43,6 +44,7 @@ pub struct Spec {
 pub enum Entrance {
     Handler(Box<Event>),
     Derived(Name),
+    Index(Name, Vec<DocId>),
 }
 
 #[derive(Clone)]
@@ -81,6 +83,11 @@ impl Run<'_> {
             Answer::Listing(listing) => Ok(listing),
             _ => panic!("a script did not repeat itself"),
         }
+    }
+
+    pub fn index(&mut self, query: &IndexQuery) -> Result<Json, Halt> {
+        let answer = self.values(|host| Ok(vec![Some(host.index(query)?)]))?.remove(0);
+        Ok(answer.expect("an index answers")?)
     }
 
     pub fn write(&mut self, id: DocId, value: Option<Json>) {
@@ -169,6 +176,7 @@ impl Runner for ScriptedRunner {
         let entry = match spec.entry {
             Entry::Handler(event) => Entrance::Handler(Box::new(event.clone())),
             Entry::Derived(name) => Entrance::Derived(name.clone()),
+            Entry::Index(name, ids) => Entrance::Index(name.clone(), ids.to_vec()),
         };
         let (space, program) = (spec.space.clone(), spec.program.clone());
         let spec = Spec { space, program, config: spec.config.clone(), code: spec.code.clone(), entry };

@@ -9,7 +9,7 @@ mod space;
 pub use basics::{error, ids, json, limits, time};
 pub use protocol::{caller, cluster, feed, load, message, request, routing, seniority, watch, wave, wire};
 pub use seams::{mark, prefetch, run, storage};
-pub use space::{backlog, era, event, hops, outbox, program};
+pub use space::{backlog, era, event, hops, index, outbox, program};
 
 pub use basics::event_error::{EventError, EventErrorCode};
 pub use error::{ApiError, ErrorCode};

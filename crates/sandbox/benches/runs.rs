@@ -8,6 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::hops::Hops;
+use tidewell_model::index::IndexQuery;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
@@ -143,6 +144,10 @@ impl Host for Documents {
 
     fn list(&mut self, _: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked> {
         Ok(Vec::new())
+    }
+
+    fn index(&mut self, _: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        unreachable!("no program here has an index")
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) {

@@ -99,9 +99,14 @@ fn header() -> Result<String> {
         let body = fs::read_to_string(format!("guest/library/{name}.js"))?;
         write!(prelude, "const {name}Library = (() => {{ {body} return exported; }})();")?;
     }
-    for file in
-        ["guest/clone.js", "guest/libraries.js", "guest/globals.js", "guest/context.js", "guest/run.js"]
-    {
+    for file in [
+        "guest/clone.js",
+        "guest/libraries.js",
+        "guest/globals.js",
+        "guest/context.js",
+        "guest/indexes.js",
+        "guest/run.js",
+    ] {
         prelude += &fs::read_to_string(file)?;
     }
     let prelude = format!("(function (host, utf8) {{ 'use strict'; {prelude} return hooks; }})");

@@ -3,7 +3,7 @@
 const threw = host(Call.Threw);
 
 /** The host names a section by its place here. */
-const SECTIONS = ["on", "derive", "onChange"];
+const SECTIONS = ["on", "derive", "onChange", "indexes"];
 
 /** Rejected promises that nothing has handled, with their reasons. */
 const unhandled = new Map();
@@ -19,6 +19,7 @@ function adopt({ default: definition }, index) {
   const owner = definition[name];
   if (owner === undefined || owner === null) return NO_SECTION;
   if (typeof owner !== "object") throw new TypeError(`"${name}" must be an object of functions`);
+  if (name === "indexes") return [owner, adoptIndexes(owner)];
   const functions = { __proto__: null, ...owner };
   for (const key in functions) {
     if (typeof functions[key] !== "function") throw new TypeError(`"${key}" in "${name}" must be a function`);
@@ -28,7 +29,10 @@ function adopt({ default: definition }, index) {
 
 const NO_SECTION = [undefined, { __proto__: null }];
 
-const describe = (...sections) => sections.map((section) => Object.keys(section[1]));
+const describe = (...sections) => [
+  ...sections.map((section) => Object.keys(section[1])),
+  Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.prefix),
+];
 
 function follow(promise) {
   isPending = true;
@@ -46,13 +50,15 @@ function finish(returned) {
   return isPending === undefined ? returned : fulfilment;
 }
 
+const messageOf = (error) =>
+  error instanceof Error && error.name === "Error" ? String(error.message) : show(error);
+
 function fail(error) {
   let message = "a value that cannot be shown was thrown";
   let stack;
   try {
-    const isError = error instanceof Error;
-    message = (isError && error.name === "Error" ? String(error.message) : show(error)).toWellFormed();
-    if (isError) stack = String(error.stack).toWellFormed();
+    message = messageOf(error).toWellFormed();
+    if (error instanceof Error) stack = String(error.stack).toWellFormed();
   } catch {}
   threw(message, stack);
 }

@@ -119,6 +119,7 @@ numbered! {
         Get,
         GetMany,
         List,
+        Index,
         More,
         OpenView,
         Set,

@@ -10,6 +10,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tidewell_model::event::LogLine;
+use tidewell_model::index::IndexQuery;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, Json};
@@ -20,6 +21,7 @@ pub enum Question {
     Get(DocId),
     GetMany(Vec<DocId>),
     List(ListQuery),
+    Index(Box<IndexQuery>),
 }
 
 /// Documents in the order in which the program gets them. `None` is absence.
@@ -30,6 +32,7 @@ impl Question {
         Ok(match self {
             Self::Get(id) => smallvec![(id.clone(), host.get(id)?)],
             Self::GetMany(ids) => ids.iter().cloned().zip(host.get_many(ids)?).collect(),
+            Self::Index(query) => smallvec![(query.index.clone(), Some(host.index(query)?))],
             Self::List(query) => host.list(query)?.into_iter().map(|(id, value)| (id, Some(value))).collect(),
         })
     }

@@ -23,8 +23,13 @@ export default program({
     },
   },
 
+  // With this, counting takes no longer for a million tasks than for ten.
+  indexes: {
+    byDone: { prefix: "tasks/", key: (task: Task) => [task.done] },
+  },
+
   derive: {
-    open: (ctx) => ctx.list<Task>("tasks/").filter(({ value }) => !value.done).length,
+    open: (ctx) => ctx.index("byDone").count([false]),
   },
 });
 

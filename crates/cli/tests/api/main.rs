@@ -14,6 +14,7 @@ mod guards;
 mod handlers;
 mod hops;
 mod https;
+mod indexes;
 mod neighbours;
 mod operations;
 mod outsiders;

@@ -100,7 +100,19 @@ impl Cell {
     }
 
     pub(super) fn is_listed(&self) -> bool {
-        matches!(self.visible(), Some(Some(_))) && !self.id.is_derived()
+        matches!(self.visible(), Some(Some(_))) && (!self.id.is_derived() || self.id.is_index_row())
+    }
+
+    pub fn is_index(&self) -> bool {
+        self.node.as_ref().is_some_and(|node| node.batch > 0)
+    }
+
+    /// `None` unless it is an index that a program still has.
+    pub fn indexed_range(&self) -> Option<&Arc<IdRange>> {
+        let Edge::Range(range) = self.node.as_ref().filter(|_| self.is_index())?.inputs.first()? else {
+            return None;
+        };
+        Some(range)
     }
 
     pub(super) fn value_bytes(&self) -> usize {
@@ -119,7 +131,7 @@ pub enum Status {
     Dirty,
 }
 
-/// A derived value in the graph.
+/// A derived value or an index in the graph.
 #[derive(Default)]
 pub struct Node {
     pub status: Status,
@@ -134,6 +146,8 @@ pub struct Node {
     /// The fewest hops of the writers that made it dirty.
     pub hops: Option<Hops>,
     pub logs: Vec<LogLine>,
+    /// How many documents an index takes at a time. 0 for a derived value.
+    pub batch: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -14,6 +14,7 @@ pub mod span;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Page, Versioned};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::wave::IdRange;
@@ -32,13 +33,23 @@ const SPAN_BYTES: usize = 128;
 const SPANS_KEPT: usize = 1024;
 const VISITS_AHEAD: usize = 8;
 
+/// What can be listed. Documents have one, and indexes' rows another, since their ids lie among those of documents.
 #[derive(Default)]
-pub struct Cache {
-    cells: Cells,
+struct Order {
     /// The documents that a run would see, in order. Built for the first listing.
     listed: Option<BTreeMap<DocId, CellIx>>,
     /// Where every stored document has a known cell, so that any other id is absent.
     complete: SpanSet,
+}
+
+fn order_of(id_or_prefix: &str) -> usize {
+    id_or_prefix.starts_with(INDEX_ROWS).into()
+}
+
+#[derive(Default)]
+pub struct Cache {
+    cells: Cells,
+    orders: [Order; 2],
     /// How many ranges in flight were asked for at each seq.
     range_loads: BTreeMap<Seq, usize>,
     range_readers: RangeReaders,
@@ -62,7 +73,9 @@ impl IndexMut<CellIx> for Cache {
 
 impl Cache {
     pub fn bytes(&self) -> usize {
-        self.bytes + self.cells.spare_bytes() + self.complete.len() * SPAN_BYTES
+        self.bytes
+            + self.cells.spare_bytes()
+            + self.orders.iter().map(|order| order.complete.len() * SPAN_BYTES).sum::<usize>()
     }
 
     pub fn find(&self, id: &str) -> Option<CellIx> {
@@ -92,8 +105,12 @@ impl Cache {
 
     /// The cell that a committed change to `id` must be written to, if any.
     pub fn cell_for_change(&mut self, id: &DocId) -> Option<CellIx> {
-        let in_a_range = !self.range_loads.is_empty() || self.complete.contains(id);
+        let in_a_range = !self.range_loads.is_empty() || self.is_complete_at(id);
         if in_a_range { Some(self.intern(id)) } else { self.find(id) }
+    }
+
+    fn is_complete_at(&self, id: &str) -> bool {
+        self.orders[order_of(id)].complete.contains(id)
     }
 
     /// The node at a place that may since have been freed.
@@ -154,7 +171,7 @@ impl Cache {
 
     /// What a run sees of a document, if that is known.
     pub fn document(&mut self, ix: CellIx) -> Option<&Value> {
-        if self[ix].visible().is_none() && self.complete.contains(&self[ix].id) {
+        if self[ix].visible().is_none() && self.is_complete_at(&self[ix].id) {
             self.fill(ix, None, 0);
         }
         self[ix].visible()
@@ -183,21 +200,31 @@ impl Cache {
             let ix = self.intern(&id);
             self.fill(ix, Some(Ok(value)), version);
         }
-        self.complete.insert(span);
+        self.orders[order_of(&range.prefix)].complete.insert(span);
     }
 
     /// The part of `span`, from its start or its end, that can be listed without a load.
-    pub fn listable_part(&mut self, span: &Span, reverse: bool) -> Span {
-        self.listed.get_or_insert_with(|| {
-            let listed = self.cells.iter().filter(|(_, cell)| cell.is_listed());
+    pub fn listable_part(&mut self, prefix: &str, span: &Span, reverse: bool) -> Span {
+        let order = order_of(prefix);
+        self.orders[order].listed.get_or_insert_with(|| {
+            let listed =
+                self.cells.iter().filter(|(_, cell)| cell.is_listed() && order_of(&cell.id) == order);
             listed.map(|(ix, cell)| (cell.id.clone(), ix)).collect()
         });
-        self.complete.covered_part(span, reverse)
+        self.orders[order].complete.covered_part(span, reverse)
     }
 
     /// The documents in a span that [`Self::listable_part`] gave.
-    pub fn list<'a>(&'a self, span: &'a Span) -> impl DoubleEndedIterator<Item = CellIx> + 'a {
-        self.listed.iter().flat_map(|listed| listed.range::<str, _>(span.bounds())).map(|(_, ix)| *ix)
+    pub fn list<'a>(
+        &'a self,
+        prefix: &str,
+        span: &'a Span,
+    ) -> impl DoubleEndedIterator<Item = CellIx> + use<'a> {
+        self.orders[order_of(prefix)]
+            .listed
+            .iter()
+            .flat_map(|listed| listed.range::<str, _>(span.bounds()))
+            .map(|(_, ix)| *ix)
     }
 
     /// Moves the clock hand until `wanted` bytes are freed or `visits` run out, sparing the spans that
@@ -215,8 +242,8 @@ impl Cache {
         }
         self.hand = 0;
         self.cells.shrink();
-        if self.complete.len() > SPANS_KEPT {
-            self.complete.keep_only(held);
+        for order in self.orders.iter_mut().filter(|order| order.complete.len() > SPANS_KEPT) {
+            order.complete.keep_only(held);
         }
         true
     }
@@ -228,11 +255,12 @@ impl Cache {
         if in_use || std::mem::take(&mut cell.recent) {
             return;
         }
-        if cell.is_listed() && self.complete.contains(&cell.id) {
+        let complete = &mut self.orders[order_of(&cell.id)].complete;
+        if cell.is_listed() && complete.contains(&cell.id) {
             if held.contains(&cell.id) {
                 return;
             }
-            self.complete.remove_around(&cell.id, held);
+            complete.remove_around(&cell.id, held);
         }
         self.edit(ix, |cell| cell.stored = None);
         let cell = &self[ix];
@@ -248,7 +276,7 @@ impl Cache {
         self.bytes -= cell.value_bytes();
         edit(cell);
         self.bytes += cell.value_bytes();
-        match &mut self.listed {
+        match &mut self.orders[order_of(&cell.id)].listed {
             Some(listed) if was_listed && !cell.is_listed() => drop(listed.remove(&cell.id)),
             Some(listed) if !was_listed && cell.is_listed() => drop(listed.insert(cell.id.clone(), ix)),
             _ => {}

@@ -1,6 +1,7 @@
 //! What each derived value read when it was last computed.
 
 use serde::Serialize;
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::wave::{GraphNode, IdRange, Input};
 use tidewell_model::{DocId, Text};
@@ -25,7 +26,12 @@ enum ShownInput<'a> {
 }
 
 fn show((id, node): &(DocId, GraphNode)) -> ShownNode<'_> {
-    let inputs = node.inputs.iter().map(|input| match input {
+    // The index itself stands for its rows.
+    let is_shown = |input: &&Input| match input {
+        Input::Doc(id) => !id.is_index_row(),
+        Input::Range(range) => !range.prefix.starts_with(INDEX_ROWS),
+    };
+    let inputs = node.inputs.iter().filter(is_shown).map(|input| match input {
         Input::Doc(id) => ShownInput::Doc { id },
         Input::Range(range) => {
             let IdRange { prefix, above, below } = &**range;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::ids::excerpt;
+use tidewell_model::index::IndexSpec;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
@@ -55,6 +56,8 @@ struct Shown<'a> {
     streams: &'a [Name],
     derived: &'a [Name],
     on_change: &'a [Text],
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    indexes: &'a [IndexSpec],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -71,6 +74,7 @@ impl<'a> Shown<'a> {
             streams: &program.manifest.streams,
             derived: &program.manifest.derived,
             on_change: &program.manifest.triggers,
+            indexes: &program.manifest.indexes,
             source: None,
             annotation: "",
         }

@@ -5,6 +5,9 @@ import { type Change, type Context, type HandlerContext, program } from "tidewel
 const ROOM = "$ROOM";
 const EDITION = Number("$EDITION");
 const EDITIONS = 3;
+/** So that releases build an index and remove it. */
+const IS_INDEXED = EDITION === 1;
+const HOT = `${ROOM}/cell/hot/`;
 const COLD_CELLS = 200;
 const ABSENT = 0xffffffff;
 
@@ -126,7 +129,18 @@ function link(ctx: Context): number {
   return cell === undefined ? 1 : mix(ctx.get(`@${ROOM}.${1 - index}/link`) ?? 0, cell);
 }
 
+/** The same as a listing of the hot cells, unless the index is wrong. */
+function hotByIndex(ctx: Context): { id: string; value: number }[] {
+  const index = ctx.index("hot");
+  const cells = [0, 1].flatMap((parity) => index.list<number>([parity]));
+  const sum = cells.reduce((sum, { value }) => sum + value, 0);
+  if (index.count() !== cells.length || index.sum() !== sum) throw new Error("the index's totals are wrong");
+  if (cells.some(({ key, value }) => key[0] !== value % 2)) throw new Error("an entry has the wrong key");
+  return cells.sort((a, b) => (a.id < b.id ? -1 : 1));
+}
+
 export default program({
+  indexes: IS_INDEXED ? { hot: { prefix: HOT, key: (cell) => [cell % 2], sum: (cell) => cell } } : {},
   on: {
     run,
     _run: run,
@@ -140,7 +154,7 @@ export default program({
   },
   derive: {
     release,
-    all: (ctx) => digestOf(values(ctx.list(`${ROOM}/cell/hot/`))),
+    all: (ctx) => digestOf(values(IS_INDEXED ? hotByIndex(ctx) : ctx.list(HOT))),
     parity: (ctx) => ctx.get(`@${ctx.program}/all`) % 2,
     chase: (ctx) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
     either: (ctx) =>

@@ -5,12 +5,16 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tidewell_executor::testing::{Entrance, Halt, Run, Script, Spec};
+use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::outbox::{Effect, Letter};
+use tidewell_model::program::Code;
 use tidewell_model::run::ListQuery;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
 
 const MODULUS: u64 = 1_000_000_007;
+/// An index's run fails as a whole on a document with this number, as if it had met a limit.
+pub const BREAKS_A_RUN: u64 = 22;
 
 #[derive(Clone, Debug)]
 pub enum Op {
@@ -23,6 +27,8 @@ pub enum Op {
     Try(DocId),
     Many(Vec<DocId>),
     List(ListQuery),
+    /// Asks one of the program's indexes, if it has that. Totals add their count and their sum.
+    Index(Name, Key, Ask),
     /// Gets the document that the number names under a prefix.
     Follow(&'static str),
     IfEven(Vec<Op>),
@@ -72,6 +78,36 @@ pub fn number(value: &Json) -> u64 {
     digits.fold(0, |number, digit| number * 10 + u64::from(digit - b'0'))
 }
 
+/// The key and the amount of a document in any index of this code, or why it has none.
+pub fn entry(code: &Code, value: &Json) -> Option<Result<(Vec<u64>, u64), &'static str>> {
+    let (number, salt) = (number(value), u64::from(code.hash.0[0]));
+    match number {
+        BREAKS_A_RUN => Some(Err("thrown")),
+        5 if salt % 4 == 0 => Some(Err("no key")),
+        ..100 if (number + salt) % 7 == 0 => None,
+        _ => {
+            Some(Ok(([(number + salt) % 2, number % 3][..if number == 1 { 1 } else { 2 }].to_vec(), number)))
+        }
+    }
+}
+
+fn entries(code: &Code, values: Vec<Option<DerivedValue>>) -> Result<Json, Halt> {
+    let show = |value: Option<DerivedValue>| {
+        let value = value.unwrap().unwrap();
+        Ok(match entry(code, &value) {
+            _ if number(&value) == BREAKS_A_RUN => return Err(thrown()),
+            Some(Ok(entry)) => Json::of(&entry),
+            Some(Err(why)) => Json::of(&why),
+            None => Json::NULL,
+        })
+    };
+    Ok(Json::of(&values.into_iter().map(show).collect::<Result<Vec<_>, _>>()?))
+}
+
+fn thrown() -> Halt {
+    Box::new(EventError::new(EventErrorCode::HandlerThrew, "thrown")).into()
+}
+
 /// Payloads and configs are places in here, so that no test spends its time parsing.
 #[derive(Default)]
 pub struct Library {
@@ -104,23 +140,28 @@ impl Library {
                     let ops = library.derived.borrow()[number(&spec.config) as usize][name].clone();
                     (ops, format!("@{}/{name}", spec.program))
                 }
+                Entrance::Index(name, _) => (Rc::default(), DocId::index(&spec.program, name).to_string()),
             };
             if notes_starts && run.is_start() {
                 library.started.borrow_mut().push(label);
             }
-            let mut machine = Machine { number: 0, pad: 0 };
+            if let Entrance::Index(_, ids) = &spec.entry {
+                return entries(&spec.code, run.get_many(ids)?);
+            }
+            let mut machine = Machine { spec, number: 0, pad: 0 };
             machine.run(&ops, run)?;
             Ok(padded(machine.number, machine.pad))
         })
     }
 }
 
-struct Machine {
+struct Machine<'a> {
+    spec: &'a Spec,
     number: u64,
     pad: usize,
 }
 
-impl Machine {
+impl Machine<'_> {
     fn run(&mut self, ops: &[Op], run: &mut Run<'_>) -> Result<(), Halt> {
         ops.iter().try_for_each(|op| self.step(op, run).inspect(|()| self.number %= MODULUS))
     }
@@ -147,6 +188,20 @@ impl Machine {
                     self.add(Some(value))?;
                 }
             }
+            Op::Index(name, prefix, ask) => {
+                if self.spec.code.manifest.indexes.iter().all(|index| index.name != *name) {
+                    return Ok(());
+                }
+                let index = DocId::index(&self.spec.program, name);
+                let answer = run.index(&IndexQuery { index, prefix: prefix.clone(), ask: ask.clone() })?;
+                self.number += match serde_json::from_slice::<(u64, &str)>(answer.as_bytes()) {
+                    Ok((count, sum)) => count + sum.parse::<f64>().unwrap() as u64,
+                    Err(_) => answer
+                        .as_bytes()
+                        .iter()
+                        .fold(0, |hash, byte| (hash * 31 + u64::from(*byte)) % MODULUS),
+                };
+            }
             Op::Follow(prefix) => self.add(run.get(&id(&format!("{prefix}{}", self.number)))?)?,
             Op::IfEven(ops) if self.number.is_multiple_of(2) => self.run(ops, run)?,
             Op::IfEven(_) => {}
@@ -163,7 +218,7 @@ impl Machine {
                 _ => panic!("there is no send to delay"),
             },
             Op::Spin(slices) => (0..*slices).try_for_each(|_| run.spin())?,
-            Op::Throw => return Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, "thrown")).into()),
+            Op::Throw => return Err(thrown()),
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod derived;
 mod fairness;
 mod full_space;
 mod handover;
+mod indexes;
 mod language;
 mod loads;
 mod lost_commits;

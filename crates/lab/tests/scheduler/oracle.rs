@@ -219,7 +219,7 @@ impl Replay<'_> {
                     self.stored.insert(id, value);
                 }
                 DerivedUpdate::Remove { id } => drop(self.stored.remove(&id)),
-                DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } => {}
+                DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } | DerivedUpdate::Row { .. } => {}
             }
         }
         if wave.stale_count == 0 && wave.seen >= self.last_change && self.state.is_small() {

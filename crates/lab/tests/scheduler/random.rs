@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::Config;
+use tidewell_model::index::{Ask, Key};
 use tidewell_model::request::{LoadFault, Request, Selection};
 use tidewell_model::run::ListQuery;
 use tidewell_model::watch::Target;
@@ -20,6 +21,7 @@ use crate::world::{Setup, World};
 
 const PROGRAMS: [&str; 4] = ["p0", "p1", "p2", "p3"];
 const DERIVED: [&str; 3] = ["x", "y", "z"];
+const INDEXES: [&str; 2] = ["i", "j"];
 const DOC_PREFIXES: [&str; 2] = ["a/", "b/"];
 const DOCS_EACH: u64 = 5;
 
@@ -33,11 +35,12 @@ struct Dice {
     rng: ChaCha8Rng,
     /// The chance that a read is of a derived value, which sets how common cycles are.
     derived_reads: f64,
+    has_indexes: bool,
 }
 
 impl Dice {
     fn new(seed: u64) -> Self {
-        let mut dice = Self { rng: ChaCha8Rng::seed_from_u64(!seed), derived_reads: 0.0 };
+        let mut dice = Self { rng: ChaCha8Rng::seed_from_u64(!seed), derived_reads: 0.0, has_indexes: false };
         dice.derived_reads = dice.pick(&[0.1, 0.3, 0.5]);
         dice
     }
@@ -73,7 +76,28 @@ impl Dice {
         ListQuery { prefix: prefix.into(), after, limit, reverse: self.below(2) == 0 }
     }
 
+    fn key(&mut self) -> Key {
+        let parts: Vec<_> = (0..self.below(3)).map(|_| self.below(2)).collect();
+        Key::parse(Json::of(&parts).as_bytes()).unwrap()
+    }
+
+    fn index_read(&mut self) -> Op {
+        let after = (self.below(2) == 0).then(|| (self.key(), (self.below(2) == 0).then(|| self.doc())));
+        let list = Ask::List { after, limit: self.pick(&[0, 1, 2, 100]), reverse: self.below(2) == 0 };
+        Op::Index(name(self.pick(&INDEXES)), self.key(), if self.below(2) == 0 { Ask::Totals } else { list })
+    }
+
+    fn deploy(&mut self, world: &mut World, program: &str) {
+        let names = &INDEXES[..if self.has_indexes { self.below(3) as usize } else { 0 }];
+        let indexes: Vec<_> =
+            names.iter().map(|index| (*index, self.pick(&["a/", "a/", "b/", ""]))).collect();
+        world.deploy_indexed(program, &indexes, self.derived());
+    }
+
     fn reads(&mut self) -> Vec<Op> {
+        if self.has_indexes && self.below(3) == 0 {
+            return vec![self.index_read()];
+        }
         match self.below(20) {
             0..6 => vec![Op::Get(self.readable())],
             6..10 => vec![Op::Try(self.readable())],
@@ -154,13 +178,17 @@ impl Dice {
             }
             50..78 => drop(world.commit(SPACE, self.writes())),
             78..92 => drop(world.start_read(SPACE, self.selection())),
-            92..98 => world.deploy(self.pick(&PROGRAMS), self.derived()),
+            92..98 => {
+                let program = self.pick(&PROGRAMS);
+                self.deploy(world, program);
+            }
             _ => drop(world.request(SPACE, Request::RemoveProgram(name(self.pick(&PROGRAMS))))),
         }
     }
 
     fn harm(&mut self, world: &mut World) {
         let (node, prefix) = (self.below(2) as usize, self.pick(&["a/", "b/1", "@p1/", "@"]));
+        let prefix = if self.has_indexes && prefix == "@" { "@#" } else { prefix };
         match self.below(12) {
             0..3 => world.evict(),
             3 => world.restart_executor(node),
@@ -176,21 +204,35 @@ impl Dice {
 
 #[test]
 fn results_reads_and_derived_values_equal_a_serial_replay_through_faults() {
-    for seed in seeds(0..400) {
-        let mut dice = Dice::new(seed);
-        let mut world = World::new(dice.setup(seed));
-        world.deploy_plain(&["sink", "away:sink"]);
-        PROGRAMS.iter().for_each(|program| world.deploy(program, dice.derived()));
-        let (pause, calm) = (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]));
-        for _ in 0..300 {
-            dice.act(&mut world);
-            if dice.below(calm) == 0 {
-                dice.harm(&mut world);
-            }
-            world.run_for(dice.below(pause + 1));
-        }
-        world.finish();
+    seeds(0..400).for_each(|seed| act_and_harm(seed, false));
+}
+
+#[test]
+fn indexes_equal_an_evaluation_from_scratch_through_faults() {
+    seeds(0..400).for_each(|seed| act_and_harm(seed, true));
+}
+
+fn act_and_harm(seed: u64, has_indexes: bool) {
+    let mut dice = Dice { has_indexes, ..Dice::new(seed) };
+    let mut setup = dice.setup(seed);
+    if has_indexes && dice.below(2) == 0 {
+        setup.executor.derived_bytes = 100;
     }
+    let mut world = World::new(setup);
+    world.deploy_plain(&["sink", "away:sink"]);
+    if has_indexes && dice.below(4) == 0 {
+        world.put_all((0..100).map(|n| (format!("a/{n}"), Json::of(&(100 + n)))));
+    }
+    PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+    let (pause, calm) = (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]));
+    for _ in 0..300 {
+        dice.act(&mut world);
+        if dice.below(calm) == 0 {
+            dice.harm(&mut world);
+        }
+        world.run_for(dice.below(pause + 1));
+    }
+    world.finish();
 }
 
 #[test]

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use tidewell_executor::testing::{Script, ScriptedRunner};
 use tidewell_model::event::Event;
+use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
 
-use crate::language::Library;
+use crate::language::{Library, entry};
 
 #[derive(Clone, Debug)]
 pub enum Question {
@@ -182,6 +183,46 @@ impl Host for State {
 
     fn list(&mut self, query: &ListQuery) -> Answer {
         self.ask(&Question::List(query.clone()))
+    }
+
+    fn index(&mut self, IndexQuery { index, prefix, ask }: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        let (program, name) = index.derived_parts().map(|(program, name)| (program, &name[1..])).unwrap();
+        let code = &self.programs[program].0;
+        let spec = code.manifest.indexes.iter().find(|spec| *spec.name == *name).unwrap();
+        let mut found = Vec::new();
+        for id in self.ids(&spec.prefix) {
+            match entry(code, &self.docs[&id]) {
+                Some(Ok((parts, amount))) => {
+                    found.push((Key::parse(Json::of(&parts).as_bytes()).unwrap(), id, parts, amount))
+                }
+                Some(Err(why)) => {
+                    let message = format!("the index {name:?} failed on the document {id:?}: {why}");
+                    return Ok(Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, message))));
+                }
+                None => {}
+            }
+        }
+        found.retain(|(key, ..)| key.0.starts_with(&prefix.0));
+        let Ask::List { after, limit, reverse } = ask else {
+            return Ok(Ok(Json::of(&(
+                found.len(),
+                found.iter().map(|entry| entry.3).sum::<u64>().to_string(),
+            ))));
+        };
+        found.sort();
+        if *reverse {
+            found.reverse();
+        }
+        found.retain(|(key, id, ..)| match after {
+            Some((past, None)) => !key.0.starts_with(&past.0) && (key < past) == *reverse,
+            Some((past, Some(past_id))) => {
+                (key, id) != (past, past_id) && ((key, id) < (past, past_id)) == *reverse
+            }
+            None => true,
+        });
+        Ok(Ok(Json::of(&Vec::from_iter(
+            found.iter().take(*limit as usize).map(|(_, id, parts, _)| (id, parts)),
+        ))))
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_executor::Stats;
 use tidewell_model::backlog::Waits;
 use tidewell_model::event::{EventId, Outcome};
+use tidewell_model::index::IndexSpec;
 use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{
@@ -46,11 +47,30 @@ impl World {
     }
 
     pub fn deploy_streams(&mut self, program: &str, streams: &[&str], derived: Vec<(&str, Vec<Op>)>) -> u64 {
+        self.deploy_all(program, streams, &[], derived)
+    }
+
+    /// Each index is a name and a prefix.
+    pub fn deploy_indexed(&mut self, program: &str, indexes: &[(&str, &str)], derived: Vec<(&str, Vec<Op>)>) {
+        self.deploy_all(program, &["run"], indexes, derived);
+    }
+
+    fn deploy_all(
+        &mut self,
+        program: &str,
+        streams: &[&str],
+        indexes: &[(&str, &str)],
+        derived: Vec<(&str, Vec<Op>)>,
+    ) -> u64 {
         let derived: Vec<_> = derived.into_iter().map(|(derived, ops)| (name(derived), ops)).collect();
         let manifest = Manifest {
             streams: streams.iter().map(|stream| name(stream)).collect(),
             derived: derived.iter().map(|(name, _)| name.clone()).collect(),
-            triggers: Vec::new(),
+            indexes: indexes
+                .iter()
+                .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
+                .collect(),
+            ..Manifest::default()
         };
         let source = format!("{manifest:?}");
         let (javascript, source_map) = Default::default();

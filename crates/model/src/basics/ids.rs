@@ -89,6 +89,9 @@ impl Name {
     }
 }
 
+/// What the ids of indexes' rows start with. To programs and clients, these are derived values that do not exist.
+pub const INDEX_ROWS: &str = "@#";
+
 /// The id of a document, or of a derived value (`@program/name`).
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DocId(Text);
@@ -120,6 +123,24 @@ impl DocId {
 
     pub fn derived(program: &Name, name: &Name) -> Self {
         Self(smol_str::format_smolstr!("@{program}/{name}"))
+    }
+
+    /// Names an index in the graph.
+    pub fn index(program: &Name, name: &Name) -> Self {
+        Self(smol_str::format_smolstr!("@{program}/#{name}"))
+    }
+
+    /// It may be longer than any other id.
+    pub fn index_row(text: &str) -> Self {
+        Self(text.into())
+    }
+
+    pub fn is_index(&self) -> bool {
+        !self.is_index_row() && self.derived_parts().is_some_and(|(_, name)| name.starts_with('#'))
+    }
+
+    pub fn is_index_row(&self) -> bool {
+        self.starts_with(INDEX_ROWS)
     }
 
     pub fn is_derived(&self) -> bool {

@@ -28,6 +28,11 @@ pub const RUN_WRITES: usize = 10_000;
 pub const RUN_EFFECTS: usize = 10_000;
 pub const RUN_OUTPUT_BYTES: usize = 8 * MIB;
 
+pub const KEY_PARTS: usize = 8;
+pub const INDEX_KEY_BYTES: usize = 512;
+/// So far from the largest float that no sum overflows.
+pub const INDEX_AMOUNT: f64 = 1e200;
+
 pub const COMMIT_DOCS: usize = 10_000;
 pub const COMMIT_BYTES: usize = 8 * MIB;
 

@@ -26,9 +26,9 @@ pub struct LoadBatch {
 /// Those that give a [`Page`] stop at a size that the store chooses, after at least one item.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Load {
-    /// A document or a stored derived value.
+    /// A document, a stored derived value or a row of an index.
     Doc(DocId),
-    /// Documents only.
+    /// Documents, or the rows of an index.
     Range {
         range: IdRange,
         reverse: bool,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event::{LogLine, Outcome};
 use crate::hops::Hops;
+use crate::ids::INDEX_ROWS;
 use crate::outbox::Effect;
 use crate::{DocId, Epoch, EventError, Json, Name, Seq, Text};
 
@@ -32,7 +33,9 @@ impl IdRange {
 
 /// Whether a prefix selects an id. The empty prefix selects all documents and no derived value.
 pub fn is_under(id: &str, prefix: &str) -> bool {
-    id.starts_with(prefix) && id.starts_with('@') == prefix.starts_with('@')
+    id.starts_with(prefix)
+        && id.starts_with('@') == prefix.starts_with('@')
+        && id.starts_with(INDEX_ROWS) == prefix.starts_with(INDEX_ROWS)
 }
 
 /// One thing that a derived value read: an edge of the graph.
@@ -82,6 +85,11 @@ pub enum DerivedUpdate {
     Remove {
         id: DocId,
     },
+    /// A row of an index. `None` deletes.
+    Row {
+        id: DocId,
+        value: Option<Json>,
+    },
 }
 
 impl DerivedUpdate {
@@ -89,8 +97,8 @@ impl DerivedUpdate {
     pub fn written(&self) -> Option<(&DocId, Option<&DerivedValue>, Hops)> {
         match self {
             Self::Set { id, value: Some(value), hops, .. } => Some((id, Some(value), *hops)),
-            Self::Remove { id } => Some((id, None, Hops::NONE)),
-            Self::Set { .. } | Self::Mark { .. } => None,
+            Self::Remove { id } if !id.is_index() => Some((id, None, Hops::NONE)),
+            Self::Set { .. } | Self::Mark { .. } | Self::Remove { .. } | Self::Row { .. } => None,
         }
     }
 }

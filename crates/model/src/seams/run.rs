@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::event::{Event, LogLine, Outcome};
-
+use crate::index::IndexQuery;
 use crate::outbox::Effect;
 use crate::program::Code;
 use crate::wave::DerivedValue;
@@ -28,6 +28,8 @@ pub enum Entry<'a> {
     /// The handler of the event's stream, or of its `onChange` prefix.
     Handler(&'a Event),
     Derived(&'a Name),
+    /// An index's functions. The result has an [`IndexEntry`](crate::index::IndexEntry) for each of the documents.
+    Index(&'a Name, &'a [DocId]),
 }
 
 /// The host cannot answer now. The run pauses, and makes the same call again if it is resumed.
@@ -50,6 +52,8 @@ pub trait Host {
     /// Starts all missing loads before it blocks.
     fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Option<DerivedValue>>, Blocked>;
     fn list(&mut self, query: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked>;
+    /// The index is in the manifest of the run's code. An error is raised in the program.
+    fn index(&mut self, query: &IndexQuery) -> Result<DerivedValue, Blocked>;
     /// `None` deletes. Called by handlers only.
     fn write(&mut self, id: DocId, value: Option<Json>);
 }

@@ -4,6 +4,7 @@ pub mod backlog;
 pub mod era;
 pub mod event;
 pub mod hops;
+pub mod index;
 pub mod leadership;
 pub mod outbox;
 pub mod program;

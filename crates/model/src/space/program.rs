@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::index::IndexSpec;
 use crate::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
 
 /// What a module exports, found once, at deploy time.
@@ -13,6 +14,16 @@ pub struct Manifest {
     pub derived: Vec<Name>,
     /// The keys of `onChange`: prefixes of ids.
     pub triggers: Vec<Text>,
+    pub indexes: Vec<IndexSpec>,
+    /// The keys of `query`.
+    pub queries: Vec<Name>,
+}
+
+impl Manifest {
+    /// Whether an executor must hear of direct writes, though no event is pending.
+    pub fn derives(&self) -> bool {
+        !self.derived.is_empty() || !self.indexes.is_empty()
+    }
 }
 
 /// A compiled source, stored once for each space that uses it. It holds no engine bytecode, so

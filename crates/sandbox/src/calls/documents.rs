@@ -1,6 +1,8 @@
 //! Reading and writing documents.
 
 use smallvec::SmallVec;
+use tidewell_model::ids::excerpt;
+use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::limits::{DOC_BYTES, DOC_ID_BYTES, RUN_READS, RUN_WRITES};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::ListQuery;
@@ -79,10 +81,7 @@ impl Run {
     ) -> Result<(), Refusal> {
         let prefix = id_part(args, "the prefix of ctx.list")?;
         let after = args.optional(|args| id_part(args, "`after`"))?;
-        // One more than a run may read is enough to fail it, and spares the host the rest.
-        let most = RUN_READS as u32 + 1;
-        let limit =
-            args.optional(|args| args.amount("`limit`"))?.map_or(most, |limit| most.min(limit as u32));
+        let limit = limit_of(args)?;
         if limit == 0 {
             reply.array(0);
             return Ok(());
@@ -91,6 +90,37 @@ impl Run {
         let answer = self.ask(Question::List(query)).await;
         answer.iter().try_for_each(|(id, _)| self.documents.count_read(id))?;
         self.send_many(answer, true, reply)
+    }
+
+    pub(super) async fn ask_index(
+        &mut self,
+        args: &mut Arguments<'_>,
+        reply: &mut Reply<'_>,
+    ) -> Result<(), Refusal> {
+        let name = args.string("the name of an index")?;
+        let Some(spec) = self.job.code.manifest.indexes.iter().find(|spec| spec.name.as_str() == name) else {
+            return Err(Refusal::Misuse(format!("the program has no index {:?}", excerpt(&name))));
+        };
+        let key = |args: &mut Arguments<'_>| {
+            let key = args.json(Bound { what: &"a key", max_bytes: DOC_BYTES }, &self.views)?;
+            key.map(|key| Key::parse(key.as_bytes()).map_err(Refusal::Misuse)).transpose()
+        };
+        let prefix = key(args)?.unwrap_or_default();
+        let ask = if args.skip(Tag::True) {
+            let (key, id) =
+                (key(args)?, args.optional(|args| Ok(DocId::new(&args.string("the id of `after`")?)?))?);
+            Ask::List {
+                after: key.map(|key| (key, id)),
+                limit: limit_of(args)?,
+                reverse: args.skip(Tag::True),
+            }
+        } else {
+            Ask::Totals
+        };
+        let query = IndexQuery { index: DocId::index(&self.job.program, &spec.name), prefix, ask };
+        let answer = self.ask(Question::Index(Box::new(query))).await;
+        let [(id, Some(value))] = answer.as_slice() else { unreachable!("an index answers") };
+        put_json(reply, or_raise(id, value)?, &mut self.views)
     }
 
     async fn ask(&mut self, question: Question) -> Answer {
@@ -157,6 +187,12 @@ fn or_raise<'a>(id: &DocId, value: &'a DerivedValue) -> Result<&'a Json, Refusal
             Refusal::Raise(Json::of(&serde_json::json!({ "message": error.message, "code": code, "id": id })))
         }
     })
+}
+
+/// One more than a run may read is enough to fail it, and spares the host the rest.
+fn limit_of(args: &mut Arguments<'_>) -> Result<u32, Refusal> {
+    let most = RUN_READS as u32 + 1;
+    Ok(args.optional(|args| args.amount("`limit`"))?.map_or(most, |limit| most.min(limit as u32)))
 }
 
 fn id_part(args: &mut Arguments<'_>, what: &str) -> Result<Text, Refusal> {

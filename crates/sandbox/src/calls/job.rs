@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::Event;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Entry, RunSpec};
-use tidewell_model::{Json, Name};
+use tidewell_model::{DocId, Json, Name};
 
 use super::refusal::Refusal;
 
@@ -22,7 +22,8 @@ pub struct Job {
 pub enum Task {
     Handle(Event),
     Derive(Name),
-    /// The result is the keys of the module's three sections.
+    Index(Name, Vec<DocId>),
+    /// The result is the keys of the module's sections, and its indexes' prefixes.
     Describe,
 }
 
@@ -31,6 +32,7 @@ impl Job {
         let task = match entry {
             Entry::Handler(event) => Task::Handle(event.clone()),
             Entry::Derived(name) => Task::Derive(name.clone()),
+            Entry::Index(name, ids) => Task::Index(name.clone(), ids.to_vec()),
         };
         Self {
             code: code.clone(),
@@ -44,9 +46,10 @@ impl Job {
     pub(super) fn event(&self, feature: &str) -> Result<&Event, Refusal> {
         match &self.task {
             Task::Handle(event) => Ok(event),
-            _ => Err(Refusal::Misuse(format!(
-                "{feature} can be used only in a handler, not in a derived value"
-            ))),
+            task => {
+                let place = if matches!(task, Task::Index(..)) { "an index" } else { "a derived value" };
+                Err(Refusal::Misuse(format!("{feature} can be used only in a handler, not in {place}")))
+            }
         }
     }
 }

@@ -138,6 +138,7 @@ impl Run {
             Call::Get => self.get(args, reply).await?,
             Call::GetMany => self.get_many(args, reply).await?,
             Call::List => self.list(args, reply).await?,
+            Call::Index => self.ask_index(args, reply).await?,
             Call::More => self.next_part(reply)?,
             Call::OpenView => self.open_view(args, reply)?,
             Call::Set => self.set(args)?,
@@ -196,6 +197,13 @@ impl Run {
                 reply.undefined();
                 reply.array(3);
             }
+            Task::Index(name, ids) => {
+                reply.int(3);
+                reply.string(name);
+                ids.iter().for_each(|id| reply.string(id));
+                reply.array(ids.len());
+                reply.array(3);
+            }
             Task::Describe => {}
         }
         Ok(())
@@ -210,6 +218,7 @@ impl Run {
         let bound = match self.job.task {
             Task::Handle(_) => Bound { what: &"the result", max_bytes: PAYLOAD_BYTES },
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
+            Task::Index(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
             Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
         };
         self.result = args.json(bound, &self.views)?;
@@ -237,6 +246,7 @@ impl Run {
             }
             Task::Handle(event) => ("stream", event.stream.as_str()),
             Task::Derive(name) => ("derived value", name.as_str()),
+            Task::Index(name, _) => ("index", name.as_str()),
             Task::Describe => ("entry", ""),
         };
         let message = format!("the program {} has no {kind} {key:?}", self.job.program);

@@ -9,6 +9,7 @@ mod worker;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::index::{IndexQuery, IndexSpec};
 use tidewell_model::limits::{DOC_ID_BYTES, SOURCE_BYTES};
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
@@ -71,7 +72,7 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
 }
 
 fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
-    let (streams, derived, triggers): (Vec<Text>, Vec<Text>, Vec<Text>) =
+    let [streams, derived, triggers, indexes, prefixes]: [Vec<Text>; _] =
         serde_json::from_slice(keys.as_bytes()).map_err(|_| {
             CompileError::new("the module has changed built-ins that are needed to read its exports")
         })?;
@@ -84,7 +85,17 @@ fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
         let names = keys.iter().map(|key| Name::new(key)).collect::<Result<_, _>>();
         names.map_err(|error| CompileError::new(format!("in {section:?}: {error}")))
     };
-    Ok(Manifest { streams: names(streams, "on")?, derived: names(derived, "derive")?, triggers })
+    if prefixes.iter().any(|prefix| prefix.len() > DOC_ID_BYTES || prefix.starts_with('@')) {
+        let message = format!(
+            "an index covers documents, so its prefix has no leading '@' and at most {DOC_ID_BYTES} bytes"
+        );
+        return Err(CompileError::new(message));
+    }
+    let indexes: Vec<_> = names(indexes, "indexes")?;
+    let indexes =
+        indexes.into_iter().zip(prefixes).map(|(name, prefix)| IndexSpec { name, prefix }).collect();
+    let (streams, derived) = (names(streams, "on")?, names(derived, "derive")?);
+    Ok(Manifest { streams, derived, triggers, indexes, queries: Vec::new() })
 }
 
 /// A module is evaluated before it is given `ctx`.
@@ -101,6 +112,10 @@ impl Host for NoSpace {
 
     fn list(&mut self, _: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked> {
         Ok(Vec::new())
+    }
+
+    fn index(&mut self, _: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        Ok(Ok(Json::NULL))
     }
 
     fn write(&mut self, _: DocId, _: Option<Json>) {}

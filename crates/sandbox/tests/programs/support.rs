@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::hops::Hops;
+use tidewell_model::index::IndexQuery;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
@@ -59,6 +60,10 @@ impl Host for Documents {
         }
         found.truncate(query.limit.unwrap_or(u32::MAX) as usize);
         Ok(found)
+    }
+
+    fn index(&mut self, _: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        unreachable!("no program here has an index")
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) {

@@ -8,10 +8,10 @@ use tidewell_model::feed::Change;
 use tidewell_model::hops::Hops;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, Place};
-use tidewell_model::program::Code;
+use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::{GraphNode, WaveFate};
-use tidewell_model::{Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{CodeHash, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
 use super::{Header, Row, Secrets, whole};
@@ -62,6 +62,24 @@ impl From<OldParcel> for Parcel {
     }
 }
 
+#[derive(Deserialize)]
+struct OldManifest(Vec<Name>, Vec<Name>, Vec<Text>);
+
+impl From<OldManifest> for Manifest {
+    fn from(OldManifest(streams, derived, triggers): OldManifest) -> Self {
+        Self { streams, derived, triggers, ..Self::default() }
+    }
+}
+
+#[derive(Deserialize)]
+struct OldProgram(CodeHash, OldManifest, Json, Vec<Text>);
+
+impl From<OldProgram> for Program {
+    fn from(OldProgram(code, manifest, config, accept_from): OldProgram) -> Self {
+        Self { code, manifest: manifest.into(), config, accept_from }
+    }
+}
+
 impl Row for Header {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         type Lease = (Seq, u64, Option<Lessee>, Option<WaveFate>);
@@ -108,14 +126,24 @@ impl Row for GraphNode {}
 
 impl Row for Installed {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        let (since, program) = super::whole(bytes)?;
-        Some(Self { since, program, version: since, annotation: Default::default() })
+        let (since, program) = whole::<(Seq, OldProgram)>(bytes)?;
+        Some(Self { since, program: program.into(), version: since, annotation: Default::default() })
     }
 }
 
-impl Row for Arc<Code> {}
+impl Row for Arc<Code> {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (hash, source, javascript, source_map, manifest) = whole::<(_, _, _, _, OldManifest)>(bytes)?;
+        Some(Self::new(Code { hash, source, javascript, source_map, manifest: manifest.into() }))
+    }
+}
 
-impl Row for CodeUse {}
+impl Row for CodeUse {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (programs, manifest) = whole::<(u64, OldManifest)>(bytes)?;
+        Some(Self { programs, manifest: manifest.into() })
+    }
+}
 
 impl Row for u64 {}
 
@@ -165,7 +193,13 @@ impl Row for Event {
     }
 }
 
-impl Row for Change {}
+impl Row for Change {
+    fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        let (seq, docs, programs) = whole::<(Seq, _, Vec<(Name, Option<OldProgram>)>)>(bytes)?;
+        let programs = programs.into_iter().map(|(name, program)| (name, program.map(Into::into))).collect();
+        Some(Self { seq, docs, programs })
+    }
+}
 
 impl Row for OutboxRow {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {

@@ -19,6 +19,7 @@ use crate::keyring::KeyId;
 
 pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
+pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphNode> = Family::new(Data, b'g', "graph node");
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");

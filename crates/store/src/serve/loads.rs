@@ -2,6 +2,7 @@
 
 use tidewell_model::event::Event;
 use tidewell_model::feed::Change;
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::request::Response;
@@ -11,7 +12,9 @@ use tidewell_model::{DocId, Json, Name, Seq, mark};
 use super::faults::{Faults, Injected};
 use super::pages::{PAGE_BYTES, id_in};
 use super::{Notes, Snapshot};
-use crate::format::rows::{CHANGES, CODE, DOCS, EVENTS, GRAPH, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of};
+use crate::format::rows::{
+    CHANGES, CODE, DOCS, EVENTS, GRAPH, INDEXES, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of,
+};
 use crate::format::{Span, decode, encoded_size, name_in, number_in};
 use crate::problem::Result;
 use crate::rules::decode_event;
@@ -72,6 +75,7 @@ impl Snapshot<'_> {
 
     fn load(&self, load: &Load) -> Result<Loaded> {
         match load {
+            Load::Doc(id) if id.is_index_row() => self.rows.get(&INDEXES, id).map(Loaded::Doc),
             Load::Doc(id) => self.rows.get(values_of(id), id).map(Loaded::Doc),
             Load::Range { range, reverse, limit } => self.range(range, *reverse, *limit).map(Loaded::Range),
             Load::Code(hash) => self.rows.get(&CODE, hash).map(Loaded::Code),
@@ -114,10 +118,11 @@ impl Snapshot<'_> {
     }
 
     fn range(&self, range: &IdRange, reverse: bool, limit: u32) -> Result<Page<(DocId, Seq, Json)>> {
-        let Page { items, more } = self.values(&DOCS, range, reverse, limit)?;
+        let family = if range.prefix.starts_with(INDEX_ROWS) { &INDEXES } else { &DOCS };
+        let Page { items, more } = self.values(family, range, reverse, limit)?;
         let items = items
             .into_iter()
-            .map(|(id, doc)| Ok((id, doc.version, doc.value.map_err(|_| DOCS.malformed())?)));
+            .map(|(id, doc)| Ok((id, doc.version, doc.value.map_err(|_| family.malformed())?)));
         Ok(Page { items: items.collect::<Result<_>>()?, more })
     }
 

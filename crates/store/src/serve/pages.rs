@@ -1,5 +1,6 @@
 //! Pages of rows, bounded in count and size.
 
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Page, Versioned};
 use tidewell_model::program::Program;
 use tidewell_model::wave::IdRange;
@@ -18,7 +19,8 @@ pub(super) fn is_full<T>(page: &Page<T>, bytes: usize, limit: u32) -> bool {
 }
 
 pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
-    DocId::new(str::from_utf8(key).ok()?).ok()
+    let text = str::from_utf8(key).ok()?;
+    if text.starts_with(INDEX_ROWS) { Some(DocId::index_row(text)) } else { DocId::new(text).ok() }
 }
 
 impl Snapshot<'_> {

@@ -50,6 +50,7 @@ pub fn code(source: &str, derived: &[&str], triggers: &[&str]) -> Arc<Code> {
         streams: vec![name("add"), name("_reply")],
         derived: derived.iter().map(|text| name(text)).collect(),
         triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
+        ..Manifest::default()
     };
     let (hash, source) = (CodeHash::of(source), source.to_owned());
     Arc::new(Code { hash, javascript: source.clone(), source, source_map: String::new(), manifest })

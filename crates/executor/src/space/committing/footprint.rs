@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, HashSet, Name};
 
@@ -72,6 +73,8 @@ impl Footprint {
                 derived.push(*ix);
             }
             Edge::Cell(ix) => self.docs.push(*ix),
+            // The index's node stands for its rows.
+            Edge::Range(range) if range.prefix.starts_with(INDEX_ROWS) => {}
             Edge::Range(range) if range.prefix.starts_with('@') => self.all_programs = true,
             Edge::Range(range) => self.ranges.push(range.clone()),
         }

@@ -31,12 +31,14 @@ impl Space {
         let max_values = self.values_for_a_wave();
         let awaited = self.awaited_values();
         self.graph.unsent_bytes = 0;
+        self.on_rows_sent();
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
             let before = self.cache[ix].ledger;
             let max_bytes = max_bytes + if awaited.contains(&ix) { ANSWER_BYTES } else { 0 };
             let must_wait = before.value_changed && part.values >= max_values;
             let update = match &self.cache[ix].node {
+                None if self.cache[ix].id.is_index_row() => self.row_update(ix),
                 None if must_wait && before.stored != StoredNode::Missing => self.postponement(ix, &mut part),
                 None => self.removal(ix),
                 Some(node) => {
@@ -60,10 +62,18 @@ impl Space {
     /// It may have changed and changed back.
     fn drop_unchanged_value(&mut self, ix: CellIx) {
         let cell = &mut self.cache[ix];
-        if matches!(cell.pending(), Some(Some(_))) && cell.pending() == cell.stored() {
+        if (matches!(cell.pending(), Some(Some(_))) || cell.id.is_index_row())
+            && cell.pending() == cell.stored()
+        {
             cell.ledger.value_changed = false;
             self.cache.set_pending(ix, None);
         }
+    }
+
+    fn row_update(&mut self, ix: CellIx) -> Option<DerivedUpdate> {
+        let cell = &mut self.cache[ix];
+        cell.ledger = Ledger::default();
+        Some(DerivedUpdate::Row { id: cell.id.clone(), value: cell.pending()?.clone().and_then(Result::ok) })
     }
 
     fn removal(&mut self, ix: CellIx) -> Option<DerivedUpdate> {
@@ -132,6 +142,7 @@ impl Space {
             let value = match update {
                 DerivedUpdate::Set { value: Some(value), .. } => Some(value.clone()),
                 DerivedUpdate::Remove { .. } => None,
+                DerivedUpdate::Row { value, .. } => value.clone().map(Ok),
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } => continue,
             };
             self.cache.set_stored(ix, value, seq);
@@ -150,6 +161,12 @@ impl Space {
             ledger.inputs_changed |= before.inputs_changed;
             ledger.hops = nearest(ledger.hops, before.hops);
             self.list_unsent(ix);
+            let cell = &self.cache[ix];
+            if cell.id.is_index_row() {
+                let bytes = cell.id.size() + cell.pending().map_or(0, Size::size);
+                self.graph.rows.bytes += bytes;
+                self.graph.unsent_bytes += bytes;
+            }
         }
         for (id, lines) in logs {
             let Some(&ix) = self.graph.members.get(id) else { continue };

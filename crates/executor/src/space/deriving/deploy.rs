@@ -1,6 +1,6 @@
 //! Programs come, change and go, and their derived values follow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::program::Program;
 use tidewell_model::wave::IdRange;
@@ -39,6 +39,8 @@ impl Space {
             let exists = |derived| self.graph.members.contains_key(&DocId::derived(&name, derived));
             all_exist &= program.manifest.derived.iter().all(exists);
             named += program.manifest.derived.len();
+            // An index's stored node may lack its prefix.
+            all_exist &= program.manifest.indexes.is_empty();
             self.install(name, Some(program));
         }
         if !all_exist || named != self.graph.members.len() {
@@ -52,16 +54,30 @@ impl Space {
     pub(in crate::space) fn match_nodes_to(&mut self, program: &Name, recompute: bool) {
         let names = self.programs.get(program).into_iter().flat_map(|program| &program.manifest.derived);
         let mut missing: BTreeSet<_> = names.map(|name| DocId::derived(program, name)).collect();
+        let specs = self.programs.get(program).into_iter().flat_map(|program| &program.manifest.indexes);
+        let mut indexes: BTreeMap<_, _> =
+            specs.map(|spec| (DocId::index(program, &spec.name), spec.prefix.clone())).collect();
         let span = Span::of(&IdRange::under(format!("@{program}/")));
         let members = self.graph.members.range::<str, _>(span.bounds());
         for (id, ix) in members.map(|(id, ix)| (id.clone(), *ix)).collect::<Vec<_>>() {
-            if !missing.remove(&id) {
+            if id.is_index() {
+                let prefix = indexes.remove(&id);
+                // Its job finds out whether the code has changed.
+                if recompute || prefix.is_none() {
+                    self.make_dirty(ix);
+                }
+                self.set_indexed_range(ix, prefix);
+            } else if !missing.remove(&id) {
                 self.remove_node(&id);
             } else if recompute {
                 self.make_dirty(ix);
             }
         }
-        missing.iter().for_each(|id| self.add_node(id));
+        missing.iter().for_each(|id| _ = self.add_node(id));
+        for (id, prefix) in indexes {
+            let ix = self.add_node(&id);
+            self.set_indexed_range(ix, Some(prefix));
+        }
     }
 
     fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {

@@ -12,6 +12,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, GraphNode, Input};
 use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis};
 
+use super::index::upkeep::{FIRST_BATCH, UnsentRows};
 use crate::backoff::backoff;
 use crate::cache::{Cache, CellIx, Edge, JobId, Node, Reader, Status, StoredNode};
 use crate::loader::{Priority, Want};
@@ -46,6 +47,7 @@ pub struct Graph {
     /// Cells that the next wave must look at, and the size of what they have to tell.
     pub unsent: Vec<CellIx>,
     pub unsent_bytes: usize,
+    pub rows: UnsentRows,
     stuck: Vec<CellIx>,
     stuck_retries: u32,
     pub retry_at: Option<Millis>,
@@ -74,8 +76,12 @@ pub fn downstream<'a>(
     nodes
 }
 
+fn new_node(id: &DocId) -> Node {
+    Node { batch: if id.is_index() { FIRST_BATCH } else { 0 }, ..Node::default() }
+}
+
 impl Space {
-    fn node(&mut self, ix: CellIx) -> &mut Node {
+    pub(super) fn node(&mut self, ix: CellIx) -> &mut Node {
         self.cache.node(ix).expect("only a node reads or is evaluated")
     }
 
@@ -86,7 +92,14 @@ impl Space {
     /// Tells all who read a document that the view of it has changed, or all who read a derived value
     /// that it has come or gone.
     pub(in crate::space) fn disturb(&mut self, id: &DocId, cause: Cause) {
-        let readers = self.cache.readers_of(id).map(|reader| (reader, Status::Dirty)).collect();
+        let readers: VecDeque<_> = self.cache.readers_of(id).map(|reader| (reader, Status::Dirty)).collect();
+        for &(reader, _) in &readers {
+            if let Reader::Node(ix) = reader
+                && self.cache[ix].is_index()
+            {
+                self.note_for_index(ix, id);
+            }
+        }
         self.spread(readers, cause);
     }
 
@@ -197,7 +210,7 @@ impl Space {
         }
     }
 
-    fn set_inputs(&mut self, ix: CellIx, inputs: Vec<Edge>) {
+    pub(super) fn set_inputs(&mut self, ix: CellIx, inputs: Vec<Edge>) {
         if self.node(ix).inputs == inputs {
             return;
         }
@@ -262,8 +275,12 @@ impl Space {
         }
         self.graph.members.insert(id.clone(), ix);
         let cell = &mut self.cache[ix];
-        cell.node = Some(Box::new(Node { inputs, ..Node::default() }));
+        cell.node = Some(Box::new(Node { inputs, ..new_node(id) }));
         cell.ledger.stored = if stored.stale { StoredNode::Stale } else { StoredNode::Fresh };
+        if id.is_index() {
+            // It has no value to load.
+            self.cache.set_pending(ix, Some(None));
+        }
     }
 
     /// A stale node's readers may have seen a value that no wave had room for, so its stored value
@@ -275,13 +292,14 @@ impl Space {
         stale.into_iter().for_each(|ix| self.make_dirty(ix));
     }
 
-    pub(super) fn add_node(&mut self, id: &DocId) {
+    pub(super) fn add_node(&mut self, id: &DocId) -> CellIx {
         let ix = self.cache.intern(id);
         self.graph.members.insert(id.clone(), ix);
-        self.cache[ix].node = Some(Box::default());
+        self.cache[ix].node = Some(Box::new(new_node(id)));
         self.forget_value(ix);
         self.disturb(id, Cause::Client);
         self.make_dirty(ix);
+        ix
     }
 
     pub(super) fn remove_node(&mut self, id: &DocId) {
@@ -295,6 +313,13 @@ impl Space {
         self.cache[ix].node = None;
         self.forget_value(ix);
         self.disturb(id, Cause::Client);
+    }
+
+    /// For a space that cannot tell what has changed.
+    pub(in crate::space) fn recompute_all(&mut self) {
+        for ix in Vec::from_iter(self.graph.members.values().copied()) {
+            if self.cache[ix].is_index() { self.scan_again(ix) } else { self.make_dirty(ix) }
+        }
     }
 
     fn forget_value(&mut self, ix: CellIx) {

@@ -139,13 +139,7 @@ impl Space {
         opening.changed_programs.iter().for_each(|name| self.match_nodes_to(name, true));
         opening.changed_docs.iter().for_each(|id| self.disturb(id, Cause::Client));
         if opening.changes_lost {
-            self.graph
-                .members
-                .values()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|ix| self.make_dirty(ix));
+            self.recompute_all();
             self.waves.send_no_later_than(cx.now);
         }
         let asked_at = std::mem::replace(&mut self.seq, seq);

@@ -42,7 +42,8 @@ impl Space {
             }
             Wait::Job(other) => Some(match self.jobs.get(other)?.task {
                 Task::Derive(cell) | Task::Private { cell, .. } => {
-                    format!("the derived value {:?}", self.cache[cell].id)
+                    let kind = if self.cache[cell].is_index() { "index" } else { "derived value" };
+                    format!("the {kind} {:?}", self.cache[cell].id)
                 }
                 Task::Handle(_) | Task::Answer(_) => "a run that its writes kept from finishing".to_owned(),
             }),
@@ -51,6 +52,8 @@ impl Space {
 
     pub(in crate::space) fn describe_load(&self, want: &Want) -> String {
         match want {
+            Want::Doc(ix) if self.cache[*ix].id.is_index_row() => "a row of an index".to_owned(),
+            Want::Range { range, .. } if range.prefix.starts_with('@') => "the rows of an index".to_owned(),
             Want::Doc(ix) => format!("the document {:?}", self.cache[*ix].id),
             Want::Range { range, .. } => format!("the documents under {:?}", range.prefix),
             Want::LikelyReads => "the first event's likely documents".to_owned(),

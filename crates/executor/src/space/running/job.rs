@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewell_model::event::Event;
+use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::program::Code;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
@@ -13,6 +14,7 @@ use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
 use crate::loader::{Priority, Waiter, Want};
 use crate::size::Size;
+use crate::space::deriving::index::reading::Indexing;
 use crate::space::{Query, Space};
 
 pub enum Task {
@@ -59,9 +61,19 @@ pub struct Attempt {
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
     pub overlay: Option<Box<Overlay>>,
+    pub indexing: Option<Box<Indexing>>,
 }
 
 impl Attempt {
+    pub fn indexing(&mut self) -> &mut Indexing {
+        self.indexing.get_or_insert_default()
+    }
+
+    /// What it has written of documents, or for such an id or prefix, of indexes' rows.
+    pub fn own(&mut self, id_or_prefix: &str) -> &BTreeMap<DocId, Option<Json>> {
+        if id_or_prefix.starts_with(INDEX_ROWS) { &self.indexing().rows } else { &self.writes }
+    }
+
     pub fn remember(&mut self, cell: CellIx, value: DerivedValue) {
         self.value_bytes += value.size();
         self.overlay.get_or_insert_default().values.insert((self.write_count, cell), value);
@@ -100,6 +112,8 @@ pub struct Job {
     /// `needs` is a suspect node's inputs, and it need not run if none has changed.
     pub verifying: bool,
     pub code: Option<Arc<Code>>,
+    /// The documents that its run is making an index's entries for.
+    pub to_index: Vec<(DocId, Json)>,
     /// What its attempts have loaded stays, so that each gets further than the last.
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: BTreeSet<Span>,
@@ -151,6 +165,7 @@ impl Space {
             needs: VecDeque::new(),
             verifying: false,
             code: None,
+            to_index: Vec::new(),
             held_cells: BTreeSet::new(),
             held_spans: BTreeSet::new(),
             has_waited: false,
@@ -165,8 +180,12 @@ impl Space {
     }
 
     /// For a job that has been interrupted.
-    pub(super) fn line_up_first(&mut self, id: JobId) {
+    pub(in crate::space) fn line_up_first(&mut self, id: JobId) {
         self.line_up(id, self.jobs[&id].is_writer(), true);
+    }
+
+    pub(in crate::space) fn line_up_last(&mut self, id: JobId) {
+        self.line_up(id, self.jobs[&id].is_writer(), false);
     }
 
     fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
@@ -219,6 +238,7 @@ impl Space {
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
         job.needs.clear();
+        job.to_index.clear();
         (job.spoiled, job.slices) = (true, 0);
         for edge in &attempt.reads {
             self.cache.unlink(edge, Reader::Job(id));
@@ -230,6 +250,18 @@ impl Space {
         }
         if self.end_private_jobs(attempt.overlay) {
             self.wake(id, false);
+        }
+    }
+
+    /// For a job that has done one part of its work, and needs nothing of it for the next.
+    pub(in crate::space) fn start_afresh(&mut self, id: JobId, keeps_losses: bool) {
+        self.spoil(id);
+        let job = self.job(id);
+        job.held_spans.clear();
+        std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| self.cache.unpin(ix));
+        if !keeps_losses {
+            self.job(id).losses = Losses::default();
+            self.lift_shield(id);
         }
     }
 

@@ -6,7 +6,7 @@ use tidewell_model::event::{Event, Source};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
-use tidewell_model::{CodeHash, EventError, EventErrorCode, Name, mark};
+use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Name, mark};
 
 use super::job::Task;
 use super::schedule::Progress;
@@ -23,6 +23,7 @@ const SLICE_WORTH: u64 = 100;
 enum Target {
     Handler(Arc<Event>),
     Derived(Name),
+    Index(Name, Vec<DocId>),
 }
 
 pub fn failed(error: EventError) -> RunOutput {
@@ -49,8 +50,19 @@ impl Space {
             self.finish(cx, owner, failed(error));
             return Progress::Little;
         }
+        if let Some(paused) = self.job(id).paused.take().and_then(|key| engine.take(key)) {
+            let mut view = self.view(owner);
+            let step = engine.runner.resume(paused, &mut view);
+            let lacks = view.lacks;
+            return self.after_run(cx, engine, id, step, lacks);
+        }
         let (program, target) = match &self.jobs[&id].task {
             Task::Handle(event) => (event.program.clone(), Target::Handler(event.clone())),
+            &(Task::Derive(cell) | Task::Private { cell, .. }) if self.cache[cell].is_index() => {
+                let Some(ids) = self.step_index(cx, id, cell) else { return Progress::Ran };
+                let (program, name) = self.names_of(cell);
+                (program, Target::Index(name, ids))
+            }
             Task::Derive(cell) | Task::Private { cell, .. } => {
                 let (program, name) = self.names_of(*cell);
                 (program, Target::Derived(name))
@@ -60,15 +72,7 @@ impl Space {
                 return Progress::Ran;
             }
         };
-        match self.job(id).paused.take().and_then(|key| engine.take(key)) {
-            Some(paused) => {
-                let mut view = self.view(owner);
-                let step = engine.runner.resume(paused, &mut view);
-                let lacks = view.lacks;
-                self.after_run(cx, engine, id, step, lacks)
-            }
-            None => self.start_run(cx, engine, id, program, target),
-        }
+        self.start_run(cx, engine, id, program, target)
     }
 
     fn begin_attempt(&mut self, cx: &mut Context, id: JobId) {
@@ -118,11 +122,15 @@ impl Space {
             }
         }
         if let Some(cell) = verified {
-            let job = self.remove_job(id);
-            self.mark_clean(cell);
-            self.wake_all(job.waiters);
+            self.end_deriving(id, cell);
         }
         verified.is_none()
+    }
+
+    pub(in crate::space) fn end_deriving(&mut self, id: JobId, cell: CellIx) {
+        let job = self.remove_job(id);
+        self.mark_clean(cell);
+        self.wake_all(job.waiters);
     }
 
     fn start_run<R: Runner>(
@@ -140,6 +148,7 @@ impl Space {
         }
         if owner == id {
             (attempt.writes, attempt.write_count) = Default::default();
+            attempt.indexing.iter_mut().for_each(|indexing| indexing.forget_writes());
         }
         let (hash, config) = match self.program_for(&name, &target) {
             Ok(program) => (program.code, program.config.clone()),
@@ -160,6 +169,7 @@ impl Space {
         let entry = match &target {
             Target::Handler(event) => Entry::Handler(event),
             Target::Derived(name) => Entry::Derived(name),
+            Target::Index(name, ids) => Entry::Index(name, ids),
         };
         let space = self.name.clone();
         let spec = RunSpec { space: &space, program: &name, config: &config, code: &code, entry };
@@ -305,6 +315,9 @@ impl Space {
     }
 
     pub(in crate::space) fn finish(&mut self, cx: &mut Context, id: JobId, output: RunOutput) {
+        if let Some(index) = self.index_of(id) {
+            return self.on_entries(id, index, output.outcome);
+        }
         match self.jobs[&id].task {
             Task::Handle(_) => self.finish_handler(cx, id, output),
             Task::Derive(cell) => {
@@ -327,7 +340,9 @@ impl Space {
 
     pub(in crate::space) fn names_of(&self, cell: CellIx) -> (Name, Name) {
         let parts = self.cache[cell].id.derived_parts();
-        let names = parts.and_then(|(program, name)| Some((program.parse().ok()?, name.parse().ok()?)));
+        let names = parts.and_then(|(program, name)| {
+            Some((program.parse().ok()?, name.trim_start_matches('#').parse().ok()?))
+        });
         names.expect("a node's id is made of two names")
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidewell_model::index::IndexQuery;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::{DerivedValue, IdRange};
@@ -36,10 +37,10 @@ pub struct Lacks {
 }
 
 pub struct View<'a> {
-    cache: &'a mut Cache,
+    pub cache: &'a mut Cache,
     graph: &'a Graph,
     reader: Reader,
-    attempt: &'a mut Attempt,
+    pub attempt: &'a mut Attempt,
     held_spans: &'a mut BTreeSet<Span>,
     stores_inputs: bool,
     pub lacks: Lacks,
@@ -116,8 +117,8 @@ impl View<'_> {
     fn source(&mut self, ix: CellIx) -> Source {
         let Some(node) = &self.cache[ix].node else { return Source::Shared };
         let is_clean = node.status == Status::Clean;
-        if self.attempt.writes.is_empty() {
-            return if is_clean { Source::Shared } else { Source::NotReady };
+        if self.attempt.writes.is_empty() || self.cache[ix].is_index() {
+            return if is_clean && !self.lacks_own_entries(ix) { Source::Shared } else { Source::NotReady };
         }
         let overlay = self.attempt.overlay.get_or_insert_default();
         if let Some(value) = overlay.values.get(&(self.attempt.write_count, ix)) {
@@ -156,16 +157,51 @@ impl View<'_> {
         })
     }
 
+    /// Like `get_many`, for rows of indexes.
+    pub fn get_rows(&mut self, ids: &[DocId]) -> Result<Vec<Option<Json>>, Blocked> {
+        let mut rows = Vec::with_capacity(ids.len());
+        for id in ids {
+            if let Some(own) = self.attempt.own(id).get(id) {
+                rows.push(own.clone());
+                continue;
+            }
+            let ix = self.cache.intern(id);
+            match self.cache.document(ix) {
+                Some(row) => rows.push(row.clone().and_then(Result::ok)),
+                None => self.lacks.loads.push(Want::Doc(ix)),
+            }
+            self.record(Edge::Cell(ix));
+        }
+        self.check_limits()?;
+        if rows.len() == ids.len() { Ok(rows) } else { Err(Blocked) }
+    }
+
+    pub fn list_rows(
+        &mut self,
+        range: IdRange,
+        limit: usize,
+        reverse: bool,
+    ) -> Result<Vec<(DocId, Json)>, Blocked> {
+        let listing = self.list_by(Self::list_documents, range, limit, reverse)?;
+        Ok(listing.into_iter().filter_map(|(id, row)| Some((id, row.ok()?))).collect())
+    }
+
     pub fn list_range(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
+        let list = if range.prefix.starts_with('@') { Self::list_derived } else { Self::list_documents };
+        self.list_by(list, range, limit, reverse)
+    }
+
+    fn list_by(
+        &mut self,
+        list: fn(&mut Self, IdRange, usize, bool) -> Result<Listing, Blocked>,
+        range: IdRange,
+        limit: usize,
+        reverse: bool,
+    ) -> Result<Listing, Blocked> {
         if limit == 0 || Span::of(&range).is_empty() {
             return Ok(Vec::new());
         }
-        let limit = limit.min(limits::RUN_READS + 1);
-        let listing = if range.prefix.starts_with('@') {
-            self.list_derived(range, limit, reverse)?
-        } else {
-            self.list_documents(range, limit, reverse)?
-        };
+        let listing = list(self, range, limit.min(limits::RUN_READS + 1), reverse)?;
         if listing.len() > limits::RUN_READS {
             self.lacks.exceeded = Some(over_limit(&format!("{} documents", limits::RUN_READS)));
             return Err(Blocked);
@@ -176,7 +212,7 @@ impl View<'_> {
     fn list_derived(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
         let span = Span::of(&range);
         let members = self.graph.members.range::<str, _>(span.bounds()).map(|(id, _)| id.clone());
-        let ids: Vec<_> = in_direction(members, reverse).take(limit).collect();
+        let ids: Vec<_> = in_direction(members, reverse).filter(|id| !id.is_index()).take(limit).collect();
         self.record(range_read(range, ids.get(limit - 1), reverse));
         let values = self.get_many(&ids)?;
         Ok(ids.into_iter().zip(values).filter_map(|(id, value)| Some((id, value?))).collect())
@@ -184,9 +220,9 @@ impl View<'_> {
 
     fn list_documents(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
         let span = Span::of(&range);
-        let known = self.cache.listable_part(&span, reverse);
+        let known = self.cache.listable_part(&range.prefix, &span, reverse);
         self.held_spans.insert(span.clone());
-        let listing = self.merge_own_writes(&known, limit, reverse);
+        let listing = self.merge_own_writes(&range.prefix, &known, limit, reverse);
         let bytes = listing.size();
         if listing.len() == limit || known == span || bytes > limits::RUN_READ_BYTES {
             if self.record(range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse)) {
@@ -204,9 +240,9 @@ impl View<'_> {
         Err(Blocked)
     }
 
-    fn merge_own_writes(&mut self, span: &Span, limit: usize, reverse: bool) -> Listing {
-        let writes = &self.attempt.writes;
-        let cells = in_direction(self.cache.list(span), reverse);
+    fn merge_own_writes(&mut self, prefix: &str, span: &Span, limit: usize, reverse: bool) -> Listing {
+        let writes = self.attempt.own(prefix);
+        let cells = in_direction(self.cache.list(prefix, span), reverse);
         let cells: Vec<_> =
             cells.filter(|ix| !writes.contains_key(&self.cache[*ix].id)).take(limit).collect();
         let mut listing = Vec::with_capacity(cells.len());
@@ -251,7 +287,12 @@ impl Host for View<'_> {
         self.list_range(IdRange { prefix, above, below }, limit, query.reverse)
     }
 
+    fn index(&mut self, query: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        self.ask_index(query)
+    }
+
     fn write(&mut self, id: DocId, value: Option<Json>) {
+        self.attempt.indexing.iter_mut().for_each(|indexing| indexing.on_write(&id));
         self.attempt.writes.insert(id, value);
         self.attempt.write_count += 1;
     }

@@ -12,7 +12,7 @@ use tidewell_model::{DocId, EventError, EventErrorCode, Name, mark};
 
 use super::job::{Losses, Task, Wait};
 use super::run::failed;
-use crate::cache::{CellIx, Edge, JobId};
+use crate::cache::{Cell, CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
 use crate::space::Space;
@@ -55,7 +55,10 @@ impl Space {
     fn read_ahead(&mut self, id: JobId, cell: CellIx) {
         let inputs = self.cache[cell].node.iter().flat_map(|node| &node.inputs);
         let cells = inputs.filter_map(|edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None });
-        let is_stored = |ix: &CellIx| self.cache[*ix].node.is_some() || !self.cache[*ix].id.is_derived();
+        let is_stored = |ix: &CellIx| {
+            let Cell { id, node, .. } = &self.cache[*ix];
+            node.is_some() || !id.is_derived() || id.is_index_row()
+        };
         let unknown: Vec<_> =
             cells.filter(|ix| self.cache[*ix].visible().is_none()).filter(is_stored).collect();
         let priority = self.jobs[&id].priority(id);
@@ -146,8 +149,12 @@ impl Space {
             unreachable!("a blocked run lacks something")
         };
         let (owner, demanded, ticket) = (job.owner(id), job.demanded, job.ticket);
+        let is_private = match self.cache[cell].is_index() {
+            true => self.view(owner).lacks_own_entries(cell),
+            false => !self.jobs[&owner].attempt.writes.is_empty(),
+        };
         let node = self.cache[cell].node.as_ref().expect("only a node can be out of date");
-        let other = if !self.jobs[&owner].attempt.writes.is_empty() {
+        let other = if is_private {
             self.private_job(owner, cell)
         } else if let Some(other) = node.job {
             other

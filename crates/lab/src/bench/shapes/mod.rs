@@ -1,6 +1,7 @@
 //! `shapes`: single operations that are large in one way, each timed at a usual size and at ten times
 //! that, to show whether cost grows faster than the work.
 
+mod indexes;
 mod interfaces;
 mod probe;
 mod programs;
@@ -42,6 +43,8 @@ enum Family {
     Effects,
     /// A space of many documents, listed by a handler and by a derived value
     Space,
+    /// Writes under an index with counts and sums
+    Index,
     /// Clients' commits, reads and lists
     Direct,
     /// Large sources, and spaces of many programs
@@ -54,7 +57,7 @@ impl Family {
             Self::Effects => 200,
             Self::Deploy => 500,
             Self::Space => 5_000,
-            Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Direct => 1_000,
+            Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Index | Self::Direct => 1_000,
         }
     }
 
@@ -66,6 +69,7 @@ impl Family {
             Self::Array => programs::array(probe).await,
             Self::Effects => programs::effects(probe).await,
             Self::Space => programs::large_space(probe).await,
+            Self::Index => indexes::index(probe).await,
             Self::Direct => interfaces::direct(probe).await,
             Self::Deploy => interfaces::deploy(probe).await,
         }

@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use rand::Rng;
+use tidewell_model::index::IndexQuery;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Host, ListQuery, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
@@ -111,6 +112,10 @@ impl Host for Interrupting<'_> {
 
     fn list(&mut self, query: &ListQuery) -> Result<Vec<(DocId, DerivedValue)>, Blocked> {
         self.host()?.list(query)
+    }
+
+    fn index(&mut self, query: &IndexQuery) -> Result<DerivedValue, Blocked> {
+        self.host()?.index(query)
     }
 
     fn write(&mut self, id: DocId, value: Option<Json>) {

@@ -140,7 +140,7 @@ impl Edit<'_> {
         let count = |programs: &mut u64, has_none: bool| {
             *programs = programs.saturating_add_signed(if has_none { 0 } else { step });
         };
-        count(&mut self.header.deriving_programs, manifest.derived.is_empty());
+        count(&mut self.header.deriving_programs, !manifest.derives());
         count(&mut self.header.triggering_programs, manifest.triggers.is_empty());
         match &mut self.cache.triggers {
             Some(triggers) if step > 0 => triggers.add(name, &manifest.triggers),

@@ -6,12 +6,13 @@
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
+use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{EVENTS, GRAPH, Timer};
+use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -122,7 +123,18 @@ impl Edit<'_> {
             }
             DerivedUpdate::Remove { id } => {
                 self.delete(&GRAPH, id);
-                self.write_value(id, None, seq);
+                if !id.is_index() {
+                    self.write_value(id, None, seq);
+                }
+                Ok(())
+            }
+            DerivedUpdate::Row { id, value } => {
+                match value {
+                    Some(value) => {
+                        self.put(&INDEXES, id, &Versioned { version: seq, value: Ok(value.clone()) })
+                    }
+                    None => self.delete(&INDEXES, id),
+                }
                 Ok(())
             }
         }

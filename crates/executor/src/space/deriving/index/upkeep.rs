@@ -1,0 +1,300 @@
+//! Brings an index's rows up to date, a batch of documents at a time.
+//!
+//! A change to the view of a document leaves a `t` row. So after each wave, a document's stored entry is right
+//! unless a `t` row or a change row names it, or a scan has yet to reach it. A withdrawn run is just one more change.
+//!
+//! New code starts a scan over the documents and the old entries together, which mends the rows in place.
+//! A scan for an index that is gone empties it, and only then does its node go too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewell_model::index::IndexEntry;
+use tidewell_model::run::{Blocked, Host};
+use tidewell_model::wave::{DerivedValue, IdRange};
+use tidewell_model::{DocId, Json, Text, mark};
+
+use super::rows::{Rows, Section};
+use crate::cache::{CellIx, Edge, JobId};
+use crate::context::Context;
+use crate::loader::Waiter;
+use crate::size::{MIB, Size};
+use crate::space::Space;
+use crate::space::deriving::graph::Cause;
+use crate::space::running::job::{Task, Wait};
+use crate::space::running::view::View;
+
+pub const FIRST_BATCH: u16 = 64;
+const MOST_BATCH: u16 = 512;
+const BATCH_BYTES: usize = MIB;
+/// With this much waiting for a wave, no batch ends, and a scan stands in for more `t` rows.
+const UNSENT_BYTES: usize = 4 * MIB;
+const MESSAGE_BYTES: usize = 1024;
+
+/// What the next wave must carry, since an index's rows commit together.
+#[derive(Default)]
+pub struct UnsentRows {
+    pub bytes: usize,
+    todo_bytes: usize,
+    /// Jobs that wait for them to go.
+    stalled: Vec<Waiter>,
+}
+
+#[derive(Clone)]
+pub struct Batch {
+    docs: Vec<(DocId, Option<Json>)>,
+    /// What the `s` row becomes, if the batch is of a scan.
+    state: Option<Json>,
+    is_last: bool,
+    /// Any write under the prefix spoils it, so that in the end the writers give way.
+    is_racing: bool,
+}
+
+/// What an index is to become.
+struct Goal {
+    /// `None` for one that is gone.
+    range: Option<Arc<IdRange>>,
+    code: String,
+    batch: usize,
+    is_demanded: bool,
+}
+
+impl Space {
+    /// Gives an index's node its prefix. Writes have gone unnoted if it had another, or none.
+    pub(in crate::space) fn set_indexed_range(&mut self, index: CellIx, prefix: Option<Text>) {
+        let inputs = Vec::from_iter(prefix.map(|prefix| Edge::Range(Arc::new(IdRange::under(prefix)))));
+        if self.node(index).inputs != inputs {
+            self.set_inputs(index, inputs);
+            self.scan_again(index);
+        }
+    }
+
+    pub(in crate::space) fn scan_again(&mut self, index: CellIx) {
+        let state = Rows::of(&self.cache[index].id).row(Section::State, "");
+        self.set_row(&state, None);
+        self.disturb(&state, Cause::Client);
+        self.make_dirty(index);
+    }
+
+    pub(in crate::space) fn note_for_index(&mut self, index: CellIx, id: &DocId) {
+        if self.graph.rows.todo_bytes >= UNSENT_BYTES {
+            mark!("an index falls so far behind that it is scanned");
+            return self.scan_again(index);
+        }
+        let row = Rows::of(&self.cache[index].id).row(Section::Todo, id);
+        self.graph.rows.todo_bytes += self.set_row(&row, Some(Json::NULL));
+    }
+
+    /// Gives the bytes that this adds to the next wave, or 0 if the row is so already.
+    fn set_row(&mut self, id: &DocId, value: Option<Json>) -> usize {
+        let (ix, value) = (self.cache.intern(id), value.map(Ok));
+        if self.cache.document(ix) == Some(&value) {
+            return 0;
+        }
+        let bytes = id.size() + value.size();
+        self.cache.set_pending(ix, Some(value));
+        self.cache[ix].ledger.value_changed = true;
+        self.list_unsent(ix);
+        bytes
+    }
+
+    pub(in crate::space) fn on_rows_sent(&mut self) {
+        let stalled = std::mem::take(&mut self.graph.rows).stalled;
+        self.wake_all(stalled);
+    }
+
+    /// Gives the documents for the job to run the index's functions on, if that is its next step.
+    pub(in crate::space) fn step_index(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        index: CellIx,
+    ) -> Option<Vec<DocId>> {
+        let owner = self.jobs[&id].owner(id);
+        let docs = if owner == id {
+            self.batch_for(cx, id, index)?.docs
+        } else {
+            self.view(owner).unseen_writes(index)
+        };
+        let most = usize::from(self.node(index).batch);
+        let indexing = self.job(owner).attempt.indexing();
+        let lacking = docs.into_iter().filter(|doc| indexing.entry(index, doc).is_none());
+        let lacking: Vec<_> = lacking.filter_map(|(id, value)| Some((id, value?))).take(most).collect();
+        if !lacking.is_empty() {
+            let ids = lacking.iter().map(|(id, _)| id.clone()).collect();
+            self.job(id).to_index = lacking;
+            return Some(ids);
+        }
+        if owner == id {
+            self.end_batch(cx, id, index);
+        } else {
+            let job = self.remove_job(id);
+            self.wake_all(job.waiters);
+        }
+        None
+    }
+
+    /// `None` if the job must wait.
+    fn batch_for(&mut self, cx: &mut Context, id: JobId, index: CellIx) -> Option<Batch> {
+        if let Some(batch) = &self.job(id).attempt.indexing().batch {
+            return Some(batch.clone());
+        }
+        let range = self.cache[index].indexed_range().cloned();
+        let program = self.programs.get(&self.names_of(index).0).filter(|_| range.is_some());
+        let code = program.map(|program| program.code.to_string()).unwrap_or_default();
+        let (batch, is_demanded) = (self.node(index).batch.into(), self.jobs[&id].demanded);
+        let rows = Rows::of(&self.cache[index].id);
+        let mut view = self.view(id);
+        let batch = pick_batch(&mut view, &rows, &Goal { range, code, batch, is_demanded });
+        let lacks = view.lacks;
+        let Ok(batch) = batch else {
+            self.on_blocked(cx, id, lacks);
+            return None;
+        };
+        if !batch.docs.is_empty() && self.graph.rows.bytes >= cx.config.derived_bytes {
+            self.spoil(id);
+            self.stall(id);
+            return None;
+        }
+        self.job(id).attempt.indexing().batch = Some(batch.clone());
+        Some(batch)
+    }
+
+    fn stall(&mut self, id: JobId) {
+        mark!("an index waits for a wave to take its rows");
+        let job = self.job(id);
+        job.wait = Wait::Wave;
+        let waiter = Waiter { job: id, ticket: job.ticket };
+        self.graph.rows.stalled.push(waiter);
+        self.lift_shield(id);
+    }
+
+    /// Takes the result of a run of an index's functions. One that has failed is split, down to its culprit.
+    pub(in crate::space) fn on_entries(&mut self, id: JobId, index: CellIx, outcome: DerivedValue) {
+        let docs = std::mem::take(&mut self.job(id).to_index);
+        let entries = outcome.map_err(|error| error.message).and_then(|result| {
+            IndexEntry::split(&result, docs.len())
+                .ok_or_else(|| "the module has changed built-ins".to_owned())
+        });
+        let entries = match entries {
+            Err(why) if docs.len() == 1 => {
+                Some(vec![Some(Json::of(&&why[..why.floor_char_boundary(MESSAGE_BYTES)]))])
+            }
+            entries => entries.ok(),
+        };
+        let (owner, batch) = (self.jobs[&id].owner(id), self.node(index).batch);
+        if let Some(entries) = entries {
+            let fitting = BATCH_BYTES * docs.len() / docs.size().max(1);
+            self.node(index).batch = fitting.clamp(1, MOST_BATCH.min(2 * batch).into()) as u16;
+            let keys = docs.into_iter().map(|(id, value)| (index, id, value));
+            self.job(owner).attempt.indexing().entries.extend(keys.zip(entries));
+        } else {
+            mark!("a batch of an index is split");
+            self.node(index).batch = (if docs.is_empty() { batch } else { docs.len() as u16 } / 2).max(1);
+            if owner == id {
+                self.spoil(id);
+            }
+        }
+        self.line_up_first(id);
+    }
+
+    fn end_batch(&mut self, cx: &mut Context, id: JobId, index: CellIx) {
+        if self.graph.rows.bytes >= UNSENT_BYTES {
+            return self.stall(id);
+        }
+        let rows = Rows::of(&self.cache[index].id);
+        let mut view = self.view(id);
+        let indexing = view.attempt.indexing();
+        let batch = indexing.batch.clone().expect("the job has a batch");
+        let entries: Vec<_> = batch.docs.iter().filter_map(|doc| indexing.entry(index, doc)).collect();
+        let (replaced, lacks) = (rows.replace(&mut view, &entries), view.lacks);
+        if replaced.is_err() {
+            return self.on_blocked(cx, id, lacks);
+        }
+        let mut changed = std::mem::take(&mut self.job(id).attempt.indexing().rows);
+        let is_gone = batch.is_last && self.cache[index].indexed_range().is_none();
+        if batch.state.is_some() || is_gone {
+            changed.insert(rows.row(Section::State, ""), batch.state.clone());
+        } else if !batch.is_last {
+            mark!("an index is more than a batch behind");
+        }
+        self.start_afresh(id, batch.is_racing);
+        let cause = Cause::Run { hops: self.node(index).hops.unwrap_or_default() };
+        let mut bytes = 0;
+        for (row, value) in changed {
+            let added = self.set_row(&row, value);
+            if added > 0 {
+                self.disturb(&row, cause);
+            }
+            bytes += added;
+        }
+        for (doc, _) in batch.docs.iter().filter(|_| batch.state.is_none()) {
+            bytes += self.set_row(&rows.row(Section::Todo, doc), None);
+        }
+        self.graph.rows.bytes += bytes;
+        self.graph.unsent_bytes += bytes;
+        if is_gone {
+            let id = self.cache[index].id.clone();
+            self.remove_node(&id);
+        } else if batch.is_last {
+            self.list_unsent(index);
+            self.end_deriving(id, index);
+        } else {
+            self.line_up_last(id);
+        }
+    }
+
+    /// The index that a job is for.
+    pub(in crate::space) fn index_of(&self, id: JobId) -> Option<CellIx> {
+        let (Task::Derive(cell) | Task::Private { cell, .. }) = self.jobs[&id].task else { return None };
+        self.cache[cell].is_index().then_some(cell)
+    }
+}
+
+fn pick_batch(view: &mut View<'_>, rows: &Rows, goal: &Goal) -> Result<Batch, Blocked> {
+    let state = view.get_rows(&[rows.row(Section::State, "")]);
+    // A new `t` row disturbs no one, so this is true only at this instant, or for as long as the batch is racing.
+    let todo = view.list_rows(rows.range(Section::Todo, ""), goal.batch + 1, false);
+    let state = state?.remove(0).and_then(|row| serde_json::from_slice(row.as_bytes()).ok());
+    let scanned: Option<Text> = match state {
+        Some::<(String, _)>((code, scanned)) if code == goal.code => scanned,
+        _ => Some(Text::default()),
+    };
+    let mut batch = Batch { docs: Vec::new(), state: None, is_last: false, is_racing: false };
+    let ids: Vec<_> = if let Some(scanned) = scanned {
+        let ids = next_to_scan(view, rows, goal, scanned)?;
+        batch.state = Some(Json::of(&(&goal.code, ids.get(goal.batch - 1))));
+        ids
+    } else {
+        let todo = todo?;
+        batch.is_last = todo.len() <= goal.batch;
+        batch.is_racing = batch.is_last || goal.is_demanded;
+        if let Some(range) = goal.range.clone().filter(|_| batch.is_racing) {
+            view.try_record(&Edge::Range(range));
+        }
+        todo.iter().take(goal.batch).map(|(row, _)| rows.document_of(row)).collect()
+    };
+    view.lacks.loads.clear();
+    let is_covered = |id: &DocId| goal.range.as_ref().is_some_and(|range| range.contains(id));
+    let values = view.get_many(&Vec::from_iter(ids.iter().filter(|id| is_covered(id)).cloned()));
+    view.get_rows(&Vec::from_iter(ids.iter().map(|id| rows.row(Section::Entries, id))))?;
+    let mut values = values?.into_iter();
+    for id in ids {
+        let value = if is_covered(&id) { values.next().flatten().and_then(Result::ok) } else { None };
+        batch.docs.push((id, value));
+    }
+    Ok(batch)
+}
+
+/// The next ids that have a document or an entry.
+fn next_to_scan(view: &mut View<'_>, rows: &Rows, goal: &Goal, after: Text) -> Result<Vec<DocId>, Blocked> {
+    let above = Some(rows.row(Section::Entries, &after).as_str().into());
+    let entries = view.list_rows(IdRange { above, ..rows.range(Section::Entries, "") }, goal.batch, false);
+    let mut ids = BTreeSet::new();
+    if let Some(range) = &goal.range {
+        let docs = view.list_range(IdRange { above: Some(after), ..(**range).clone() }, goal.batch, false)?;
+        ids.extend(docs.into_iter().map(|(id, _)| id));
+    }
+    ids.extend(entries?.iter().map(|(row, _)| rows.document_of(row)));
+    Ok(ids.into_iter().take(goal.batch).collect())
+}

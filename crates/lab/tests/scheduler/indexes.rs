@@ -1,0 +1,120 @@
+//! What indexes cost, and how they are built and removed. `random` checks what they answer.
+
+use tidewell_executor::Config;
+use tidewell_model::Json;
+use tidewell_model::index::{Ask, Key};
+use tidewell_model::request::{LoadFault, Request};
+
+use crate::language::{BREAKS_A_RUN, Op, get, increment, name, set};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+const INDEX: &[(&str, &str)] = &[("by", "docs/")];
+
+fn count() -> Op {
+    Op::Index(name("by"), Key::default(), Ask::Totals)
+}
+
+/// None of these is left out of an index, or fails.
+fn fill(world: &mut World, count: u64) {
+    world.put_all((0..count).map(|n| (format!("docs/{n}"), Json::of(&(100 + n % 50)))));
+}
+
+#[test]
+fn a_cold_write_under_a_large_index_loads_a_few_rows_and_reruns_only_the_readers_of_its_key() {
+    let mut world = World::default();
+    fill(&mut world, 20_000);
+    let of = |part: &str| vec![Op::Index(name("by"), Key::parse(part.as_bytes()).unwrap(), Ask::Totals)];
+    world.deploy_indexed("p", INDEX, vec![("even", of("[0]")), ("odd", of("[1]")), ("all", vec![count()])]);
+    assert_eq!(world.value("@p/all"), 20_000 + 20_000 * 249 / 2);
+    world.settle();
+    world.evict();
+    world.run("p", Vec::new());
+    let (_, loads) = (world.take_started(), world.total(|stats| stats.loads));
+    world.put("docs/0", 102);
+    world.settle();
+    assert!(world.total(|stats| stats.loads) - loads < 20);
+    assert_eq!(world.take_started().len(), 3, "the index, `all`, and one of the other two");
+    world.finish();
+}
+
+#[test]
+fn a_build_goes_on_where_it_was_after_a_handover_and_only_its_readers_wait() {
+    let executor = Config { derived_bytes: 50_000, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, steps_per_ms: 1, ..Setup::default() });
+    fill(&mut world, 30_000);
+    world.deploy_plain(&["writer"]);
+    world.deploy_indexed("p", INDEX, Vec::new());
+    let reader = world.post("p", vec![count()]);
+    for n in 0..20 {
+        let began = world.now;
+        world.run("writer", increment(&format!("docs/{}", n * 1_499)));
+        assert!(world.now - began < 300 && !world.is_done(&reader));
+        if n % 5 == 4 {
+            world.evict();
+        }
+    }
+    world.outcome(&reader).unwrap();
+    let batches = world.take_started().iter().filter(|run| *run == "@p/#by").count();
+    assert!(batches < 30_000 / 512 + 30, "{batches} batches");
+    world.finish();
+}
+
+#[test]
+fn a_reader_gets_through_writers_that_never_pause_and_never_write_a_cached_document() {
+    let mut world = World::new(Setup { max_delay: 5, ..Setup::default() });
+    world.deploy_plain(&["writer"]);
+    world.deploy_indexed("p", INDEX, Vec::new());
+    let mut reader = None;
+    for ms in 0..1_000 {
+        world.post("writer", vec![Op::Add(100), set(&format!("docs/{ms}"))]);
+        world.put(&format!("docs/direct/{ms}"), 100);
+        if ms == 100 {
+            reader = Some(world.post("p", vec![count()]));
+        }
+        world.step();
+    }
+    assert!(world.is_done(&reader.unwrap()));
+    world.finish();
+}
+
+#[test]
+fn a_document_that_breaks_a_whole_run_is_found_and_fails_the_readers_until_it_is_mended() {
+    let mut world = World::default();
+    fill(&mut world, 1_000);
+    world.put("docs/500", BREAKS_A_RUN);
+    world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
+    let error = world.read("@p/all").unwrap().unwrap_err();
+    assert_eq!(error.message, r#"the index "by" failed on the document "docs/500": thrown"#);
+    assert!(world.run("p", vec![Op::Add(100), set("docs/500"), get("@p/all")]) > 1_000);
+    world.finish();
+}
+
+#[test]
+fn a_removed_index_leaves_no_row() {
+    let mut world = World::default();
+    fill(&mut world, 3_000);
+    world.deploy_indexed("p", INDEX, Vec::new());
+    world.settle();
+    let rows = |world: &World| world.tables.0.keys().filter(|(_, key)| key.contains(&b'#')).count();
+    assert!(rows(&world) > 6_000);
+    world.fault("@#", LoadFault::Delay(20));
+    world.request(SPACE, Request::RemoveProgram(name("p")));
+    world.run_for(100);
+    world.evict();
+    world.settle();
+    assert_eq!(rows(&world), 0);
+    world.finish();
+}
+
+/// As after an outage of the executors, during which direct writes went on.
+#[test]
+fn more_writes_than_a_wave_can_note_start_a_scan() {
+    let mut world = World::default();
+    world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
+    world.settle();
+    world.nodes.iter_mut().for_each(|node| node.paused_until = world.now + 200);
+    world.put_all((0..12_000).map(|n| (format!("docs/{n:0400}"), Json::of(&100))));
+    assert_eq!(world.value("@p/all"), 12_000 * 101);
+    world.finish();
+}

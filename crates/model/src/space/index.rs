@@ -1,0 +1,147 @@
+//! Indexes: what a program declares, and what a run can ask of one.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::{DocId, Json, Name, Text, limits};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSpec {
+    pub name: Name,
+    /// Of the ids of the documents that it covers.
+    pub prefix: Text,
+}
+
+/// A key, or the start of one. Its parts are encoded as text that sorts as they do, when put together:
+/// null, false, true, numbers, and then strings in byte order. No part starts with a character below `1`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(pub Vec<String>);
+
+impl Key {
+    /// From a JSON array. The error says what is wrong with it.
+    pub fn parse(json: &[u8]) -> Result<Self, String> {
+        let wrong = || "a key must be an array of strings, numbers, booleans and nulls".to_owned();
+        let parts: Vec<&RawValue> = serde_json::from_slice(json).map_err(|_| wrong())?;
+        let parts: Vec<_> =
+            parts.iter().map(|part| encode(part.get())).collect::<Option<_>>().ok_or_else(wrong)?;
+        let (most, bytes) = (limits::KEY_PARTS, limits::INDEX_KEY_BYTES);
+        if parts.len() > most
+            || parts.iter().map(String::len).sum::<usize>() > bytes
+            || json.len() > 8 * bytes
+        {
+            return Err(format!("a key has at most {most} parts and {bytes} bytes"));
+        }
+        Ok(Self(parts))
+    }
+}
+
+fn encode(part: &str) -> Option<String> {
+    Some(match part {
+        "null" => "1".to_owned(),
+        "false" => "2".to_owned(),
+        "true" => "3".to_owned(),
+        _ if part.starts_with('"') => {
+            let text: String = serde_json::from_str(part).ok()?;
+            ["5", &text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01"), "\0"].concat()
+        }
+        _ => {
+            // Adding zero makes -0 the same as 0.
+            let bits = (part.parse::<f64>().ok()? + 0.0).to_bits();
+            let mut text = "4".to_owned();
+            write!(text, "{:016x}", if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }).ok()?;
+            text
+        }
+    })
+}
+
+/// What an index's functions made of one document. As JSON it is `[key, sum]`, or the message of an error.
+/// `null` leaves the document out.
+#[derive(Clone, Debug, PartialEq)]
+pub enum IndexEntry {
+    Keyed { key: Key, key_json: Json, amount: f64 },
+    Failed(String),
+}
+
+impl IndexEntry {
+    pub fn parse(json: &Json) -> Self {
+        let keyed = || {
+            let (key, amount): (&RawValue, &RawValue) = serde_json::from_slice(json.as_bytes())
+                .map_err(|_| serde_json::from_slice(json.as_bytes()).unwrap_or_else(|_| json.to_string()))?;
+            let amount = amount.get().parse().ok().filter(|amount: &f64| amount.abs() < limits::INDEX_AMOUNT);
+            let amount =
+                amount.ok_or_else(|| format!("a sum's terms must be below {:e}", limits::INDEX_AMOUNT))?;
+            let key_json = Json::from_compact(key.get().to_owned());
+            Ok(Self::Keyed { key: Key::parse(key_json.as_bytes())?, key_json, amount })
+        };
+        keyed().unwrap_or_else(Self::Failed)
+    }
+
+    /// The entries in the result of a run for `count` documents.
+    pub fn split(result: &Json, count: usize) -> Option<Vec<Option<Json>>> {
+        let entries: Vec<Option<&RawValue>> = serde_json::from_slice(result.as_bytes()).ok()?;
+        let json = |entry: &RawValue| Json::from_compact(entry.get().to_owned());
+        (entries.len() == count).then(|| entries.into_iter().map(|entry| entry.map(json)).collect())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexQuery {
+    /// See [`DocId::index`].
+    pub index: DocId,
+    pub prefix: Key,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ask {
+    /// Answered with `[count, sum]`, the sum as a string.
+    Totals,
+    /// Answered with `[[id, key], …]`.
+    List {
+        /// Starts past this entry, or without an id past all whose keys start so.
+        after: Option<(Key, Option<DocId>)>,
+        limit: u32,
+        reverse: bool,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_by_their_parts() {
+        let keys = [
+            "[]",
+            "[null]",
+            "[false]",
+            "[true]",
+            "[-1e300]",
+            "[-2]",
+            "[-0.5]",
+            "[0]",
+            "[0,null]",
+            "[5e-324]",
+            "[2]",
+            "[10]",
+            r#"[""]"#,
+            r#"["","z"]"#,
+            r#"["\u0000"]"#,
+            r#"["\u0001"]"#,
+            r#"["\u0002"]"#,
+            r#"["a"]"#,
+            r#"["a",1]"#,
+            r#"["a\u0000"]"#,
+            r#"["ab"]"#,
+            r#"["é"]"#,
+        ];
+        let text = |key: &str| Key::parse(key.as_bytes()).unwrap().0.concat();
+        assert!(keys.map(text).is_sorted_by(|a, b| a < b));
+        assert_eq!([text("[-0]"), text("[1.50]")], [text("[0]"), text("[1.5]")]);
+        for wrong in ["1", "[[]]", "[{}]", "[1,1,1,1,1,1,1,1,1]", &format!("[\"{}\"]", "x".repeat(511))] {
+            assert!(Key::parse(wrong.as_bytes()).is_err(), "{wrong}");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+# Indexes
+
+## The problem
+
+At 37e8533 a count was a derived value over `ctx.list`, which reads every document after each write: 400 writes a
+second without it, 54 at 10,000 documents, 5 at 90,000, and an error above 100,000.
+
+Keys come from users' JavaScript, so only an executor can make them. But clients write straight to the store, runs are
+withdrawn, caches are evicted and leases move. The index must be right through all of that, with no scan at a cold start.
+
+## Options
+
+All but the last were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| In the executor's memory alone | Each new lease would scan a million documents. |
+| Each handler updates the rows, as more of its own writes | Every run would read the root's count, so one withdrawal would take all later runs with it. Direct writes need a second path. A blind write would wait for a load. |
+| The store keeps the counts, from entries that waves carry | A read-modify-write on the store's thread, and runs could not see counts ahead of the commit. |
+| **A node of the graph, with rows that are cached like documents and commit like derived values** | Built. |
+
+The node has one input, its prefix, and no value. That gave nearly everything for nothing: readers wait for it as for any
+stale value, stale marks send clients' reads to the executor, change rows reach it after a handover, a failed load
+leaves it stuck and fails its readers, and a reader's footprint has the prefix, so the store's check of a wave is unchanged.
+
+## Decisions
+
+- **Rows follow from stored entries, not from old documents.** Each document's entry is a row. So an impure `key`, a blind
+  write or a withdrawn run can never leave a count that disagrees with the listing. The price is one load for a cold write.
+- **What is left to do is rows too.** A wave that leaves an index stale carries a row for each document to look at. Listing
+  them in the node's inputs would rewrite the whole list with each wave. Past 4 MiB of them in one wave, a scan stands in.
+- **A count for each start of a key**, and no tree of partial sums. The interface asks only for starts of keys, and this way a
+  count is one row, and a reader of one key is not rerun for another.
+- **Sums are exact**, as Shewchuk expansions. With a running float, adding 1e17 and taking it away again leaves a wrong sum for good.
+- **New code mends the rows in place**, by one scan over documents and old entries together. Generations of rows would need
+  a second way to delete the old ones. The same scan empties a removed index. The code's hash is in a row, so a new config
+  rebuilds nothing. Whether `key` itself has changed cannot be told, since it may call anything in its module.
+- **A handler's own writes** get their entries from a private job, kept by document and value. Keeping only the changed rows
+  would not do: a blocked run that is cheap is dropped and starts again, and would then block at the same place for ever.
+- **Writers give way only at the end.** A batch watches the whole prefix only once it is the last, or someone waits. Then three
+  losses shield it, like any derived value. During a scan nothing is held up.
+
+## What it costs
+
+- Any write under the prefix makes all the index's readers suspect. They are checked without running, but one by one.
+- A direct write under the prefix withdraws uncommitted runs that read any part of the index.
+- The prefix is fixed by the code, so many programs of one source in a space would each index the same documents.
+
+## Checks
+
+`scheduler/random.rs` compares every answer with an evaluation from scratch, under random writes, deploys, evictions, lost
+messages and failing loads. In the simulator, one of the three editions of the checked program derives a value through an
+index, and the others through a listing, so releases build and remove one.
