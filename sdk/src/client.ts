@@ -1,26 +1,29 @@
 import { v7 } from "uuid";
+import { Carrier, type Request } from "./carrier.js";
 import type { EventError, Untyped } from "./context.js";
 import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
-import { Live, type WebSocketClass } from "./live.js";
+import { Live } from "./live.js";
 import { Nodes } from "./nodes.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
 import type { Accepted, RemoteProgram } from "./remote.js";
 import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
+import type { WebSocketClass } from "./socket.js";
 import { type TokenSource, Tokens } from "./tokens.js";
-import { type CallOptions, type Request, Transport, type WriteOptions } from "./transport.js";
+import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
 import { type Selection, Watch, type WatchOptions } from "./watch.js";
 
 export interface ClientOptions {
-  /** One or more nodes, as an array or separated by commas. The client moves on when one fails. */
+  /** One or more nodes, as an array or separated by commas. The client finds the space's leader among them. */
   url: string | readonly string[];
   space: string;
   token: TokenSource;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
-  /** For watches where there is no global one, as in Node.js before 22: that of the `ws` package. */
+  /** For watches and many requests at once, where there is no global one, as in Node.js before 22: that of the `ws` package. */
   WebSocket?: WebSocketClass;
+  /** Carries every request, in place of both the global one and the WebSocket. */
   fetch?: typeof fetch;
 }
 
@@ -53,6 +56,7 @@ const WAIT_SLICE_MS = 3000;
 export class Client {
   readonly space: string;
   readonly #timeoutMs: number;
+  readonly #carrier: Carrier;
   readonly #transport: Transport;
   readonly #live: Live | undefined;
 
@@ -64,7 +68,8 @@ export class Client {
     const Socket = options.WebSocket ?? globalThis.WebSocket;
     this.space = checkedName(options.space);
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
-    this.#transport = new Transport(nodes, tokens, this.space, options.fetch ?? fetch);
+    this.#carrier = new Carrier(this.space, options.fetch ?? fetch, options.fetch ? undefined : Socket);
+    this.#transport = new Transport(nodes, tokens, this.#carrier);
     this.#live = Socket && new Live(nodes, tokens, this.space, Socket);
   }
 
@@ -75,10 +80,8 @@ export class Client {
     const remote: RemoteProgram = {
       name,
       id,
-      call: async (stream, payload, options) =>
-        this.#call(eventRequest(name, stream, payload, options), options),
-      post: async (stream, payload, options) =>
-        this.#post(eventRequest(name, stream, payload, options), options),
+      call: (stream, payload, options) => this.#call(name, stream, payload, options),
+      post: (stream, payload, options) => this.#post(name, stream, payload, options),
       from: (snapshot, derived) => derivedIn(snapshot, id(derived)),
       get: async (derived, options) => derivedIn(await this.read([id(derived)], options), id(derived)),
       watch: (derived, listener, options) => this.#watchDerived(id(derived), listener, options),
@@ -160,9 +163,10 @@ export class Client {
     return () => live.remove(watch);
   }
 
-  /** Stops all watches. Only they keep a process alive. */
+  /** Stops all watches. Only they keep a process alive for more than a moment. */
   close(): void {
     this.#live?.clear();
+    this.#carrier.closeIdleLinks();
   }
 
   #deadline({ timeoutMs = this.#timeoutMs }: CallOptions): number {
@@ -173,19 +177,31 @@ export class Client {
     return this.#transport.request(request, this.#deadline(options), options.signal);
   }
 
-  async #post(request: EventRequest, options: CallOptions = {}): Promise<Accepted> {
+  async #post(
+    program: string,
+    stream: string,
+    payload: unknown,
+    options: WriteOptions = {},
+  ): Promise<Accepted> {
+    const request = eventRequest(program, stream, payload, options);
     const { id, seq } = await this.#request(request, options);
     const result = (options: CallOptions = {}) =>
       this.#follow(id, { id, seq, status: "accepted" }, this.#deadline(options), options.signal);
     return { id, seq, key: request.key, result };
   }
 
-  async #call(request: EventRequest, options: CallOptions = {}): Promise<Untyped> {
+  async #call(
+    program: string,
+    stream: string,
+    payload: unknown,
+    options: WriteOptions = {},
+  ): Promise<Untyped> {
     const deadline = this.#deadline(options);
     // The node answers in time for the caller to learn that the event is accepted.
     const waitMs = Math.max(0, Math.min(WAIT_SLICE_MS, (deadline - Date.now()) / 2));
-    const state = await this.#transport.request({ ...request, waitMs }, deadline, options.signal);
-    return this.#follow(state.id, state, deadline, options.signal);
+    const request = eventRequest(program, stream, payload, options, waitMs);
+    const state = await this.#transport.request(request, deadline, options.signal);
+    return state.status === "done" ? state.result : this.#follow(state.id, state, deadline, options.signal);
   }
 
   async #follow(id: string, known: EventState | undefined, deadline: number, signal?: AbortSignal) {
@@ -226,12 +242,14 @@ function eventRequest(
   program: string,
   stream: string,
   payload: unknown,
-  options?: WriteOptions,
+  options: WriteOptions,
+  waitMs?: number,
 ): EventRequest {
   return {
     path: `programs/${program}/streams/${checkedName(stream)}`,
     body: stringify(payload),
-    key: options?.key ?? v7(),
+    key: options.key ?? v7(),
+    waitMs,
   };
 }
 

@@ -7,6 +7,8 @@ const LARGEST_EXACT = 2n ** 53n;
 
 /** Like `JSON.parse`, but an integer beyond ±2^53 becomes a `BigInt`. */
 export function parse(text: string): Untyped {
+  // 2^53 has 16 digits.
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
   return parseLosslessly(text, null, { parseNumber, onDuplicateKey: ({ newValue }) => newValue });
 }
 

@@ -8,21 +8,10 @@ import { TidewellError } from "./errors.js";
 import { parse } from "./json.js";
 import type { Nodes } from "./nodes.js";
 import { refusal } from "./refusal.js";
+import { BAD_TOKEN, openSocket, type WebSocketClass } from "./socket.js";
 import { after, backoffMs } from "./timing.js";
 import type { Token, Tokens } from "./tokens.js";
 import type { Watch } from "./watch.js";
-
-/** The browsers' `WebSocket`, or the one in the `ws` package. */
-export type WebSocketClass = new (
-  url: string,
-) => {
-  send(text: string): void;
-  close(): void;
-  onopen: Untyped;
-  onmessage: Untyped;
-  onclose: Untyped;
-  onerror: Untyped;
-};
 
 const CONNECT_MS = 7000;
 /** A node sends something every 15 s. */
@@ -30,7 +19,6 @@ const SILENCE_MS = 35_000;
 /** A connection that lasted this long does not lengthen the pause before the next. */
 const STEADY_MS = 5000;
 const OVERLOAD_PAUSE_MS = 1000;
-const BAD_TOKEN = 4401;
 
 /** One attempt to be connected. */
 interface Link {
@@ -104,7 +92,7 @@ export class Live {
   }
 
   #open(link: Link, token: Token): void {
-    const socket = new this.Socket(`${link.url.replace("http", "ws")}/v1/connect`);
+    const socket = openSocket(this.Socket, link.url);
     link.socket = socket;
     socket.onopen = () => {
       this.#present(link, token);

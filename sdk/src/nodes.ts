@@ -1,6 +1,10 @@
-/** The nodes that a client knows. It stays with one until that fails it. */
+/** The others may still name a leader that this client cannot reach. */
+const DOUBTED_MS = 5000;
+
+/** The nodes that a client knows. It stays with one until that fails it, or names another as the leader. */
 export class Nodes {
   readonly #urls: string[];
+  readonly #failedAt = new Map<string, number>();
   #index: number;
   /** Hears of each node that fails. */
   onFailure: ((url: string) => void) | undefined;
@@ -15,9 +19,17 @@ export class Nodes {
     return this.#urls[this.#index] as string;
   }
 
+  /** Only to a node that the client was given, so that its token goes nowhere else. */
+  follow(leader: string): void {
+    const index = this.#urls.indexOf(leader.toLowerCase().replace(/^(http:.*):80$|^(https:.*):443$/, "$1$2"));
+    const failedAt = this.#failedAt.get(this.#urls[index] ?? "") ?? 0;
+    if (index >= 0 && Date.now() > failedAt + DOUBTED_MS) this.#index = index;
+  }
+
   /** Moves on once, however many requests `url` has failed. */
-  leave(url: string): void {
+  leave(url: string, isOnlyBusy = false): void {
     if (url === this.current) this.#index = (this.#index + 1) % this.#urls.length;
+    if (!isOnlyBusy) this.#failedAt.set(url, Date.now());
     this.onFailure?.(url);
   }
 }

@@ -14,30 +14,52 @@ export function backoffMs(failures: number): number {
   return Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
 }
 
-/** Runs `work` with a signal that aborts after `ms`, or when `outer` does. It then throws at once. */
-export async function within<Result>(
-  ms: number,
-  outer: AbortSignal | undefined,
-  work: (signal: AbortSignal) => Promise<Result>,
-): Promise<Result> {
-  outer?.throwIfAborted();
-  const controller = new AbortController();
-  const { signal } = controller;
-  const forward = () => controller.abort(outer?.reason);
-  const cancel = after(ms, () => controller.abort(new DOMException("timed out", "TimeoutError")));
-  outer?.addEventListener("abort", forward);
-  try {
-    return await new Promise((resolve, reject) => {
-      signal.addEventListener("abort", () => reject(signal.reason));
-      work(signal).then(resolve, reject);
-    });
-  } finally {
-    cancel();
-    outer?.removeEventListener("abort", forward);
+/** Like an `AbortSignal` with one listener. Making a real one costs as much as all else that a post needs. */
+export class Stop {
+  /** Belongs to whatever is being awaited. */
+  listener: ((reason: unknown) => void) | undefined;
+  #stopped: { reason: unknown } | undefined;
+
+  stop(reason: unknown): void {
+    this.#stopped = { reason };
+    this.listener?.(reason);
+  }
+
+  throwIfStopped(): void {
+    if (this.#stopped) throw this.#stopped.reason;
   }
 }
 
-/** Ends early, and quietly, when `signal` aborts. */
-export function sleep(ms: number, signal: AbortSignal | undefined): Promise<void> {
-  return within(ms, signal, () => new Promise<void>(() => {})).catch(() => {});
+/** Runs `work`, which is stopped after `ms`, or when `outer` is. It then throws at once. */
+export function within<Result>(
+  ms: number,
+  outer: Stop,
+  work: (stop: Stop) => Promise<Result>,
+): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    outer.throwIfStopped();
+    const inner = new Stop();
+    const end = (reason: unknown) => {
+      cancel();
+      reject(reason);
+      inner.stop(reason);
+    };
+    const cancel = after(ms, () => end(new DOMException("timed out", "TimeoutError")));
+    outer.listener = end;
+    work(inner).then(
+      (result) => {
+        cancel();
+        resolve(result);
+      },
+      (error) => {
+        cancel();
+        reject(error);
+      },
+    );
+  });
+}
+
+/** Ends early, and quietly, when stopped. */
+export function sleep(ms: number, stop: Stop): Promise<void> {
+  return within(ms, stop, () => new Promise<void>(() => {})).catch(() => {});
 }

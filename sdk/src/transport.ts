@@ -1,14 +1,16 @@
-// Requests over HTTP, repeated from node to node.
+// Requests, repeated from node to node.
 //
 // Every request is a read or carries an idempotency key, so repeating it is always safe. A
 // `RequestError` promises that nothing changed, so once an attempt has gone unanswered, a refusal
 // that was made without looking at the key is reported as an unknown outcome instead.
+import type { Carrier, Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
-import { parse } from "./json.js";
+import type { Answer } from "./link.js";
 import type { Nodes } from "./nodes.js";
 import { refusal } from "./refusal.js";
-import { backoffMs, sleep, within } from "./timing.js";
+import { RetryBudget } from "./retries.js";
+import { backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
 
 export interface CallOptions {
@@ -23,67 +25,75 @@ export interface WriteOptions extends CallOptions {
   key?: string;
 }
 
-export interface Request {
-  /** Within the space. */
-  path: string;
-  /** Makes it a POST. */
-  body?: string;
-  key?: string;
-  /** How long the node may hold it until an event has finished. */
-  waitMs?: number;
-}
-
-interface Answer {
-  status: number;
-  body: Untyped;
-  retryAfterMs: number;
-}
-
 /** A node gives up by itself after about 5 s. Each attempt that times out doubles this. */
 const FIRST_ATTEMPT_MS = 7000;
 /** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
 const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
+/** What a node means by `Retry-After`, which a WebSocket does not carry. */
+const OVERLOAD_PAUSE_MS = 1000;
+const MOST_UNDER_WAY = 100_000;
 
 export class Transport {
+  readonly #retries = new RetryBudget();
+  #underWay = 0;
+
   constructor(
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
-    private readonly space: string,
-    private readonly send: typeof fetch,
+    private readonly carrier: Carrier,
   ) {}
 
   /** The body of the final answer. */
   async request(request: Request, deadline: number, signal: AbortSignal | undefined): Promise<Untyped> {
+    checkKey(request);
+    signal?.throwIfAborted();
+    if (this.#underWay >= MOST_UNDER_WAY) {
+      const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
+      throw refusal(429, { code: "overloaded", message });
+    }
     const trail: Trail = { unanswered: false };
+    const outer = new Stop();
+    const abort = () => outer.stop(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    this.#underWay++;
     try {
-      return await within(deadline - Date.now(), signal, (signal) => this.#repeat(request, trail, signal));
+      return await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
     } catch (error) {
       if (signal?.aborted && !trail.unanswered) throw error;
       if (isTimeout(error)) throw new UnavailableError(request.key, trail.failure ?? error);
       const isFinal = error instanceof RequestError && SETTLED_BY_KEY.includes(error.code);
       if (isFinal || !trail.unanswered || request.key === undefined) throw error;
       throw new UnavailableError(request.key, error);
+    } finally {
+      this.#underWay--;
+      signal?.removeEventListener("abort", abort);
     }
   }
 
-  async #repeat(request: Request, trail: Trail, signal: AbortSignal): Promise<Untyped> {
+  async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     let attemptMs = FIRST_ATTEMPT_MS;
     let renewed = false;
+    const onSent = () => {
+      trail.unanswered = true;
+    };
     for (let failures = 0; ; failures++) {
-      const token = (await this.tokens.get()).text;
-      const headers = headersOf(request, token);
-      signal.throwIfAborted();
+      const token = checkedToken((await this.tokens.get()).text);
+      stop.throwIfStopped();
       const url = this.nodes.current;
       const wasUnanswered = trail.unanswered;
-      trail.unanswered = true;
-      const answer = await within(attemptMs + (request.waitMs ?? 0), signal, (signal) =>
-        this.#attempt(url, request, headers, signal),
-      ).catch((error) => {
+      const patienceMs = attemptMs + (request.waitMs ?? 0);
+      const attempt = { url, token, patienceMs, onSent };
+      const answer = await this.carrier.attempt(request, attempt, stop).catch((error) => {
         if (isTimeout(error)) attemptMs *= 2;
-        trail.failure = new Error(`${url}: ${error.cause?.message ?? error.message}`, { cause: error });
+        trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
       });
-      if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) return answer.body;
+      if (answer?.leader) this.nodes.follow(answer.leader);
+      if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) {
+        this.#retries.onAnswer();
+        return answer.body;
+      }
       if (answer && !leavesOpen(answer)) {
+        this.#retries.onAnswer();
         trail.unanswered = wasUnanswered;
         if (answer.status !== 401 || renewed || !this.tokens.discard(token)) {
           throw refusal(answer.status, answer.body?.error);
@@ -93,27 +103,14 @@ export class Transport {
       }
       if (answer) trail.failure = refusal(answer.status, answer.body?.error);
       renewed = false;
-      this.nodes.leave(url);
-      await sleep(backoffMs(failures) + (answer?.status === 429 ? answer.retryAfterMs : 0), signal);
-      signal.throwIfAborted();
+      this.nodes.leave(url, answer?.status === 429);
+      this.#retries.onFailure();
+      const restMs = answer?.status === 429 ? (answer.retryAfterMs ?? OVERLOAD_PAUSE_MS) : 0;
+      await sleep(backoffMs(failures) + restMs, stop);
+      stop.throwIfStopped();
+      await this.#retries.take(stop);
+      stop.throwIfStopped();
     }
-  }
-
-  async #attempt(url: string, request: Request, headers: Headers, signal: AbortSignal): Promise<Answer> {
-    const { send, space } = this;
-    const { path, body, waitMs } = request;
-    const query = waitMs === undefined ? "" : `?wait=${(waitMs / 1000).toFixed(3)}`;
-    const method = body === undefined ? "GET" : "POST";
-    const response = await send(`${url}/v1/spaces/${space}/${path}${query}`, {
-      method,
-      headers,
-      body,
-      signal,
-    });
-    const text = await response.text();
-    const isJson = response.headers.get("content-type")?.startsWith("application/json");
-    const retryAfterMs = Number(response.headers.get("retry-after")) * 1000 || 0;
-    return { status: response.status, body: isJson ? parse(text) : undefined, retryAfterMs };
   }
 }
 
@@ -123,12 +120,17 @@ interface Trail {
   failure?: unknown;
 }
 
-function headersOf({ key }: Request, token: string): Headers {
+function checkKey({ key }: Request): void {
   // Headers are trimmed and sent as Latin-1, which could make two keys one.
   if (key !== undefined && !/^[!-~]+$/.test(key)) {
     throw new TypeError(`the key ${JSON.stringify(key)} must be ASCII, without spaces`);
   }
-  return new Headers({ authorization: `Bearer ${token}`, ...(key && { "idempotency-key": key }) });
+}
+
+/** One that fits no header would look like a failure of the network. */
+function checkedToken(token: string): string {
+  if (/[^ -~]/.test(token)) throw new TypeError("the token must be one line of ASCII");
+  return token;
 }
 
 /** Whether the request may have taken effect or not. A proxy's failures count too. */

@@ -4,6 +4,7 @@ import WebSocket from "ws";
 import type Sample from "./sample.js";
 import { Cluster, eventually } from "./support.js";
 
+/** Enough for the client to share a WebSocket among them. */
 const POSTERS = 8;
 
 for (const [role, signal] of [

@@ -1,0 +1,112 @@
+// Makes one attempt at a request: over HTTP while the client has little to do, and else over a shared link.
+//
+// A link costs a handshake and outlives its last request by a moment, so a client that makes a few
+// requests is better off without. Reads always use HTTP, where a large answer holds up no other.
+import { parse } from "./json.js";
+import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
+import { openSocket, type WebSocketClass } from "./socket.js";
+import { type Stop, within } from "./timing.js";
+
+export interface Request {
+  /** Within the space. */
+  path: string;
+  /** Makes it a POST. */
+  body?: string;
+  key?: string;
+  /** How long the node may hold it until an event has finished. */
+  waitMs?: number;
+}
+
+export interface Attempt {
+  url: string;
+  token: string;
+  patienceMs: number;
+  /** From here on it may take effect. */
+  onSent(): void;
+}
+
+const FETCHES_BEFORE_SHARING = 4;
+const LINKS_TO_A_NODE = 4;
+const LONGEST_SHARED_BODY = 32 * 1024;
+/** Where no WebSocket has ever got through, as behind some proxies, the next is tried after this long. */
+const RETRY_SHARING_MS = 30_000;
+
+export class Carrier {
+  readonly #links = new Set<Link>();
+  #fetches = 0;
+  #hasShared = false;
+  #mayShareAt = 0;
+
+  constructor(
+    private readonly space: string,
+    private readonly send: typeof fetch,
+    private readonly Socket: WebSocketClass | undefined,
+  ) {}
+
+  attempt(request: Request, attempt: Attempt, stop: Stop): Promise<Answer> {
+    const { path, body, key, waitMs } = request;
+    const query = waitMs === undefined ? "" : `?wait=${(waitMs / 1000).toFixed(3)}`;
+    const target = `/v1/spaces/${this.space}/${path}${query}`;
+    const method = body === undefined ? "GET" : "POST";
+    const isSmall = (key !== undefined || waitMs !== undefined) && (body ?? "").length <= LONGEST_SHARED_BODY;
+    const link = isSmall && this.#linkFor(attempt);
+    if (!link) return this.#fetch(method, target, request, attempt, stop);
+    const more = (key ? `,"key":${JSON.stringify(key)}` : "") + (body ? `,"body":${body}` : "");
+    const fields = `"method":"${method}","path":${JSON.stringify(target)}${more}`;
+    return link.ask({ fields, patienceMs: attempt.patienceMs, onSent: attempt.onSent }, stop);
+  }
+
+  closeIdleLinks(): void {
+    for (const link of this.#links) link.closeIfIdle();
+  }
+
+  #linkFor({ url, token }: Attempt): Link | undefined {
+    const full = [];
+    for (const link of this.#links) {
+      this.#hasShared ||= link.isAdmitted;
+      if (link.url !== url || link.token !== token) continue;
+      if (link.load < REQUESTS_AT_ONCE) return link;
+      full.push(link);
+    }
+    if (full.length === LINKS_TO_A_NODE) return full.reduce((a, b) => (a.load <= b.load ? a : b));
+    const isBusy = full.length > 0 || this.#fetches >= FETCHES_BEFORE_SHARING;
+    if (!this.Socket || !isBusy || Date.now() < this.#mayShareAt) return undefined;
+    try {
+      const link = new Link(url, token, openSocket(this.Socket, url), (wasInVain) => {
+        this.#links.delete(link);
+        this.#hasShared ||= link.isAdmitted;
+        if (wasInVain && !this.#hasShared) this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+      });
+      this.#links.add(link);
+      return link;
+    } catch {
+      // A page's security policy may forbid WebSockets.
+      this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+      return undefined;
+    }
+  }
+
+  async #fetch(method: string, target: string, { body, key }: Request, attempt: Attempt, stop: Stop) {
+    const { send } = this;
+    const headers = new Headers({
+      authorization: `Bearer ${attempt.token}`,
+      ...(key && { "idempotency-key": key }),
+    });
+    const exchange = async (stop: Stop): Promise<Answer> => {
+      const controller = new AbortController();
+      stop.listener = (reason) => controller.abort(reason);
+      attempt.onSent();
+      const response = await send(attempt.url + target, { method, headers, body, signal: controller.signal });
+      const text = await response.text();
+      const isJson = response.headers.get("content-type")?.startsWith("application/json");
+      return {
+        status: response.status,
+        body: isJson ? parse(text) : undefined,
+        leader: response.headers.get("tidewell-leader") ?? undefined,
+        retryAfterMs: Number(response.headers.get("retry-after")) * 1000 || 0,
+      };
+    };
+    this.#fetches++;
+    return within(attempt.patienceMs, stop, exchange).finally(() => this.#fetches--);
+  }
+}
