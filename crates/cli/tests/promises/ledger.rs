@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 use tidewell_lab::chaos::until;
-use tidewell_lab::client::{Client, EventReply, EventState, Request, SpaceStatus};
+use tidewell_lab::client::{Carrier, Client, EventReply, EventState, Request, SpaceStatus};
 
 pub struct Ledger {
     pub client: Client,
@@ -17,7 +17,7 @@ impl Ledger {
         for program in ["main", "other", "copy"] {
             client.deploy(space, program, &body).await?;
         }
-        Ok(Self { client: client.clone(), space: space.into() })
+        Ok(Self { client: client.over(Carrier::Both), space: space.into() })
     }
 
     pub async fn write(&self, docs: Value) -> Result<()> {

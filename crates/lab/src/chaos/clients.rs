@@ -14,7 +14,7 @@ use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
 };
 use crate::check::script::{self, COMMIT_RECEIPTS, SECRET, Script, Tag, Upgrade, secret_value};
-use crate::client::{Client, Doc, Docs, EventState, Method, Request, Response, escape};
+use crate::client::{Carrier, Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -46,7 +46,7 @@ pub struct Clients {
 impl Clients {
     pub fn new(client: Client, spaces: Vec<Text>, recorder: Recorder, outside: Option<Text>) -> Self {
         Self {
-            client,
+            client: client.over(Carrier::Both),
             recorder,
             spaces,
             outside,

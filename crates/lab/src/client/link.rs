@@ -16,10 +16,11 @@ use serde_json::value::RawValue;
 use tidewell_model::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
 use tokio_websockets::Message;
 
 use super::leaders::LEADER;
-use super::socket::{Socket, text_of};
+use super::socket::{SILENCE, Socket, text_of};
 use super::{Request, Response, TransportError};
 
 /// A node's limit for one WebSocket.
@@ -84,9 +85,8 @@ impl Link {
         let (queue, mut queued) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             let sent = Mutex::default();
-            let Err(error) = async { converse(socket.await?, &token, &mut queued, &sent).await }.await else {
-                return;
-            };
+            let life = async { converse(timeout(SILENCE, socket).await??, &token, &mut queued, &sent).await };
+            let Err(error) = life.await else { return };
             let failure =
                 |may_have_been_sent| TransportError { may_have_been_sent, message: format!("{error:#}") };
             queued.close();
@@ -135,27 +135,34 @@ async fn converse(
     let write = async {
         let mut id = 0;
         while let Some(first) = queued.recv().await {
-            let (mut text, mut next) = (Vec::new(), Some(first));
-            while let Some((Fields(fields), asker)) = next {
+            let mut text = Vec::new();
+            let ready = std::iter::once(first).chain(std::iter::from_fn(|| queued.try_recv().ok()));
+            for (Fields(fields), asker) in ready.filter(|(_, asker)| !asker.answer.is_closed()) {
                 id += 1;
                 sent.lock().insert(id, asker);
                 write!(text, r#"{}{{"id":{id},"#, if text.is_empty() { '[' } else { ',' })?;
                 text.extend_from_slice(&fields);
                 text.push(b'}');
-                next = if text.len() < MESSAGE_BYTES { queued.try_recv().ok() } else { None };
+                if text.len() >= MESSAGE_BYTES {
+                    break;
+                }
+            }
+            if text.is_empty() {
+                continue;
             }
             text.push(b']');
             let is_full = text.len() >= MESSAGE_BYTES;
             sink.send(Message::text(Bytes::from(text))).await?;
             if !is_full {
-                tokio::time::sleep(TURN).await;
+                sleep(TURN).await;
             }
         }
         Ok(())
     };
     let read = async {
         loop {
-            if let Some(text) = text_of(messages.next().await)? {
+            let message = timeout(SILENCE, messages.next()).await.context("the node has fallen silent")?;
+            if let Some(text) = text_of(message)? {
                 hand_out(&text, sent)?;
             }
         }

@@ -34,6 +34,8 @@ use pool::Pool;
 pub use request::{Request, Response, TransportError, escape};
 pub use socket::{Mirror, Received, Socket};
 
+/// Under [`Carrier::Both`], so many attempts in a row take the same way, so that some share a message.
+const STINT: usize = 7;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -46,6 +48,9 @@ pub enum Carrier {
     Http,
     /// Many requests on one WebSocket for each node
     Shared,
+    /// Requests about spaces take each way in turn, so that a test covers both.
+    #[value(skip)]
+    Both,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +85,7 @@ pub struct Client {
     homes: Option<Arc<Homes>>,
     leaders: Option<Arc<Leaders>>,
     carrier: Carrier,
+    attempts: Arc<AtomicUsize>,
     token: Arc<String>,
     authorization: HeaderValue,
     limits: Limits,
@@ -99,6 +105,7 @@ impl Client {
             homes: None,
             leaders: None,
             carrier: Carrier::Http,
+            attempts: Arc::default(),
             token: Arc::new(token.to_owned()),
             authorization: format!("Bearer {token}").parse().context("the token is not valid in a header")?,
             limits: Limits::default(),
@@ -166,11 +173,9 @@ impl Client {
     pub async fn send(&self, node: usize, request: &Request) -> Result<Response, TransportError> {
         let pool = &self.pools[node];
         let deadline = Instant::now() + self.limits.attempt_timeout + request.wait;
-        let outcome = match self.carrier {
-            Carrier::Http => {
-                pool.exchange(self.http_message(pool, request)?, deadline, request.patience).await
-            }
-            Carrier::Shared => {
+        let outcome = match self.is_shared(request) {
+            false => pool.exchange(self.http_message(pool, request)?, deadline, request.patience).await,
+            true => {
                 let fields = Fields::of(request).map_err(TransportError::unsent)?;
                 pool.exchange_shared(fields, &self.token, deadline, request.patience).await
             }
@@ -189,6 +194,16 @@ impl Client {
             }
         }
         outcome
+    }
+
+    fn is_shared(&self, request: &Request) -> bool {
+        match self.carrier {
+            Carrier::Http => false,
+            Carrier::Shared => true,
+            Carrier::Both => {
+                request.space().is_some() && self.attempts.fetch_add(1, Ordering::Relaxed) / STINT % 2 == 1
+            }
+        }
     }
 
     fn leader_named_in(&self, response: &Response) -> Option<usize> {

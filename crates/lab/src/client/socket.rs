@@ -16,7 +16,7 @@ use super::pool::{Pool, Stream};
 use super::{Client, Doc};
 
 /// Three of a node's heartbeats.
-const SILENCE: Duration = Duration::from_secs(45);
+pub(super) const SILENCE: Duration = Duration::from_secs(45);
 
 pub struct Socket(pub(super) WebSocketStream<Box<dyn Stream>>);
 
