@@ -16,9 +16,10 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Millis, Name, NodeId, Text};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text};
 use tokio::sync::{Notify, oneshot};
 
+use crate::roll_call::RollCall;
 use crate::turns::Turns;
 use crate::{Backend, FIRST_LANE};
 
@@ -29,10 +30,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// How many reads one space may have at the stores at once, whose reader threads all spaces share.
 const READS_OF_A_SPACE: usize = 64;
 const MAX_LANES: usize = 8;
-/// How often the calls of clients that have left are dropped, with the payloads that they hold.
-const SWEEP_TICKS: u32 = 10;
+/// How often the calls of clients that have left are dropped, with the payloads that they hold, and
+/// those for shards that are out of reach are refused.
+const SWEEP_TICKS: u32 = 5;
+/// The number of such a call is the node that it went to.
+const ROLL_CALL_LANE: u16 = u16::MAX;
 
-type Waiter = oneshot::Sender<Result<Response, ApiError>>;
+struct Waiter {
+    answer: oneshot::Sender<Result<Response, ApiError>>,
+    since: Millis,
+}
 
 struct Lane {
     caller: Mutex<Caller<Waiter>>,
@@ -44,6 +51,8 @@ pub struct Calls {
     backend: Arc<dyn Backend>,
     lanes: Vec<Lane>,
     reads: Turns,
+    boot: BootId,
+    roll_call: Mutex<RollCall>,
 }
 
 impl Calls {
@@ -51,7 +60,7 @@ impl Calls {
         let count = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES);
         let lane = |lane| Lane { caller: Mutex::new(Caller::new(boot, lane)), busy: Notify::new() };
         let lanes = (FIRST_LANE..).take(count).map(lane).collect();
-        Self { backend, lanes, reads: Turns::new(READS_OF_A_SPACE) }
+        Self { backend, lanes, reads: Turns::new(READS_OF_A_SPACE), boot, roll_call: Mutex::default() }
     }
 
     /// When a request that starts now is given up.
@@ -104,12 +113,14 @@ impl Calls {
         call: Call,
         deadline: Millis,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
-        let (waiter, answer) = oneshot::channel();
+        let (answer, answered) = oneshot::channel();
         let lane = self.own_lane();
-        if self.drive(lane, |caller, now| caller.call(now, call, deadline, waiter)) == 1 {
+        if self.drive(lane, |caller, now| caller.call(now, call, deadline, Waiter { answer, since: now }))
+            == 1
+        {
             lane.busy.notify_one();
         }
-        async { answer.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
+        async { answered.await.unwrap_or_else(|_| Err(unavailable("the node is stopping"))) }
     }
 
     /// The URL of the space's leader, if that is another node.
@@ -123,7 +134,9 @@ impl Calls {
     }
 
     pub fn on_reply(&self, id: CallId, result: Result<Response, Refusal>) {
-        if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
+        if (id.boot, id.lane) == (self.boot, ROLL_CALL_LANE) {
+            self.roll_call.lock().on_answer(NodeId(id.number));
+        } else if let Some(lane) = self.lanes.get(usize::from(id.lane.wrapping_sub(FIRST_LANE))) {
             self.drive(lane, |caller, now| caller.on_reply(now, id, result));
         }
     }
@@ -135,6 +148,7 @@ impl Calls {
     }
 
     pub fn on_unreachable(&self, node: NodeId) {
+        self.roll_call.lock().on_unreachable(self.backend.now().mono, node);
         for lane in &self.lanes {
             self.drive(lane, |caller, now| caller.on_unreachable(now, node));
         }
@@ -159,7 +173,26 @@ impl Calls {
                     return;
                 }
             }
-            lane.caller.lock().retain(|waiter| !waiter.is_closed());
+            self.sweep(lane);
+        }
+    }
+
+    fn sweep(&self, lane: &Lane) {
+        let (now, mut questions) = (self.backend.now().mono, Vec::new());
+        let hopeless = {
+            let (mut caller, mut roll_call) = (lane.caller.lock(), self.roll_call.lock());
+            caller.retain(|waiter| !waiter.answer.is_closed());
+            caller.abandon(|waiter, space, copies| {
+                roll_call.is_hopeless(now, waiter.since, copies, |copy| questions.push((copy, space.clone())))
+            })
+        };
+        for (copy, space) in questions {
+            let id = CallId { boot: self.boot, lane: ROLL_CALL_LANE, number: copy.0 };
+            self.backend.send(copy, Message::Call { id, space, request: Request::Status });
+        }
+        for waiter in hopeless {
+            let message = "this node cannot reach most of the space's copies; the request may or may not have taken effect";
+            let _ = waiter.answer.send(Err(unavailable(message)));
         }
     }
 
@@ -177,7 +210,7 @@ impl Calls {
         }
         for (waiter, result) in finished {
             // The client may have left.
-            let _ = waiter.send(result);
+            let _ = waiter.answer.send(result);
         }
         pending
     }

@@ -13,6 +13,7 @@ mod compiler;
 mod http;
 mod live;
 mod metrics;
+mod roll_call;
 mod server;
 mod shedder;
 mod shown_doc;

@@ -15,6 +15,9 @@ use prometheus_client::registry::{Registry, Unit};
 
 use crate::live::Watches;
 
+/// The label of posts of events.
+pub const POST: &str = "post";
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct ByRoute {
     route: &'static str,
@@ -30,6 +33,9 @@ pub struct Metrics {
     registry: Registry,
     requests: Family<ByStatus, Counter>,
     durations: Family<ByRoute, Histogram>,
+    /// Of the commonest requests, so that those need no look-up.
+    posts: [(StatusCode, Counter); 2],
+    post_durations: Histogram,
     pub connections: Gauge,
     updates: Counter,
     resets: Counter,
@@ -65,7 +71,7 @@ impl Collector for WatchMetrics {
 
 impl Metrics {
     pub fn new(mut registry: Registry, watches: Arc<Watches>) -> Self {
-        let requests = Family::default();
+        let requests = Family::<_, Counter>::default();
         let durations: Family<_, _> =
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_25, 2.0, 17)));
         let connections = Gauge::default();
@@ -81,7 +87,12 @@ impl Metrics {
         registry.register("tidewell_watch_updates", "Updates sent to watchers", updates.clone());
         registry.register("tidewell_watch_resets", "Updates that held a whole state", resets.clone());
         registry.register_collector(Box::new(WatchMetrics(watches)));
-        Self { registry, requests, durations, connections, updates, resets }
+        let post = |status: StatusCode| {
+            (status, requests.get_or_create(&ByStatus { route: POST, status: status.as_u16() }).clone())
+        };
+        let posts = [StatusCode::OK, StatusCode::ACCEPTED].map(post);
+        let post_durations = durations.get_or_create(&ByRoute { route: POST }).clone();
+        Self { registry, requests, durations, posts, post_durations, connections, updates, resets }
     }
 
     pub fn count_update(&self, reset: bool) {
@@ -92,6 +103,10 @@ impl Metrics {
     }
 
     pub fn record(&self, route: &'static str, status: StatusCode, took: Duration) {
+        if let Some((_, count)) = self.posts.iter().find(|(usual, _)| *usual == status && route == POST) {
+            count.inc();
+            return self.post_durations.observe(took.as_secs_f64());
+        }
         self.requests.get_or_create(&ByStatus { route, status: status.as_u16() }).inc();
         self.durations.get_or_create(&ByRoute { route }).observe(took.as_secs_f64());
     }

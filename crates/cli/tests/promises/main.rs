@@ -1,6 +1,7 @@
 //! The promises of `docs/guarantees.md`, shown on real processes through the public interface alone.
 
 mod crashes;
+mod cut_off;
 mod disks;
 mod handover;
 mod ledger;

@@ -4,24 +4,25 @@
 //! soon that the event is accepted. Later ones are longer, since a backlog makes thousands of them.
 
 use std::borrow::Cow;
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use serde::{Serialize, Serializer};
-use tidewell_model::event::{EventId, EventStatus};
+use tidewell_model::event::EventStatus;
 use tidewell_model::program::check_open_to_clients;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, Json, Millis, Seq, Text, limits};
+use tidewell_model::{ApiError, Json, Millis, Text, limits};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Scope, name};
 use crate::auth::Right;
 use crate::calls::wrong_response;
-use crate::http::{Reply, Upload, bad_request, decode, json_reply, parse_param, query_params};
+use crate::http::{JSON, Reply, Upload, bad_request, decode, parse_param, query_params, reply_of};
 
 const FIRST_SLICE: Duration = Duration::from_millis(500);
 const LATER_SLICE: Duration = Duration::from_secs(2);
+const USUAL_REPLY_BYTES: usize = 256;
 const MAX_WAIT_S: f64 = 3600.0;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -114,28 +115,24 @@ pub fn event_status(response: Response) -> Result<EventStatus, ApiError> {
     Ok(status)
 }
 
+/// Written by hand, which takes half the instructions of a serializer. An id has nothing to escape.
 pub fn status_reply(code: StatusCode, status: &EventStatus) -> Reply {
-    #[derive(Serialize)]
-    struct Shown<'a> {
-        #[serde(serialize_with = "as_text")]
-        id: &'a EventId,
-        seq: Seq,
-        status: &'static str,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        result: Option<&'a Json>,
-        #[serde(skip_serializing_if = "Option::is_none", rename = "commitSeq")]
-        commit_seq: Option<Seq>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        error: Option<Json>,
+    let (mut text, mut digits) = (Vec::with_capacity(USUAL_REPLY_BYTES), itoa::Buffer::new());
+    write!(text, r#"{{"id":"{}","seq":"#, status.id).expect("it goes into memory");
+    text.extend_from_slice(digits.format(status.seq).as_bytes());
+    match &status.finished {
+        None => text.extend_from_slice(br#","status":"accepted""#),
+        Some((Ok(result), seq)) => {
+            text.extend_from_slice(br#","status":"done","result":"#);
+            serde_json::to_writer(&mut text, result).expect("it goes into memory");
+            text.extend_from_slice(br#","commitSeq":"#);
+            text.extend_from_slice(digits.format(*seq).as_bytes());
+        }
+        Some((Err(error), _)) => {
+            text.extend_from_slice(br#","status":"failed","error":"#);
+            serde_json::to_writer(&mut text, &error.to_json()).expect("it goes into memory");
+        }
     }
-    let (word, result, commit_seq, error) = match &status.finished {
-        None => ("accepted", None, None, None),
-        Some((Ok(result), seq)) => ("done", Some(result), Some(*seq), None),
-        Some((Err(error), _)) => ("failed", None, None, Some(error.to_json())),
-    };
-    json_reply(code, &Shown { id: &status.id, seq: status.seq, status: word, result, commit_seq, error })
-}
-
-fn as_text<S: Serializer>(id: &EventId, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(id)
+    text.push(b'}');
+    reply_of(code, JSON, text)
 }

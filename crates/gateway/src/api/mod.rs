@@ -25,8 +25,7 @@ use bytes::Bytes;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, AUTHORIZATION, CONNECTION, HeaderValue};
-use hyper::http::request::Parts;
+use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use serde::Serialize;
 use serde_json::json;
 use tidewell_model::load::Page;
@@ -35,8 +34,8 @@ use tidewell_model::{ApiError, Json, Name};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::http::{
-    JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight, json_reply,
-    query_params, reply_of,
+    Credentials, Head, JSON, LEADER, Reply, Source, Upload, bad_request, decode, error_reply, is_preflight,
+    json_reply, query_params, reply_of,
 };
 use route::{Route, SpaceRoute};
 use scope::Scope;
@@ -52,13 +51,13 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
     let plain =
         |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
     let mut reply = match route {
-        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &head)).await {
+        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &Head::of(&head))).await {
             Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
             Err(error) => plain(Err(error)),
         },
         Some(Route::Connect) => plain(handshake::handshake(gateway, &head)),
         None if is_preflight(&head) => plain(Ok(Reply::default())),
-        _ => respond(gateway, route, &head, Source::Arriving(body), |_| {})
+        _ => respond(gateway, route, &Head::of(&head), Source::Arriving(body), |_| {})
             .await
             .map(|body| Either::Left(body.into())),
     };
@@ -70,12 +69,12 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
 /// Answers a request from a WebSocket. `enclose` makes the message of the reply.
 pub async fn answer_whole(
     gateway: &Gateway,
-    head: &Parts,
+    head: &Head<'_>,
     body: Bytes,
     enclose: impl Fn(&mut Reply),
 ) -> Bytes {
     let started = Instant::now();
-    let route = Route::find(&head.method, head.uri.path());
+    let route = Route::find(head.method, head.path);
     let reply = respond(gateway, route, head, Source::Whole(body), enclose).await;
     gateway.metrics.record(route.map_or("unknown", Route::label), reply.status(), started.elapsed());
     reply.into_body()
@@ -84,7 +83,7 @@ pub async fn answer_whole(
 async fn respond(
     gateway: &Gateway,
     route: Option<Route<'_>>,
-    head: &Parts,
+    head: &Head<'_>,
     body: Source,
     enclose: impl Fn(&mut Reply),
 ) -> hyper::Response<Bytes> {
@@ -94,7 +93,7 @@ async fn respond(
     let mut body = Upload::new(account, body);
     let mut reply = match route {
         Some(route) => follow(gateway, route, head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),
-        None => refuse_path(head.uri.path()),
+        None => refuse_path(head.path),
     };
     let left_unread = body.finish();
     enclose(&mut reply);
@@ -113,17 +112,20 @@ async fn respond(
     reply
 }
 
-fn authenticate(gateway: &Gateway, head: &Parts) -> Result<Arc<Claims>, ApiError> {
-    gateway.tokens.authenticate(head.headers.get(AUTHORIZATION), gateway.backend.now().wall)
+fn authenticate(gateway: &Gateway, head: &Head<'_>) -> Result<Arc<Claims>, ApiError> {
+    match head.credentials {
+        Credentials::Header(header) => gateway.tokens.authenticate(header, gateway.backend.now().wall),
+        Credentials::Checked(claims) => Ok(claims.clone()),
+    }
 }
 
 async fn watch(
     gateway: &Arc<Gateway>,
     space: &str,
-    head: &Parts,
+    head: &Head<'_>,
 ) -> Result<hyper::Response<watches::Events>, ApiError> {
     let claims = authenticate(gateway, head)?;
-    watches::serve(gateway, claims, name(space)?, head.uri.query().unwrap_or_default()).await
+    watches::serve(gateway, claims, name(space)?, head.query).await
 }
 
 fn refuse_path(path: &str) -> Reply {
@@ -135,8 +137,8 @@ fn refuse_path(path: &str) -> Reply {
     reply
 }
 
-async fn follow(gateway: &Gateway, route: Route<'_>, head: &Parts, body: &mut Upload<'_>) -> Answer {
-    let query = head.uri.query().unwrap_or_default();
+async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut Upload<'_>) -> Answer {
+    let query = head.query;
     let admit = || {
         let claims = authenticate(gateway, head)?;
         if !route.takes_query() {

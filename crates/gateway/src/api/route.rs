@@ -183,7 +183,7 @@ impl<'a> SpaceRoute<'a> {
         match self {
             Self::Status | Self::Queue => "status",
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
-            Self::Post { .. } => "post",
+            Self::Post { .. } => crate::metrics::POST,
             Self::Event(_) => "event",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use hyper::HeaderMap;
 use serde_json::{Value, json};
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
 use tidewell_model::seniority::Ticket;
@@ -12,7 +11,7 @@ use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
-use crate::http::{bad_request, decode_path, query_params};
+use crate::http::{Headers, bad_request, decode_path, query_params};
 use crate::shedder::Seat;
 
 /// A request about one space, with a token that is good for that space.
@@ -20,7 +19,7 @@ pub struct Scope<'a> {
     pub gateway: &'a Gateway,
     pub claims: &'a Claims,
     pub space: Name,
-    pub headers: &'a HeaderMap,
+    pub headers: &'a Headers<'a>,
     pub query: &'a str,
 }
 
@@ -73,18 +72,8 @@ impl Scope<'_> {
         }
     }
 
-    /// A header that may appear once.
-    pub fn header(&self, name: &'static str) -> Result<Option<&str>, ApiError> {
-        let mut values = self.headers.get_all(name).iter();
-        match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
-            (None, _) => Ok(None),
-            (Some(Ok(text)), None) => Ok(Some(text)),
-            _ => Err(bad_request(format!("the header {name} must be given once, in UTF-8"))),
-        }
-    }
-
     pub fn idempotency_key(&self) -> Result<Option<Text>, ApiError> {
-        match self.header("idempotency-key")? {
+        match self.headers.key.get()? {
             Some(key) if key.is_empty() || key.len() > limits::KEY_BYTES => {
                 Err(bad_request(format!("an Idempotency-Key must be 1 to {} bytes long", limits::KEY_BYTES)))
             }

@@ -1,12 +1,12 @@
 //! Versions as HTTP has them: `ETag`, `If-Match` and `If-None-Match`.
 
-use hyper::header::{ETAG, IF_MATCH, IF_NONE_MATCH};
-use hyper::{HeaderMap, StatusCode};
+use hyper::StatusCode;
+use hyper::header::ETAG;
 use tidewell_model::request::Expect;
 use tidewell_model::{ApiError, ErrorCode, Seq};
 
 use super::{Answer, Scope};
-use crate::http::{JSON, Reply, bad_request, reply_of};
+use crate::http::{Header, Headers, JSON, Reply, bad_request, reply_of};
 
 pub fn with_etag(mut reply: Reply, version: Seq) -> Reply {
     reply.headers_mut().insert(ETAG, format!("\"{version}\"").try_into().expect("digits are ASCII"));
@@ -22,12 +22,12 @@ fn holds(expect: Expect, version: Seq) -> bool {
 
 fn if_match(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
     let wrong = || bad_request("If-Match takes `*` or one version, as in \"42\"");
-    scope.header("if-match")?.map(|tag| parse_tag(tag).ok_or_else(wrong)).transpose()
+    scope.headers.if_match.get()?.map(|tag| parse_tag(tag).ok_or_else(wrong)).transpose()
 }
 
 /// Whether a reader says that it has this version already. Caches may send several, and weak ones.
 fn is_cached(scope: &Scope<'_>, version: Seq) -> Result<bool, ApiError> {
-    let tags = scope.header("if-none-match")?.unwrap_or_default().split(',');
+    let tags = scope.headers.if_none_match.get()?.unwrap_or_default().split(',');
     let mut tags = tags.filter_map(|tag| parse_tag(tag.trim().trim_start_matches("W/")));
     Ok(tags.any(|tag| holds(tag, version)))
 }
@@ -55,8 +55,8 @@ pub async fn delete_if_present<T, Deletion: Future<Output = Result<T, ApiError>>
 }
 
 /// For a write that has no version to compare, and must not go ahead as if the condition held.
-pub fn refuse_conditions(headers: &HeaderMap) -> Result<(), ApiError> {
-    if headers.contains_key(IF_MATCH) || headers.contains_key(IF_NONE_MATCH) {
+pub fn refuse_conditions(headers: &Headers<'_>) -> Result<(), ApiError> {
+    if [headers.if_match, headers.if_none_match] != [Header::Absent; 2] {
         return Err(bad_request(
             "only a request for one document, program or secret takes If-Match or If-None-Match; \
              a commit's conditions go in its `expect`",
@@ -67,7 +67,7 @@ pub fn refuse_conditions(headers: &HeaderMap) -> Result<(), ApiError> {
 
 /// What a write's headers expect of its document, program or secret.
 pub fn write_precondition(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {
-    match (if_match(scope)?, scope.header("if-none-match")?) {
+    match (if_match(scope)?, scope.headers.if_none_match.get()?) {
         (expect, None) => Ok(expect),
         (None, Some("*")) => Ok(Some(Expect::Version(0))),
         (None, Some(_)) => Err(bad_request("on a write, If-None-Match takes only `*`")),

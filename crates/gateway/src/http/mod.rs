@@ -2,6 +2,7 @@
 
 mod body;
 mod fields;
+mod head;
 mod origins;
 mod reply;
 mod url;
@@ -10,6 +11,7 @@ use tidewell_model::{ApiError, ErrorCode};
 
 pub use body::{BodyMemory, Source, Tab, Upload};
 pub use fields::{Pairs, parse_object, present};
+pub use head::{Credentials, Head, Header, Headers};
 pub use origins::{AllowedOrigin, Origins, is_preflight};
 pub use reply::{JSON, LEADER, Reply, error_reply, error_reply_with, json_reply, reply_of};
 pub use url::{decode, decode_path, page_limit, parse_param, query_pairs, query_params};

@@ -11,11 +11,10 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hyper::StatusCode;
 use hyper::header::HeaderValue;
-use hyper::http::request::Parts;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name};
 
-use super::wire::{self, Wish};
+use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::auth::{Claims, unauthorized};
 use crate::http::{bad_request, json_reply};
 use crate::live::{Framing, Watcher, require_rights};
@@ -74,7 +73,7 @@ type Watched = (Name, Arc<[Target]>);
 
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
-    token: Option<(HeaderValue, Arc<Claims>)>,
+    token: Option<Arc<Claims>>,
     requests: Running<'a, Bytes, ()>,
     watches: Running<'a, (Watcher, Result<Bytes, ApiError>), Watched>,
     answers: VecDeque<Bytes>,
@@ -92,7 +91,7 @@ impl<'a> Session<'a> {
 
     /// How long the token is still good for, if there is one.
     pub fn check_token(&self) -> Result<Option<Duration>, ApiError> {
-        let Some((_, claims)) = &self.token else { return Ok(None) };
+        let Some(claims) = &self.token else { return Ok(None) };
         let now = self.gateway.backend.now().wall;
         claims.check_time(now).map(|()| Some(claims.time_left(now)))
     }
@@ -103,13 +102,16 @@ impl<'a> Session<'a> {
 
     /// Gives the claims if the text had a token. An error ends the connection.
     pub fn on_text(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
-        let Some(messages) = wire::split(text, MAX_REQUESTS) else { return self.on_message(text) };
+        if !wire::is_array(text) {
+            return self.on_message(wire::parse(text)?);
+        }
         self.takes_arrays = true;
-        messages?.iter().try_fold(None, |claims, message| Ok(self.on_message(message)?.or(claims)))
+        wire::parse_array(text, MAX_REQUESTS)?
+            .into_iter()
+            .try_fold(None, |claims, message| Ok(self.on_message(message)?.or(claims)))
     }
 
-    fn on_message(&mut self, text: &Bytes) -> Result<Option<Arc<Claims>>, ApiError> {
-        let (id, wish) = wire::parse(text, self.token.as_ref().map(|(header, _)| header))?;
+    fn on_message(&mut self, (id, wish): Parsed) -> Result<Option<Arc<Claims>>, ApiError> {
         let is_running = self.requests.by_id.contains_key(&id) || self.watches.by_id.contains_key(&id);
         let started = match (wish, &self.token) {
             (Ok(Wish::Cancel), Some(_)) => {
@@ -120,8 +122,10 @@ impl<'a> Session<'a> {
             _ if is_running => return Err(bad_request(format!("the id {id} is still in use"))),
             (Ok(Wish::Token(header)), _) => return self.on_token(id, header).map(Some),
             (_, None) => return Err(unauthorized("the first message must be { id, token }")),
-            (Ok(Wish::Request(head, body)), _) => self.start_request(id, head, body),
-            (Ok(Wish::Watch(space, targets)), Some((_, claims))) => {
+            (Ok(Wish::Request(head, body)), Some(claims)) => {
+                self.start_request(id, claims.clone(), head, body)
+            }
+            (Ok(Wish::Watch(space, targets)), Some(claims)) => {
                 require_rights(claims, &space, &targets).and_then(|()| self.start_watch(id, space, targets))
             }
             (Err(error), _) => Err(error),
@@ -140,15 +144,23 @@ impl<'a> Session<'a> {
             self.watches.stop(id);
             self.answers.push_back(wire::refusal(id, &error));
         }
-        self.token = Some((header, claims.clone()));
+        self.token = Some(claims.clone());
         Ok(claims)
     }
 
-    fn start_request(&mut self, id: u64, head: Box<Parts>, body: Bytes) -> Result<(), ApiError> {
+    fn start_request(
+        &mut self,
+        id: u64,
+        claims: Arc<Claims>,
+        head: OwnedHead,
+        body: Bytes,
+    ) -> Result<(), ApiError> {
         self.requests.check_room(MAX_REQUESTS, "requests")?;
         let gateway = self.gateway;
         let enclose = move |reply: &mut _| wire::enclose(id, reply);
-        self.requests.start(id, (), async move { api::answer_whole(gateway, &head, body, enclose).await });
+        self.requests.start(id, (), async move {
+            api::answer_whole(gateway, &head.with(&claims), body, enclose).await
+        });
         Ok(())
     }
 

@@ -1,27 +1,75 @@
 //! The JSON of a WebSocket's messages.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderValue, IF_MATCH, IF_NONE_MATCH};
-use hyper::http::request::Parts;
+use hyper::Method;
+use hyper::header::{CONTENT_TYPE, ETAG, HeaderValue};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Json, Name, Text};
 
-use crate::auth::unauthorized;
-use crate::http::{JSON, LEADER, Reply, bad_request, error_reply, parse_object, present};
+use crate::auth::{Claims, unauthorized};
+use crate::http::{
+    Credentials, Head, Header, Headers, JSON, LEADER, Reply, bad_request, error_reply, parse_object, present,
+};
 use crate::live::targets;
+
+const HEAD_BYTES: usize = 64 * 1024;
+const ENVELOPE_BYTES: usize = 128;
 
 pub enum Wish {
     /// As an `Authorization` header.
     Token(HeaderValue),
-    Request(Box<Parts>, Bytes),
+    Request(OwnedHead, Bytes),
     Watch(Name, Arc<[Target]>),
     Cancel,
+}
+
+/// A message's id, and what it asks for or why that is refused.
+pub type Parsed = (u64, Result<Wish, ApiError>);
+
+pub struct OwnedHead {
+    method: Method,
+    target: Box<str>,
+    /// The key, `If-Match` and `If-None-Match`.
+    headers: [Option<Box<str>>; 3],
+}
+
+impl OwnedHead {
+    fn new(method: &str, target: Box<str>, headers: [Option<Box<str>>; 3]) -> Result<Self, ApiError> {
+        // Without an early exit, these are vectorized.
+        let has = |text: &str, is_bad: fn(u8) -> bool| {
+            text.len() > HEAD_BYTES || text.bytes().fold(false, |any, byte| any | is_bad(byte))
+        };
+        if !target.starts_with('/')
+            || has(&target, |byte| byte.is_ascii_control() | (byte == b' ') | (byte == b'#'))
+        {
+            return Err(bad_request(
+                "`path` must start with '/', be percent-encoded, '#' too, and have at most 64 KiB",
+            ));
+        }
+        if headers.iter().flatten().any(|value| has(value, |byte| byte.is_ascii_control() & (byte != b'\t')))
+        {
+            return Err(bad_request(
+                "`key`, `ifMatch` and `ifNoneMatch` must each be one short line of text",
+            ));
+        }
+        let method = method.parse().map_err(|_| bad_request("`method` must be one such as GET or POST"))?;
+        Ok(Self { method, target, headers })
+    }
+
+    pub fn with<'a>(&'a self, claims: &'a Arc<Claims>) -> Head<'a> {
+        let (path, query) = self.target.split_once('?').unwrap_or((&self.target, ""));
+        let [key, if_match, if_none_match] =
+            self.headers.each_ref().map(|it| it.as_deref().map_or(Header::Absent, Header::Given));
+        let headers = Headers { key, if_match, if_none_match };
+        Head { method: &self.method, path, query, credentials: Credentials::Checked(claims), headers }
+    }
 }
 
 #[derive(Deserialize)]
@@ -30,13 +78,13 @@ struct Fields<'a> {
     id: u64,
     token: Option<Text>,
     method: Option<Text>,
-    path: Option<String>,
-    key: Option<String>,
-    if_match: Option<String>,
-    if_none_match: Option<String>,
+    path: Option<Box<str>>,
+    key: Option<Box<str>>,
+    if_match: Option<Box<str>>,
+    if_none_match: Option<Box<str>>,
     #[serde(default, borrow, deserialize_with = "present")]
     body: Option<&'a RawValue>,
-    watch: Option<Watch>,
+    watch: Option<Box<Watch>>,
     cancel: Option<bool>,
 }
 
@@ -50,45 +98,62 @@ struct Watch {
     prefixes: Vec<Text>,
 }
 
-/// The messages in an array, or `None` if the text is no array. Each is a copy, so that none keeps the whole.
-pub fn split(text: &[u8], most: usize) -> Option<Result<Vec<Bytes>, ApiError>> {
-    struct Messages(usize);
+pub fn is_array(text: &[u8]) -> bool {
+    text.trim_ascii_start().starts_with(b"[")
+}
 
-    impl<'de> Visitor<'de> for Messages {
-        type Value = Vec<Bytes>;
+/// Each body is a copy, so that none keeps the whole text.
+pub fn parse_array(text: &[u8], most: usize) -> Result<Vec<Parsed>, ApiError> {
+    let unreadable = |error: &dyn fmt::Display| bad_request(format!("the array cannot be read: {error}"));
+    let text = str::from_utf8(text).map_err(|error| unreadable(&error))?;
+    // One pass does for well-formed messages. Otherwise each is read by itself, to refuse only the bad ones.
+    elements(text, most, |fields: Fields<'_>| (fields.id, wish(fields, Bytes::copy_from_slice))).or_else(
+        |_| {
+            let parse = |message: &RawValue| parse(&Bytes::copy_from_slice(message.get().as_bytes()));
+            elements(text, most, parse).map_err(|error| unreadable(&error))?.into_iter().collect()
+        },
+    )
+}
+
+fn elements<'a, T: Deserialize<'a>, U>(
+    text: &'a str,
+    most: usize,
+    convert: impl Fn(T) -> U,
+) -> serde_json::Result<Vec<U>> {
+    struct Elements<T, F>(usize, F, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>, U, F: Fn(T) -> U> Visitor<'de> for Elements<T, F> {
+        type Value = Vec<U>;
 
         fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             f.write_str("an array")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Self::Value, A::Error> {
-            let mut messages = Vec::new();
-            while let Some(message) = array.next_element::<&RawValue>()? {
-                if messages.len() == self.0 {
-                    return Err(A::Error::custom(format_args!("it has more than {} messages", self.0)));
+        fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Vec<U>, A::Error> {
+            let (Self(most, convert, _), mut elements) = (self, Vec::new());
+            while let Some(element) = array.next_element()? {
+                if elements.len() == most {
+                    return Err(A::Error::custom(format_args!("it has more than {most} messages")));
                 }
-                messages.push(Bytes::copy_from_slice(message.get().as_bytes()));
+                elements.push(convert(element));
             }
-            Ok(messages)
+            Ok(elements)
         }
     }
 
-    text.trim_ascii_start().starts_with(b"[").then(|| {
-        let mut json = serde_json::Deserializer::from_slice(text);
-        let messages =
-            json.deserialize_seq(Messages(most)).and_then(|messages| json.end().map(|()| messages));
-        messages.map_err(|error| bad_request(format!("the array cannot be read: {error}")))
-    })
+    let mut json = serde_json::Deserializer::from_str(text);
+    let elements = json.deserialize_seq(Elements(most, convert, PhantomData))?;
+    json.end().map(|()| elements)
 }
 
-/// The outer error is for a message that cannot be answered, since it has no id.
-pub fn parse(text: &Bytes, token: Option<&HeaderValue>) -> Result<(u64, Result<Wish, ApiError>), ApiError> {
+/// The error is for a message that cannot be answered, since it has no id.
+pub fn parse(text: &Bytes) -> Result<Parsed, ApiError> {
     #[derive(Deserialize)]
     struct OnlyId {
         id: u64,
     }
     match parse_object::<Fields<'_>>(text) {
-        Ok(fields) => Ok((fields.id, wish(fields, text, token))),
+        Ok(fields) => Ok((fields.id, wish(fields, |body| text.slice_ref(body)))),
         Err(error) => match parse_object(text) {
             Ok(OnlyId { id }) => Ok((id, Err(error))),
             Err(_) => Err(bad_request("each message must be a JSON object with a whole number as its `id`")),
@@ -96,7 +161,7 @@ pub fn parse(text: &Bytes, token: Option<&HeaderValue>) -> Result<(u64, Result<W
     }
 }
 
-fn wish(fields: Fields<'_>, text: &Bytes, authorization: Option<&HeaderValue>) -> Result<Wish, ApiError> {
+fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, ApiError> {
     let Fields { token, method, path, key, if_match, if_none_match, body, watch, cancel, .. } = fields;
     match (token, method.zip(path), watch, cancel) {
         (Some(token), None, None, None) => {
@@ -104,25 +169,11 @@ fn wish(fields: Fields<'_>, text: &Bytes, authorization: Option<&HeaderValue>) -
             header.map(Wish::Token).map_err(|_| unauthorized("the token is not valid"))
         }
         (None, Some((method, path)), None, None) => {
-            if !path.starts_with('/') || path.contains('#') {
-                return Err(bad_request("`path` must start with '/', and '#' be written as %23"));
-            }
-            let mut request = hyper::Request::builder().method(method.as_str()).uri(path);
-            let key = key.map(|key| ("idempotency-key".try_into().expect("it is a name"), key));
-            let headers =
-                [key, if_match.map(|tag| (IF_MATCH, tag)), if_none_match.map(|tag| (IF_NONE_MATCH, tag))];
-            for (name, value) in headers.into_iter().flatten() {
-                request = request.header(name, value);
-            }
-            let request =
-                request.body(()).map_err(|error| bad_request(format!("this is no request: {error}")))?;
-            let (mut head, ()) = request.into_parts();
-            head.headers.extend(authorization.map(|token| (AUTHORIZATION, token.clone())));
-            let body = body.map(|body| text.slice_ref(body.get().as_bytes()));
-            Ok(Wish::Request(Box::new(head), body.unwrap_or_default()))
+            let head = OwnedHead::new(&method, path, [key, if_match, if_none_match])?;
+            Ok(Wish::Request(head, body.map(|body| keep(body.get().as_bytes())).unwrap_or_default()))
         }
-        (None, None, Some(Watch { space, ids, prefixes }), None) => {
-            Ok(Wish::Watch(Name::new(&space)?, targets(ids, prefixes)?))
+        (None, None, Some(watch), None) => {
+            Ok(Wish::Watch(Name::new(&watch.space)?, targets(watch.ids, watch.prefixes)?))
         }
         (None, None, None, Some(true)) => Ok(Wish::Cancel),
         _ => {
@@ -133,17 +184,27 @@ fn wish(fields: Fields<'_>, text: &Bytes, authorization: Option<&HeaderValue>) -
 
 /// Makes the reply's body the message that carries it.
 pub fn enclose(id: u64, reply: &mut Reply) {
-    let mut text = format!(r#"{{"id":{id},"status":{}"#, reply.status().as_u16()).into_bytes();
-    for (name, field) in [(ETAG, r#","etag":"#), (LEADER, r#","leader":"#)] {
-        if let Some(value) = reply.headers().get(name).and_then(|value| value.to_str().ok()) {
-            text.extend_from_slice(field.as_bytes());
-            text.extend_from_slice(Json::of(&value).as_bytes());
-        }
+    let mut text = Vec::with_capacity(reply.body().len() + ENVELOPE_BYTES);
+    for part in [r#"{"id":"#, itoa::Buffer::new().format(id), r#","status":"#, reply.status().as_str()] {
+        text.extend_from_slice(part.as_bytes());
+    }
+    let mut is_json = false;
+    for (name, value) in reply.headers() {
+        let field = match *name {
+            ETAG => r#","etag":"#,
+            _ if name == LEADER => r#","leader":"#,
+            _ => {
+                is_json |= name == CONTENT_TYPE && value == JSON;
+                continue;
+            }
+        };
+        text.extend_from_slice(field.as_bytes());
+        serde_json::to_writer(&mut text, &String::from_utf8_lossy(value.as_bytes()))
+            .expect("it goes into memory");
     }
     if !reply.body().is_empty() {
-        text.reserve(reply.body().len() + 16);
         text.extend_from_slice(br#","body":"#);
-        if reply.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON) {
+        if is_json {
             text.extend_from_slice(reply.body());
         } else {
             text.extend_from_slice(Json::of(&String::from_utf8_lossy(reply.body())).as_bytes());

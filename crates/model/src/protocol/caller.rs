@@ -174,6 +174,17 @@ impl<T> Caller<T> {
         );
     }
 
+    /// Ends the calls to spaces that `is_hopeless` picks, given their shards' copies, and returns their notes.
+    pub fn abandon(&mut self, mut is_hopeless: impl FnMut(&T, &Name, &[NodeId]) -> bool) -> Vec<T> {
+        let hopeless = self.pending.values().filter(|pending| match &pending.call {
+            Call::Space(space, _) => (self.router.route(space.space_hash()))
+                .is_some_and(|route| is_hopeless(&pending.token, space, &route.replicas)),
+            _ => false,
+        });
+        let numbers: Vec<_> = hopeless.map(|pending| pending.number).collect();
+        numbers.into_iter().filter_map(|number| Some(self.take(number)?.token)).collect()
+    }
+
     /// Forgets the calls that their owner no longer wants.
     pub fn retain(&mut self, mut wanted: impl FnMut(&T) -> bool) {
         self.pending.retain(|&number, pending| {
