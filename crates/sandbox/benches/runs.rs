@@ -1,8 +1,9 @@
 //! What one run costs, clean state included: `cargo bench -p tidewell-sandbox [-- CASE]`.
+//! With `-- FILE SOURCES HANDLER...` it times handlers of that program, in that many variants.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
@@ -36,8 +37,12 @@ const CASES: [(&str, usize, usize); 9] = [
 ];
 
 fn main() -> anyhow::Result<()> {
+    let arguments = Vec::from_iter(env::args().skip(1).filter(|argument| !argument.starts_with('-')));
     let start = Instant::now();
-    let sandbox = Sandbox::new(Config::new([0; 32], 8))?;
+    let sandbox = Sandbox::new(Config { code_cache_bytes: 16 << 30, ..Config::new([0; 32], 8) })?;
+    if let [file, sources, handlers @ ..] = &arguments[..] {
+        return time_program(&sandbox, &fs::read_to_string(file)?, sources.parse()?, handlers);
+    }
     println!("start: {:.1?}", start.elapsed());
     let source = |variant| include_str!("small.ts").replace("VARIANT = 0", &format!("VARIANT = {variant}"));
     let codes = (0..SOURCES).map(|variant| sandbox.compile(&source(variant)).map(Arc::new));
@@ -46,24 +51,31 @@ fn main() -> anyhow::Result<()> {
     let resident = memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem);
     println!("resident with {SOURCES} sources: {} MiB", resident >> 20);
 
-    let only = env::args().skip(1).find(|argument| !argument.starts_with('-'));
-    for (entry, sources, threads) in
-        CASES.into_iter().filter(|case| only.as_ref().is_none_or(|it| it == case.0))
-    {
-        let mut rounds: Vec<f64> = thread::scope(|scope| {
+    let only = arguments.first();
+    for (entry, sources, threads) in CASES.into_iter().filter(|case| only.is_none_or(|it| it == case.0)) {
+        let rounds: Vec<f64> = thread::scope(|scope| {
             let (sandbox, codes) = (&sandbox, &codes[..sources]);
             let spawn =
                 |index| scope.spawn(move || measure(sandbox, codes, entry, index * sources / threads));
             let workers: Vec<_> = (0..threads).map(spawn).collect();
             workers.into_iter().flat_map(|worker| worker.join().expect("no run fails")).collect()
         });
-        rounds.sort_by(f64::total_cmp);
-        let (best, median) = (rounds[0], rounds[rounds.len() / 2]);
-        println!(
-            "{entry:8} {sources:4} sources, {threads} threads: median {median:6.1} µs, best {best:6.1} µs"
-        );
+        report(entry, sources, threads, rounds);
     }
     Ok(())
+}
+
+fn time_program(sandbox: &Sandbox, source: &str, sources: usize, handlers: &[String]) -> anyhow::Result<()> {
+    let variant = |n| sandbox.compile(&format!("globalThis.variant = {n};{source}")).map(Arc::new);
+    let codes = (0..sources).map(variant).collect::<Result<Vec<_>, _>>()?;
+    handlers.iter().for_each(|handler| report(handler, sources, 1, measure(sandbox, &codes, handler, 0)));
+    Ok(())
+}
+
+fn report(entry: &str, sources: usize, threads: usize, mut rounds: Vec<f64>) {
+    rounds.sort_by(f64::total_cmp);
+    let (best, median) = (rounds[0], rounds[rounds.len() / 2]);
+    println!("{entry:8} {sources:4} sources, {threads} threads: median {median:6.1} µs, best {best:6.1} µs");
 }
 
 /// The mean microseconds of CPU time for a run, in each round.

@@ -109,7 +109,8 @@ fn header() -> Result<String> {
     ] {
         prelude += &fs::read_to_string(file)?;
     }
-    let prelude = format!("(function (host, utf8) {{ 'use strict'; {prelude} return hooks; }})");
+    let prelude =
+        format!("(function (host, utf8, copyProperties) {{ 'use strict'; {prelude} return hooks; }})");
     let bytes: String = prelude.bytes().map(|byte| format!("\\{byte:03o}")).collect();
     writeln!(text, "#define PRELUDE \"{bytes}\"")?;
     Ok(text)

@@ -1,4 +1,4 @@
-//! The changes to the engine's source: corrections, and the hooks of `guest/names.h`.
+//! The changes to the engine's source: corrections, short cuts, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, ensure};
 
@@ -28,6 +28,17 @@ const CORRECTIONS: &[(&str, &str)] = &[
     ),
 ];
 
+/// As `CORRECTIONS`, for speed alone.
+const SHORT_CUTS: &[(&str, &str)] = &[
+    // Local time is UTC. The C library took 0.4 ms of each run to find that out.
+    (
+        "static int getTimezoneOffset(int64_t time) {",
+        "static int getTimezoneOffset(int64_t time) { return 0;",
+    ),
+    // The host interrupts by epochs, so the engine need not count its calls and jumps.
+    ("if (unlikely(--ctx->interrupt_counter <= 0)) {", "if (0) {"),
+];
+
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -50,7 +61,7 @@ const SEARCHES: &[(&str, &str)] = &[
 const NEARBY: usize = 300;
 
 pub fn apply(mut source: String) -> Result<String> {
-    for (wrong, right) in CORRECTIONS {
+    for (wrong, right) in CORRECTIONS.iter().chain(SHORT_CUTS) {
         let at = only_place(&source, wrong)?;
         source.replace_range(at..at + wrong.len(), right);
     }

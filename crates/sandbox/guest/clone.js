@@ -49,11 +49,7 @@ function cloneError(error, copies) {
 
 function cloneProperties(value, copy, copies) {
   copies.set(value, copy);
-  for (const key of Object.keys(value)) {
-    // A getter may have deleted it.
-    if (Object.hasOwn(value, key)) defineCopy(copy, key, clone(value[key], copies), true);
-  }
-  return copy;
+  return copyProperties(value, copy, clone, copies);
 }
 
 function clone(value, copies) {

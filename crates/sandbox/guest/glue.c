@@ -1,6 +1,8 @@
 // The guest's entry points, and its one way out. The engine is included, not linked, because moving
 // values quickly needs its internals.
 
+#include <unistd.h>
+
 #include "quickjs.h"
 
 #include "names.h"
@@ -26,10 +28,13 @@ static JSContext *ctx;
 // Kept from programs, for frames that the engine does not check and for reporting an error.
 #define STACK_RESERVE (64 * 1024)
 #define KEPT_BYTES (16 * 1024)
+// A run that allocates less than this never looks for cycles: its reset frees them.
+#define UNCOLLECTED_BYTES (2 * 1024 * 1024)
 
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
 
+#include "clone.h"
 #include "tape_in.h"
 #include "tape_out.h"
 
@@ -67,8 +72,26 @@ static void report_stack(void) {
     __builtin_trap();
 }
 
+static JSAtom module_name;
+
+// Tells the host the lines at which the module's frames stand, innermost first.
+static void report_caller(void) {
+    uint32_t lines[256];
+    size_t count = 0;
+    for (JSStackFrame *frame = rt->current_stack_frame; frame; frame = frame->prev_frame) {
+        JSFunctionBytecode *b = JS_GetFunctionBytecode(frame->cur_func);
+        if (!b || b->filename != module_name || !frame->cur_pc) continue;
+        // Line 0 stands for the frames that do not fit, and counts as the user's.
+        int column, is_last = count == countof(lines) - 1;
+        lines[count++] = is_last ? 0 : find_line_num(ctx, b, frame->cur_pc - b->byte_code_buf - 1, &column);
+        if (is_last) break;
+    }
+    exchange(CallCaller, lines, count * sizeof *lines);
+}
+
 static size_t ask(int call, const void *arguments, size_t length) {
     size_t size = exchange(call, arguments, length);
+    if (size == 1 && reply.bytes[0] == TagWantsCaller) report_caller(), size = exchange(call, arguments, length);
     if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
     return size;
 }
@@ -199,9 +222,11 @@ EXPORT(initialize) {
     JS_AddIntrinsicWeakRef(ctx);
     JS_AddIntrinsicAToB(ctx);
 
-    JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1)};
+    JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
+                         JS_NewCFunction(ctx, copy_properties, "copyProperties", 4)};
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
+    module_name = JS_NewAtom(ctx, MODULE_NAME);
     define_on_context("space", CallSpace);
     define_on_context("program", CallProgram);
     define_on_context("config", CallConfig);
@@ -211,8 +236,7 @@ EXPORT(initialize) {
 
     JS_RunGC(rt);
     make_room();
-    // A run that stays below this never looks for cycles: its reset frees them.
-    JS_SetGCThreshold(rt, 2 * 1024 * 1024);
+    JS_SetGCThreshold(rt, UNCOLLECTED_BYTES);
     reply.bytes = malloc(reply.capacity = 16 * 1024);
     grow_tape(16 * 1024);
 }
@@ -241,6 +265,11 @@ EXPORT(load) {
     if (state == JS_PROMISE_PENDING) checked(JS_ThrowTypeError(ctx, "the module awaits a promise that never settles"));
     JSValue exports = checked(JS_GetModuleNamespace(ctx, JS_VALUE_GET_PTR(module)));
     for (size_t i = 0; i < countof(sections); i++) sections[i] = call_hook(HookAdopt, 2, (JSValue[]){exports, js_int32(i)});
+    // Or a module that ends near the threshold would have every run search all of it.
+    size_t held = rt->malloc_state.malloc_size;
+    JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));
+    void *heap_end = sbrk(0);
+    exchange(CallLoaded, &heap_end, sizeof heap_end);
 }
 
 // Calls the function that the host names as `[section, key, payload]`. Nothing here is freed: the reset does that.

@@ -90,6 +90,8 @@ numbered! {
         Throw,
         /// A whole tape to the guest: the run has failed, and only its stack is still wanted.
         Abort,
+        /// A whole tape to the guest: it is to make `Call::Caller`, and then this call again.
+        WantsCaller,
         /// These three end a tape to the host at a value that is not JSON.
         Cycle,
         TooDeep,
@@ -105,6 +107,8 @@ numbered! {
         Input,
         Bytecode,
         TakeReply,
+        Loaded,
+        Caller,
         // The course of a run.
         Begin,
         Return,

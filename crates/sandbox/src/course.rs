@@ -3,17 +3,21 @@
 //! Each run behaves as if it evaluated its module afresh. If that evaluation asks nothing of the host,
 //! it must come out the same for every run in every space, and so a snapshot stands in for it.
 
+use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::program::Code;
-use tidewell_model::{CodeHash, EventError};
+use tidewell_model::{CodeHash, EventError, EventErrorCode};
 
-use crate::calls::{Ending, Job, Task};
-use crate::machine::{Export, Machine, Pool, Snapshot};
+use crate::calls::{Ending, Job, StandIn, Task};
+use crate::machine::{Export, Image, Loan, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
+
+/// Copying in a snapshot of this size and undoing it costs about as much as changing machines.
+const MAX_COPIED_BYTES: usize = 48 << 10;
 
 /// The sources that were used lately, ready to run.
 pub struct Modules {
@@ -24,6 +28,7 @@ pub struct Modules {
 
 #[derive(Clone)]
 struct Module {
+    /// Without its source, which no run needs.
     code: Arc<Code>,
     prepared: Prepared,
 }
@@ -31,6 +36,7 @@ struct Module {
 #[derive(Clone)]
 enum Prepared {
     Evaluated(Arc<Snapshot>),
+    Resident(Arc<Image>),
     /// Of a module that logs, reads the clock or draws random numbers as it is evaluated.
     Bytecode(Bytes),
 }
@@ -42,10 +48,10 @@ impl Weighter<CodeHash, Module> for ByBytes {
     fn weight(&self, _: &CodeHash, module: &Module) -> u64 {
         let prepared = match &module.prepared {
             Prepared::Evaluated(snapshot) => snapshot.byte_len(),
+            Prepared::Resident(image) => image.byte_len(),
             Prepared::Bytecode(bytecode) => bytecode.len(),
         };
-        let Code { source, javascript, source_map, .. } = &*module.code;
-        (prepared + source.len() + javascript.len() + source_map.len()) as u64
+        (prepared + module.code.javascript.len() + module.code.source_map.len()) as u64
     }
 }
 
@@ -70,36 +76,82 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    let mut machine = pool.lend();
-    machine.begin(job, mailbox);
-    load(&mut machine, &pool.shared().modules).await?;
-    machine.call(Export::Run).await?;
-    machine.run().take_ending()
+    let (mut machine, ending) = attempt(&pool, job, &mailbox, StandIn::Early).await;
+    let (Some(feature), Ok((result, _))) = (machine.run().stand_ins.used_for, &ending) else { return ending };
+    let job = machine.take_job();
+    drop(machine);
+    let logs = mem::take(&mut mailbox.lock().logs);
+    let (_, repeated) = Box::pin(attempt(&pool, job, &mailbox, StandIn::Late)).await;
+    mailbox.lock().logs = logs;
+    if repeated?.0 != *result {
+        let message =
+            format!("the value depends on {feature}, through a package; that can be used only in a handler");
+        return Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, message)));
+    }
+    ending
 }
 
-async fn load(machine: &mut Machine, modules: &Modules) -> Result<(), Box<EventError>> {
-    let hash = machine.run().job.code.hash;
-    let (bytecode, is_new) = match modules.cache.get(&hash).map(|module| module.prepared) {
-        Some(Prepared::Evaluated(snapshot)) => return machine.restore(snapshot).await,
-        Some(Prepared::Bytecode(bytecode)) => (bytecode, false),
-        None => (compile(machine).await?, true),
+async fn attempt<'a>(
+    pool: &'a Pool,
+    job: Job,
+    mailbox: &Arc<Mailbox>,
+    stand_in: StandIn,
+) -> (Loan<'a>, Ending) {
+    let modules = &pool.shared().modules;
+    let prepared = modules.cache.get(&job.code.hash).map(|module| module.prepared);
+    let mut machine =
+        if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
+    machine.begin(job, mailbox.clone());
+    machine.run().stand_ins.given = stand_in;
+    let ending = async {
+        match prepared {
+            Some(Prepared::Evaluated(snapshot)) => machine.restore(snapshot).await?,
+            Some(Prepared::Resident(image)) => machine.hold(image).await?,
+            Some(Prepared::Bytecode(bytecode)) => evaluate(&mut machine, bytecode).await?,
+            None => Box::pin(prepare(&mut machine, modules)).await?,
+        }
+        machine.call(Export::Run).await?;
+        machine.run().take_ending()
     };
-    machine.run().input = bytecode.clone();
-    machine.call(Export::Load).await?;
+    let ending = ending.await;
+    (machine, ending)
+}
+
+async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<EventError>> {
+    machine.run().input = bytecode;
+    machine.call(Export::Load).await
+}
+
+/// Evaluates a module that is not in the cache, and puts it there.
+async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<(), Box<EventError>> {
+    let bytecode = compile(machine).await?;
+    evaluate(machine, bytecode.clone()).await?;
     // The code of a source that is being described has no manifest yet, so it must not be handed out.
-    if is_new && !matches!(machine.run().job.task, Task::Describe) {
-        let snapshot = machine.run().is_untouched.then(|| machine.snapshot(modules.max_snapshot_bytes));
-        let evaluated = snapshot.flatten().map(|snapshot| Prepared::Evaluated(Arc::new(snapshot)));
-        let prepared = evaluated.unwrap_or(Prepared::Bytecode(bytecode));
-        modules.cache.insert(hash, Module { code: machine.run().job.code.clone(), prepared });
+    if matches!(machine.run().job.task, Task::Describe) {
+        return Ok(());
     }
+    let prepared = match machine.run().is_untouched.then(|| machine.snapshot()).flatten() {
+        Some(small) if small.byte_len() <= MAX_COPIED_BYTES.min(modules.max_snapshot_bytes) => {
+            Prepared::Evaluated(Arc::new(small))
+        }
+        Some(large) if large.byte_len() <= modules.max_snapshot_bytes => {
+            Prepared::Resident(Arc::new(Image::of(&large, machine.base())))
+        }
+        _ => Prepared::Bytecode(bytecode),
+    };
+    let Code { hash, javascript, source_map, manifest, .. } = &*machine.run().job.code;
+    let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
+    let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
+    modules.cache.insert(*hash, Module { code, prepared });
     Ok(())
 }
 
 async fn compile(machine: &mut Machine) -> Result<Bytes, Box<EventError>> {
     let run = machine.run();
     run.input = [run.job.code.javascript.as_bytes(), b"\0"].concat().into();
+    run.mailbox.lock().is_compiling = true;
     machine.call(Export::Compile).await?;
+    machine.run().mailbox.lock().is_compiling = false;
     // Keeps the parser's garbage out of the snapshot.
     machine.reset()?;
     Ok(machine.run().input.clone())

@@ -57,6 +57,7 @@ pub struct Letters {
     pub held_bytes: usize,
     pub fiber_stack: FiberStack,
     pub size: Size,
+    pub is_compiling: bool,
 }
 
 /// A runner lets one run at a time grow large, or runs that were admitted small could all grow at once.

@@ -30,6 +30,8 @@ const MAX_READING_AGE: Duration = Duration::from_millis(1);
 /// About what a small paused run keeps resident: its machine, and its fiber's stack.
 pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
+/// Compiling has a limit of its own, since only the run that finds the cache cold does it.
+const COMPILE_CPU: Duration = Duration::from_secs(20);
 /// The large run loses its turn if the executor leaves it paused for this long.
 const LARGE_RUN_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -38,6 +40,7 @@ pub struct SandboxRunner {
     pool: Arc<Pool>,
     flag: Arc<ticker::Flag>,
     time_spent: Duration,
+    cpu_limit: Duration,
     /// When the thread's CPU clock was last read, and what it showed.
     cpu_reading: Option<(Instant, Duration)>,
     paused_bytes: Arc<AtomicUsize>,
@@ -51,6 +54,8 @@ pub struct Paused {
     course: Pin<Box<dyn Future<Output = Ending> + Send>>,
     mailbox: Arc<Mailbox>,
     cpu_used: Duration,
+    /// The part of that which went into compiling.
+    compile_cpu: Duration,
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
     claim: Option<Claim>,
@@ -88,16 +93,32 @@ impl SandboxRunner {
             shared,
             flag,
             time_spent: Duration::ZERO,
+            cpu_limit: Duration::from_millis(RUN_CPU_MS),
             cpu_reading: None,
             paused_bytes: Arc::default(),
             large: None,
         }
     }
 
+    /// For tests whose outcome must not depend on the machine's speed.
+    pub fn without_cpu_limit(self) -> Self {
+        Self { cpu_limit: Duration::MAX, ..self }
+    }
+
     pub(crate) fn start_job(&mut self, job: Job, host: &mut dyn Host) -> Step<Paused> {
         let mailbox = Arc::new(Mailbox::default());
         let course = Box::pin(course::run(self.pool.clone(), job, mailbox.clone()));
-        self.resume(Paused { course, mailbox, cpu_used: Duration::ZERO, stack_bytes: 0, claim: None }, host)
+        self.resume(
+            Paused {
+                course,
+                mailbox,
+                cpu_used: Duration::ZERO,
+                compile_cpu: Duration::ZERO,
+                stack_bytes: 0,
+                claim: None,
+            },
+            host,
+        )
     }
 
     /// Returns false while the run has to wait for its turn to be large.
@@ -163,7 +184,8 @@ impl Runner for SandboxRunner {
             return Step::Preempted(run);
         }
         let began = Instant::now();
-        let cpu_before = self.recent_cpu_time(began);
+        // Nearly all runs end while they are cheap, and never need the clock.
+        let cpu_before = (!self.is_cheap_to_repeat(&run)).then(|| self.recent_cpu_time(began));
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
@@ -175,12 +197,20 @@ impl Runner for SandboxRunner {
             }
             Halt::Preempted => Step::Preempted,
         };
-        // Both are upper bounds, and the first is close unless the thread was off its core.
-        let cpu_took =
-            if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
-        run.cpu_used += cpu_took.min(MAX_CHARGE_PER_SLICE);
-        if run.cpu_used > Duration::from_millis(RUN_CPU_MS) {
+        // Wall time is close unless the thread was off its core, which must not count.
+        let cpu_took = match cpu_before {
+            Some(before) if took >= CHEAP_RUN => took.min(thread_cpu_time().saturating_sub(before)),
+            _ => took.min(2 * SLICE),
+        };
+        let charge = cpu_took.min(MAX_CHARGE_PER_SLICE);
+        run.cpu_used += charge;
+        if run.mailbox.lock().is_compiling {
+            run.compile_cpu += charge;
+        }
+        if run.cpu_used - run.compile_cpu > self.cpu_limit {
             return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
+        } else if run.compile_cpu > COMPILE_CPU {
+            return run.finish(Err(exceeded(format!("{} s of CPU time to compile", COMPILE_CPU.as_secs()))));
         }
         // A cheap run has had no time to touch many new pages.
         if !self.is_cheap_to_repeat(&run) {

@@ -87,7 +87,7 @@ fn each_limit_is_named_in_its_refusal() {
         ("POST commit", json!({ "set": docs(10_001, 3) }).to_string(), "10000"),
         ("POST commit", json!({ "set": docs(9, 1 << 20) }).to_string(), "8388608"),
         ("POST read", json!({ "ids": vec!["a"; 10_001] }).to_string(), "10000"),
-        ("PUT programs/p", json!({ "source": " ".repeat((1 << 20) + 1) }).to_string(), "1048576"),
+        ("PUT programs/p", json!({ "source": " ".repeat((8 << 20) + 1) }).to_string(), "8388608"),
         ("PUT programs/p", json!({ "config": text(300 << 10) }).to_string(), "262144"),
     ];
     changing_nothing(|space| {

@@ -7,7 +7,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 use tidewell_model::ids::excerpt;
 use tidewell_model::index::IndexSpec;
-use tidewell_model::program::{Code, Program};
+use tidewell_model::program::{Code, Program, check_size};
 use tidewell_model::request::{CodeRef, Request, Response};
 use tidewell_model::{ApiError, CodeHash, ErrorCode, Json, Name, Seq, Text, limits};
 
@@ -20,7 +20,7 @@ use crate::http::{
     Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, present, query_params,
 };
 
-const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::PAYLOAD_BYTES;
+const BODY_BYTES: usize = limits::SOURCE_BYTES + limits::SOURCE_MAP_BYTES + limits::PAYLOAD_BYTES;
 const ANNOTATION_BYTES: usize = 256;
 const ACCEPT_FROM_ENTRIES: usize = 10_000;
 
@@ -119,7 +119,7 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
 
 pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
-    let Upgrade { from, source } = parse_object(&body.read("the source", limits::SOURCE_BYTES).await?)?;
+    let Upgrade { from, source } = parse_object(&body.read("the source", BODY_BYTES).await?)?;
     let given = json!(["upgrade", from, source]);
     let from = from.parse()?;
     match compile(scope, source).await? {
@@ -180,10 +180,7 @@ fn check_accept_from(entries: &[Text]) -> Result<(), ApiError> {
 }
 
 async fn compile(scope: &Scope<'_>, source: String) -> Result<Result<Arc<Code>, CompileError>, ApiError> {
-    if source.len() > limits::SOURCE_BYTES {
-        let message = format!("the source has {} bytes; the limit is {}", source.len(), limits::SOURCE_BYTES);
-        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
-    }
+    check_size(&source).map_err(|message| ApiError::new(ErrorCode::LimitExceeded, message))?;
     let gateway = scope.gateway;
     let key = (scope.claims.require_admin().is_err().then(|| scope.space.clone()), CodeHash::of(&source));
     if let Some(code) = gateway.compiler.remembered.get(&key) {

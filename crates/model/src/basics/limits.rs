@@ -14,7 +14,9 @@ pub const DOC_BYTES: usize = MIB;
 pub const PAYLOAD_BYTES: usize = 256 * KIB;
 pub const SECRET_BYTES: usize = 8 * KIB;
 pub const VALUE_NESTING: usize = 64;
-pub const SOURCE_BYTES: usize = MIB;
+/// Not counting its source map.
+pub const SOURCE_BYTES: usize = 8 * MIB;
+pub const SOURCE_MAP_BYTES: usize = 8 * MIB;
 pub const SOURCE_NESTING: usize = 256;
 
 pub const RUN_CPU_MS: u64 = 1_000;

@@ -91,7 +91,7 @@ pub trait Runner {
         false
     }
 
-    /// Code that this or another of the process's runners has lately run.
+    /// Code that this or another of the process's runners has lately run. It is only for running, and may lack its source.
     fn known_code(&self, _hash: &CodeHash) -> Option<Arc<Code>> {
         None
     }

@@ -3,7 +3,23 @@
 use serde::{Deserialize, Serialize};
 
 use crate::index::IndexSpec;
+use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
 use crate::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
+
+/// Starts the last line of a source that has an inline source map.
+pub const MAP_COMMENT: &str = "//# sourceMappingURL=data:application/json;";
+
+/// Says which limit a source passes, if any.
+pub fn check_size(source: &str) -> Result<(), String> {
+    let last_line = source.trim_end().rfind('\n').map_or(0, |at| at + 1);
+    let map_bytes = if source[last_line..].starts_with(MAP_COMMENT) { source.len() - last_line } else { 0 };
+    let parts =
+        [("source", source.len() - map_bytes, SOURCE_BYTES), ("source map", map_bytes, SOURCE_MAP_BYTES)];
+    match parts.into_iter().find(|(_, bytes, limit)| bytes > limit) {
+        Some((part, bytes, limit)) => Err(format!("the {part} has {bytes} bytes; the limit is {limit}")),
+        None => Ok(()),
+    }
+}
 
 /// What a module exports, found once, at deploy time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ mod effects;
 mod intl;
 mod job;
 mod refusal;
+mod stand_ins;
 mod text;
 mod url;
 
@@ -24,6 +25,7 @@ use tidewell_model::{EventError, EventErrorCode, Json};
 
 pub use self::job::{Job, Task};
 pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
+pub use self::stand_ins::StandIn;
 use crate::abi::{Call, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
@@ -41,6 +43,9 @@ pub struct Run {
     pub input: Bytes,
     /// The guest has neither learnt anything about this run nor done anything in it.
     pub is_untouched: bool,
+    /// Where the guest says that its heap ended when the module had been evaluated. `None` until then.
+    pub heap_end: Option<usize>,
+    pub stand_ins: stand_ins::StandIns,
     pub failure: Option<Box<EventError>>,
     result: Option<Json>,
     output_bytes: usize,
@@ -58,6 +63,8 @@ impl Run {
             mailbox,
             input: Bytes::new(),
             is_untouched: true,
+            heap_end: None,
+            stand_ins: Default::default(),
             failure: None,
             result: None,
             output_bytes: 0,
@@ -83,6 +90,10 @@ impl Run {
         match call {
             Call::Input => tape.extend_from_slice(&mem::take(&mut self.input)),
             Call::Bytecode => self.input = Bytes::copy_from_slice(arguments),
+            Call::Loaded => {
+                self.heap_end = arguments.first_chunk().map(|end| u32::from_le_bytes(*end) as usize)
+            }
+            Call::Caller => self.note_caller(arguments),
             _ => {
                 let mut reply = Reply::new(tape);
                 let answered = match self.admit(call, arguments) {
@@ -102,6 +113,11 @@ impl Run {
         let thrown = match refusal {
             Refusal::Misuse(message) => Json::of(&serde_json::json!({ "message": message })),
             Refusal::Raise(description) => description,
+            Refusal::WantsCaller => {
+                tape.clear();
+                tape.push(Tag::WantsCaller as u8);
+                return true;
+            }
             Refusal::Fail(failure) => {
                 use EventErrorCode::{InvalidValue, LimitExceeded};
                 let wants_stack =
@@ -165,7 +181,7 @@ impl Run {
                 // A snapshot would not hold an open stream.
                 self.is_untouched &= self.decoders.is_empty();
             }
-            Call::Input | Call::Bytecode | Call::TakeReply | Call::Stack => {}
+            Call::Input | Call::Bytecode | Call::TakeReply | Call::Loaded | Call::Caller | Call::Stack => {}
         }
         Ok(())
     }
@@ -178,7 +194,8 @@ impl Run {
         {
             return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
         }
-        self.is_untouched = false;
+        // The clock sees to this itself.
+        self.is_untouched &= call == Now;
         Ok(())
     }
 

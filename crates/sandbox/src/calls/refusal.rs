@@ -5,6 +5,8 @@ use tidewell_model::{ApiError, EventError, EventErrorCode, Json};
 
 /// Why a call has no ordinary reply.
 pub enum Refusal {
+    /// The answer depends on whose code asks.
+    WantsCaller,
     /// Throws a `TypeError` with this message.
     Misuse(String),
     /// Throws an error that this JSON describes.

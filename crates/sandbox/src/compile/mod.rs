@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::index::{IndexQuery, IndexSpec};
-use tidewell_model::limits::{DOC_ID_BYTES, SOURCE_BYTES};
-use tidewell_model::program::{Code, Manifest};
+use tidewell_model::limits::DOC_ID_BYTES;
+use tidewell_model::program::{Code, Manifest, check_size};
 use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
@@ -41,10 +41,7 @@ impl CompileError {
 }
 
 pub fn compile(sandbox: &Sandbox, source: &str) -> Result<Code, CompileError> {
-    if source.len() > SOURCE_BYTES {
-        let message = format!("the source has {} bytes; the limit is {SOURCE_BYTES}", source.len());
-        return Err(CompileError::new(message));
-    }
+    check_size(source).map_err(CompileError::new)?;
     // Held to the end, since evaluating a module can take as much memory as a run.
     let mut turn = sandbox.0.workers.turn();
     let strip::Stripped { javascript, source_map } = turn.strip(source)?;

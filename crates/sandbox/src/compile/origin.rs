@@ -5,10 +5,10 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_PAD_INDIFFERENT as BASE64;
 use oxc_sourcemap::{SourceMap, Token};
+use tidewell_model::program::MAP_COMMENT;
 
 use super::CompileError;
 
-const MAP_COMMENT: &str = "//# sourceMappingURL=data:application/json;";
 const NAME_COMMENT: &str = "//# sourceURL=";
 const FILE_NAME_BYTES: usize = 256;
 
@@ -36,15 +36,15 @@ impl<'a> Origin<'a> {
     }
 
     /// Makes a map that leads to the source lead on to its origin.
-    pub fn extend(&self, mut map: SourceMap<'_>) -> String {
+    pub fn extend<'m>(&self, mut map: SourceMap<'m>) -> SourceMap<'m> {
         map.set_source_contents(Vec::new());
         match self {
-            Self::Unknown => map.to_json_string(),
+            Self::Unknown => map,
             Self::File(name) => {
                 map.set_sources([file_name(name)]);
-                map.to_json_string()
+                map
             }
-            Self::Bundle(bundle) => compose(&map, bundle).to_json_string(),
+            Self::Bundle(bundle) => compose(&map, bundle),
         }
     }
 

@@ -18,6 +18,7 @@ use tidewell_model::limits::SOURCE_NESTING;
 use super::origin::Origin;
 use super::print::print;
 use super::{CompileError, language};
+use crate::authors;
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -60,8 +61,9 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
     first_error(source, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
 
     let output = print(&arena, &mut program)?;
-    let map = output.map.expect("a source map was asked for");
-    Ok(Stripped { source_map: origin.extend(map), javascript: output.code })
+    let map = origin.extend(output.map.expect("a source map was asked for"));
+    let javascript = output.code + &authors::comment(&map).unwrap_or_default();
+    Ok(Stripped { source_map: map.to_json_string(), javascript })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

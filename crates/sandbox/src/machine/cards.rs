@@ -12,9 +12,13 @@
 
 use tidewell_model::prefetch::prefetch;
 
+use super::WASM_PAGE;
 use crate::abi::{CARD_SHIFT, CARD_TABLE_BYTES, STACK_BYTES};
 
-const CARD: usize = 1 << CARD_SHIFT;
+pub const CARD: usize = 1 << CARD_SHIFT;
+pub type Card = [u8; CARD];
+/// Between two calls nothing below this matters.
+pub const HEAP_START: usize = CARD_TABLE_BYTES + STACK_BYTES;
 /// A write marks the card in which it starts, and is at most this long.
 const OVERHANG: usize = 16;
 /// The grain of a snapshot.
@@ -34,22 +38,28 @@ pub fn write(memory: &mut [u8], at: usize, bytes: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// Puts back all that is marked, from `base`, which is whole cards, followed by zeros. Returns how many bytes that took.
-pub fn reset(memory: &mut [u8], base: &[u8]) -> Result<usize, Tampered> {
+/// Puts back all that is marked, from `original`, which gives a card by its number. Returns how many bytes that took.
+pub fn reset<'a>(memory: &mut [u8], original: impl Fn(usize) -> &'a Card) -> Result<usize, Tampered> {
     let mut restored = 0;
     each_marked(memory, |memory, card| {
         memory[card] = 0;
-        (card * CARD..(card + 1) * CARD)
-            .step_by(CARD / 2)
-            .for_each(|at| put_back::<{ CARD / 2 }>(memory, base, at));
-        if (card + 1) * CARD < memory.len() {
-            put_back::<OVERHANG>(memory, base, (card + 1) * CARD);
+        // Copies of half a card take a few instructions, and no call.
+        let halves = memory[card * CARD..].as_chunks_mut::<{ CARD / 2 }>().0.iter_mut();
+        halves.zip(original(card).as_chunks().0).for_each(|(half, original)| *half = *original);
+        if let Some(overhang) = memory[(card + 1) * CARD..].first_chunk_mut::<OVERHANG>() {
+            overhang.copy_from_slice(&original(card + 1)[..OVERHANG]);
         }
         restored += CARD;
     })?;
     // A range that ends with the memory marks the card after it.
     memory[memory_cards(memory.len())] = 0;
     Ok(restored)
+}
+
+/// `base` is whole cards, followed by zeros.
+#[inline(always)]
+pub fn base_card(base: &[u8], number: usize) -> &Card {
+    original(base, number * CARD)
 }
 
 /// The length is a constant so that the copy takes a few instructions, and no call.
@@ -102,9 +112,10 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn take(memory: &mut [u8], base: &[u8]) -> Result<Self, Tampered> {
+    /// The memory beyond `heap_end` is left out if it holds nothing: an earlier run may have made it grow.
+    pub fn take(memory: &mut [u8], base: &[u8], heap_end: usize) -> Result<Self, Tampered> {
         let (mut places, mut blocks) = (Vec::new(), Vec::new());
-        let mut next = CARD_TABLE_BYTES + STACK_BYTES;
+        let mut next = HEAP_START;
         each_marked(memory, |memory, card| {
             let end = ((card + 1) * CARD + OVERHANG).min(memory.len());
             for at in ((card * CARD).max(next)..end).step_by(BLOCK) {
@@ -116,15 +127,25 @@ impl Snapshot {
                 next = at + BLOCK;
             }
         })?;
-        Ok(Self { memory_bytes: memory.len(), places: places.into(), blocks: blocks.into() })
+        let used = places.last().map_or(0, |&at| at as usize + BLOCK).max(heap_end);
+        Ok(Self {
+            memory_bytes: used.next_multiple_of(WASM_PAGE).min(memory.len()),
+            places: places.into(),
+            blocks: blocks.into(),
+        })
     }
 
     /// `memory` must have been reset, and hold at least `memory_bytes`. This marks no cards, since most
     /// blocks are alone in theirs: the next reset must go with [`Self::undo`].
     pub fn restore(&self, memory: &mut [u8]) {
-        for (&at, block) in self.places.iter().zip(&self.blocks) {
-            *memory[at as usize..].first_chunk_mut().expect("the memory is large enough") = *block;
+        for (at, block) in self.blocks() {
+            *memory[at..].first_chunk_mut().expect("the memory is large enough") = *block;
         }
+    }
+
+    /// In the order of their places.
+    pub fn blocks(&self) -> impl Iterator<Item = (usize, &[u8; BLOCK])> {
+        self.places.iter().map(|&at| at as usize).zip(&self.blocks)
     }
 
     pub fn prefetch(&self) {
@@ -147,6 +168,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::machine::Image;
 
     const HEAP: usize = CARD_TABLE_BYTES + STACK_BYTES;
     const SIZE: usize = 24 << 16;
@@ -159,6 +181,11 @@ mod tests {
         let mut memory = base();
         memory.resize(SIZE, 0);
         memory
+    }
+
+    fn reset_to_base(memory: &mut [u8]) -> Result<usize, Tampered> {
+        let base = base();
+        reset(memory, |card| base_card(&base, card))
     }
 
     /// What the build makes of one of the guest's stores.
@@ -180,15 +207,35 @@ mod tests {
             guest_store(&mut memory, SIZE - 16, [7; 16]);
             write(&mut memory, at, &vec![9; length]).unwrap();
             let written = memory[HEAP..].to_vec();
-            let snapshot = Snapshot::take(&mut memory, &base()).unwrap();
-            reset(&mut memory, &base()).unwrap();
+            let snapshot = Snapshot::take(&mut memory, &base(), 0).unwrap();
+            reset_to_base(&mut memory).unwrap();
             prop_assert!(memory == clean());
             snapshot.restore(&mut memory);
             prop_assert!(memory[HEAP..] == written);
             guest_store(&mut memory, HEAP + 250, [5; 16]);
             snapshot.undo(&mut memory, &base());
-            reset(&mut memory, &base()).unwrap();
+            reset_to_base(&mut memory).unwrap();
             prop_assert!(memory == clean());
+        }
+
+        #[test]
+        fn an_image_outlasts_its_runs_and_leaves_nothing_to_the_next(
+            modules in vec(vec((HEAP..HEAP + 40_000, any::<[u8; 16]>()), 0..100), 1..4),
+            run in vec((HEAP - 1000..HEAP + 50_000, any::<[u8; 16]>()), 0..100),
+        ) {
+            let (base, mut memory, mut held) = (base(), clean(), None);
+            for stores in modules {
+                let mut evaluated = clean();
+                stores.into_iter().for_each(|(at, bytes)| guest_store(&mut evaluated, at, bytes));
+                let image = Image::of(&Snapshot::take(&mut evaluated, &base, 0).unwrap(), &base);
+                evaluated[..HEAP].fill(0);
+                image.replace(held.as_ref(), &mut memory, &base);
+                prop_assert!(memory == evaluated);
+                run.iter().for_each(|&(at, bytes)| guest_store(&mut memory, at, bytes));
+                reset(&mut memory, |card| image.card(card).unwrap_or(base_card(&base, card))).unwrap();
+                prop_assert!(memory == evaluated);
+                held = Some(image);
+            }
         }
     }
 
@@ -200,7 +247,7 @@ mod tests {
             guest_store(&mut memory, at, [0; 16]);
             at /= CARD;
             if at < memory_cards(CARD_TABLE_BYTES) {
-                assert_eq!(reset(&mut memory.clone(), &base()), Err(Tampered));
+                assert_eq!(reset_to_base(&mut memory.clone()), Err(Tampered));
             }
         }
     }

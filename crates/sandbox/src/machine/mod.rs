@@ -2,7 +2,9 @@
 //! checks, and a reset restores both, however the last call ended.
 
 mod cards;
+mod image;
 mod pool;
+mod residents;
 
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -18,7 +20,8 @@ use wasmtime::{
 };
 
 pub use cards::Snapshot;
-pub use pool::Pool;
+pub use image::Image;
+pub use pool::{Loan, Pool};
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
@@ -81,6 +84,11 @@ pub struct Machine {
     stack_bytes: usize,
     /// The snapshot that is in the memory.
     restored: Option<Arc<Snapshot>>,
+    /// What a reset goes back to, if not the base. Such a machine serves only modules that have an image.
+    image: Option<Arc<Image>>,
+    has_reused_image: bool,
+    /// Of the largest that it has held.
+    image_bytes: usize,
 }
 
 #[derive(Default)]
@@ -127,6 +135,9 @@ impl Machine {
             touched_bytes: 0,
             stack_bytes: 0,
             restored: None,
+            image: None,
+            has_reused_image: false,
+            image_bytes: 0,
         })
     }
 
@@ -153,26 +164,57 @@ impl Machine {
         }
     }
 
-    /// `None` if it would take more than `max_bytes`.
-    pub fn snapshot(&mut self, max_bytes: usize) -> Option<Snapshot> {
-        let snapshot = Snapshot::take(self.memory.data_mut(&mut self.store), &self.base).ok()?;
-        (snapshot.byte_len() <= max_bytes).then_some(snapshot)
+    /// Gives up the run's job, for another machine to begin.
+    pub fn take_job(&mut self) -> Job {
+        self.store.data_mut().run.take().expect("a lent machine has begun a run").job
+    }
+
+    /// Of the module that was just evaluated.
+    pub fn snapshot(&mut self) -> Option<Snapshot> {
+        assert!(self.image.is_none(), "modules are evaluated on the base");
+        let heap_end = self.run().heap_end?;
+        Snapshot::take(self.memory.data_mut(&mut self.store), &self.base, heap_end).ok()
+    }
+
+    pub fn base(&self) -> &[u8] {
+        &self.base
     }
 
     pub async fn restore(&mut self, snapshot: Arc<Snapshot>) -> Result<(), Box<EventError>> {
-        let missing = snapshot.memory_bytes.saturating_sub(self.memory.data_size(&self.store));
+        self.make_room_for_module(snapshot.memory_bytes).await?;
+        self.restored.insert(snapshot).restore(self.memory.data_mut(&mut self.store));
+        Ok(())
+    }
+
+    pub async fn hold(&mut self, image: Arc<Image>) -> Result<(), Box<EventError>> {
+        self.make_room_for_module(image.memory_bytes).await?;
+        self.has_reused_image = self.image.as_ref().is_some_and(|held| Arc::ptr_eq(held, &image));
+        if !self.has_reused_image {
+            image.replace(self.image.as_deref(), self.memory.data_mut(&mut self.store), &self.base);
+            self.image_bytes = self.image_bytes.max(image.byte_len());
+            self.image = Some(image);
+        }
+        Ok(())
+    }
+
+    async fn make_room_for_module(&mut self, memory_bytes: usize) -> Result<(), Box<EventError>> {
+        self.run().heap_end = Some(memory_bytes);
+        let missing = memory_bytes.saturating_sub(self.memory.data_size(&self.store));
         if missing > 0 {
             let pages = (missing / WASM_PAGE) as u64;
             self.memory.grow_async(&mut self.store, pages).await.map_err(engine_failed)?;
         }
-        self.restored.insert(snapshot).restore(self.memory.data_mut(&mut self.store));
         Ok(())
     }
 
     pub fn reset(&mut self) -> Result<(), Box<EventError>> {
         let memory = self.memory.data_mut(&mut self.store);
-        let mut restored =
-            cards::reset(memory, &self.base).map_err(|_| engine_failed("it wrote outside its heap"))?;
+        let in_base = |card| cards::base_card(&self.base, card);
+        let restored = match &self.image {
+            Some(image) => cards::reset(memory, |card| image.card(card).unwrap_or_else(|| in_base(card))),
+            None => cards::reset(memory, in_base),
+        };
+        let mut restored = restored.map_err(|_| engine_failed("it wrote outside its heap"))?;
         if let Some(snapshot) = self.restored.take() {
             snapshot.undo(memory, &self.base);
             restored += snapshot.byte_len();

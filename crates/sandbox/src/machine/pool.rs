@@ -1,13 +1,16 @@
 //! One runner's idle machines. A machine is reset as it comes back, so all of them are clean.
 
+use std::mem;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use super::{Machine, system_has_no_memory};
+use super::residents::Residents;
+use super::{Image, Machine, system_has_no_memory};
 use crate::Shared;
+use crate::abi::INITIAL_MEMORY_BYTES;
 use crate::runner::{CHEAP_RUN, PAUSED_RUN_BYTES};
 
 /// Up to this many idle machines may have held larger runs, which are likely to recur.
@@ -15,14 +18,15 @@ const MAX_IDLE_LARGE: usize = 2;
 /// A runner needs about this many without a backlog. The others are spares.
 const USUAL_IDLE: usize = 2;
 const SMALL_TOUCHED_BYTES: usize = 256 << 10;
-/// A memory cannot shrink, and a reset searches the cards of all of it.
-const MAX_MEMORY_BYTES: usize = 8 << 20;
+/// Beyond what its image needs. A memory cannot shrink, and a reset searches the cards of all of it.
+const MAX_GROWTH_BYTES: usize = 5 << 20;
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
 pub struct Pool {
     shared: Arc<Shared>,
     #[expect(clippy::vec_box, reason = "a machine moves in and out for every run")]
     idle: Mutex<Vec<Box<Machine>>>,
+    residents: Mutex<Residents>,
 }
 
 /// A machine that goes back to its pool when its run ends or is dropped.
@@ -34,7 +38,7 @@ pub struct Loan<'a> {
 
 impl Pool {
     pub fn new(shared: Arc<Shared>) -> Arc<Self> {
-        let pool = Arc::new(Self { shared, idle: Mutex::default() });
+        let pool = Arc::new(Self { shared, idle: Mutex::default(), residents: Mutex::default() });
         let mut pools = pool.shared.pools.lock();
         pools.retain(|other| other.strong_count() > 0);
         pools.push(Arc::downgrade(&pool));
@@ -49,6 +53,8 @@ impl Pool {
         // Unmapping them takes long, and the runner must not wait.
         drop(idle);
         drop(spares);
+        let residents = mem::take(&mut *self.residents.lock());
+        drop(residents);
     }
 
     pub fn shared(&self) -> &Shared {
@@ -63,6 +69,17 @@ impl Pool {
         Loan { pool: self, machine: Some(idle.unwrap_or_else(new)), since: Instant::now() }
     }
 
+    /// A machine that holds this image, if there is one. It may hold another.
+    pub fn lend_for(&self, image: &Arc<Image>) -> Loan<'_> {
+        let resident = self.residents.lock().take(image, self.resident_bytes());
+        resident
+            .map_or_else(|| self.lend(), |it| Loan { pool: self, machine: Some(it), since: Instant::now() })
+    }
+
+    fn resident_bytes(&self) -> usize {
+        self.shared.config.paused_bytes_per_runner() / 4
+    }
+
     fn take_back(&self, mut machine: Box<Machine>, lent_since: Instant) {
         let state = machine.store.data_mut();
         if state.may_owe_marks {
@@ -74,8 +91,12 @@ impl Pool {
         if lent_since.elapsed() >= CHEAP_RUN {
             machine.stack_bytes = state.fiber_stack.grown_bytes();
         }
-        if machine.memory.data_size(&machine.store) > MAX_MEMORY_BYTES || machine.reset().is_err() {
+        let needed = machine.image.as_ref().map_or(0, |image| image.memory_bytes).max(INITIAL_MEMORY_BYTES);
+        if machine.memory.data_size(&machine.store) > needed + MAX_GROWTH_BYTES || machine.reset().is_err() {
             return;
+        }
+        if let Some(image) = machine.image.clone() {
+            return self.residents.lock().keep(machine, image, lent_since, self.resident_bytes());
         }
         let mut idle = self.idle.lock();
         let is_large = |machine: &Machine| machine.touched_bytes + machine.stack_bytes > SMALL_TOUCHED_BYTES;

@@ -37,12 +37,13 @@ if (topic === "language") {
     bundle: true,
     format: "esm",
     platform: "browser",
-    minify: true,
+    sourcemap: "inline",
+    sourcesContent: false,
     write: false,
   } as const;
   const [bundle] = buildSync({ entryPoints, ...options }).outputFiles;
   await print(
-    `${bundle?.text}//# sourceURL=packages.js`,
+    bundle?.text ?? "",
     seeds.map((seed) => ({ seed, payload: String(seed) })),
   );
 }

@@ -1,11 +1,20 @@
 // A program that puts seeded inputs through common packages.
 
+import { Ajv } from "ajv";
 import * as dates from "date-fns";
+import dayjs from "dayjs";
 import { Decimal } from "decimal.js";
 import { enablePatches, produceWithPatches } from "immer";
+import lodash from "lodash";
 import * as _ from "lodash-es";
+import { DateTime } from "luxon";
 import { marked } from "marked";
+import { nanoid } from "nanoid";
+import * as R from "ramda";
+import * as uuid from "uuid";
+import * as v from "valibot";
 import * as yaml from "yaml";
+import * as Y from "yjs";
 import { z } from "zod";
 import { outcome } from "./outcome.js";
 import { Random } from "./random.js";
@@ -70,12 +79,39 @@ function probes(random: Random): Record<string, () => unknown> {
       const written = yaml.stringify(rows());
       return [written, yaml.parse(written)];
     },
+    "lodash, as CommonJS": () => [
+      lodash.curry((a: string, b: string) => a + b)(text())(text()),
+      lodash(rows()).map("amount").sortBy().take(2).value(),
+    ],
+    ajv: () => [validate(row()), validate.errors],
+    valibot: () => {
+      const { output, issues } = v.safeParse(v.object({ name: v.pipe(v.string(), v.email()) }), row());
+      return [output, issues?.map((issue) => issue.message)];
+    },
+    ramda: () => R.pipe(R.map(Math.abs), R.uniq, R.sum)(R.pluck("amount", rows())),
+    dayjs: () => dayjs(date()).add(random.below(99), "month").startOf("week").format("ddd D MMM YYYY"),
+    luxon: () =>
+      DateTime.fromISO(date().toISOString(), { zone: "America/New_York" }).plus({ weeks: 9 }).toISO(),
+    "uuid, nanoid": () => [uuid.v5(text(), uuid.v5.URL), uuid.version(uuid.v4()), nanoid().length],
+    yjs: () => {
+      const [here, there] = [new Y.Doc(), new Y.Doc()];
+      here.getText().insert(0, text());
+      Y.applyUpdate(there, Y.encodeStateAsUpdate(here));
+      there.getText().insert(0, text());
+      return there.getText().toString();
+    },
   };
 }
 
+const validate = new Ajv({ allErrors: true }).compile({
+  type: "object",
+  properties: { name: { type: "string", pattern: "^[a-z]" }, amount: { type: "integer", minimum: 0 } },
+});
+
+const outcomes = (seed: number) =>
+  Object.entries(probes(new Random(seed))).map(([name, probe]) => [name, outcome(probe)]);
+
 export default {
-  on: {
-    go: (_ctx: unknown, seed: number) =>
-      Object.entries(probes(new Random(seed))).map(([name, probe]) => [name, outcome(probe)]),
-  },
+  on: { go: (_ctx: unknown, seed: number) => outcomes(seed) },
+  derive: { it: (ctx: { get(id: string): number }) => outcomes(ctx.get("payload")) },
 };

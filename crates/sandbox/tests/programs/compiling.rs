@@ -163,7 +163,7 @@ fn no_way_to_nest_takes_the_process_down() {
     let starts =
         openers.map(|opener| ("", opener)).into_iter().chain(types.map(|opener| ("type T=", opener)));
     for (start, opener) in starts.chain([("/", "(")]) {
-        let source = format!("{start}{}a", opener.repeat((SOURCE_BYTES - 16) / opener.len()));
+        let source = format!("{start}{}a", opener.repeat((1 << 20) / opener.len()));
         let error = SANDBOX.compile(&source).unwrap_err();
         assert!(!error.retryable, "{opener}: {error:?}");
     }

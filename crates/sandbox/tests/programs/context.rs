@@ -3,6 +3,7 @@
 use tidewell_model::EventErrorCode::{self, *};
 use tidewell_model::event::{LogLevel, ReplyTo, Source};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
+use tidewell_model::program::Code;
 use tidewell_model::run::Runner;
 use tidewell_model::{DocId, EventError};
 
@@ -269,5 +270,6 @@ fn code_that_one_runner_has_run_is_known_to_the_others_with_its_manifest() {
     let (code, other) = (program("return 'known to all';"), SANDBOX.runner());
     assert_eq!(other.known_code(&code.hash), None);
     Space::new().handle(&code);
-    assert_eq!(other.known_code(&code.hash), Some(code));
+    let without_source = Code { source: String::new(), ..(*code).clone() };
+    assert_eq!(other.known_code(&code.hash).as_deref(), Some(&without_source));
 }

@@ -29,18 +29,23 @@ fn compare_with_node(topic: &str) {
     let output = node.output().expect("this test needs Node.js, and `npm ci`");
     assert!(output.status.success(), "{:.4000}", String::from_utf8_lossy(&output.stderr));
 
-    let (mut space, mut compared, mut differences) = (Space::new(), 0, Vec::new());
+    let (mut space, mut compared, mut differences) = (Space::unhurried(), 0, Vec::new());
     for program in serde_json::Deserializer::from_slice(&output.stdout).into_iter() {
         let Program { source, runs } = program.unwrap();
         let code = compile(&source);
         for Run { seed, payload, expected } in runs {
             space.event.payload = json(&payload);
-            let result = space.handle(&code).outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
-            let found: Outcomes = serde_json::from_slice(result.as_bytes()).unwrap();
-            assert_eq!(found.len(), expected.len());
-            compared += found.len();
-            for ((case, expected), (_, found)) in expected.iter().zip(&found).filter(|(a, b)| a != b) {
-                differences.push(format!("seed {seed}: {case}\n  Node.js: {expected}\n  sandbox: {found}"));
+            space.put("payload", &payload);
+            let derived = (!code.manifest.derived.is_empty()).then(|| space.derive(&code));
+            for output in [space.handle(&code)].into_iter().chain(derived) {
+                let result = output.outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
+                let found: Outcomes = serde_json::from_slice(result.as_bytes()).unwrap();
+                assert_eq!(found.len(), expected.len());
+                compared += found.len();
+                for ((case, expected), (_, found)) in expected.iter().zip(&found).filter(|(a, b)| a != b) {
+                    differences
+                        .push(format!("seed {seed}: {case}\n  Node.js: {expected}\n  sandbox: {found}"));
+                }
             }
         }
     }

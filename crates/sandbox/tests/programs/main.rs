@@ -6,6 +6,7 @@ mod differential;
 mod globals;
 mod isolation;
 mod limits;
+mod packages;
 mod spelling;
 mod support;
 mod values;

@@ -81,7 +81,7 @@ fn a_number_that_is_computed_or_assigned_has_no_old_spelling() {
 
 #[test]
 fn spellings_last_however_much_a_run_reads() {
-    let mut space = Space::new();
+    let mut space = Space::unhurried();
     let prices: Vec<_> = (0..3000).map(|n| format!("{n}.{}", "0".repeat(300))).collect();
     let text = format!(r#"{{"price":1.50,"all":[{}]}}"#, prices.join(","));
     space.put("d", &text);

@@ -100,6 +100,11 @@ impl Space {
         Self { name: name("acme"), runner: SANDBOX.runner(), docs: Documents::default(), event }
     }
 
+    /// Its runs have no limit of CPU time.
+    pub fn unhurried() -> Self {
+        Self { runner: SANDBOX.runner().without_cpu_limit(), ..Self::new() }
+    }
+
     pub fn put(&mut self, id: &str, value: &str) {
         self.docs.write(DocId::new(id).unwrap(), Some(json(value)));
     }

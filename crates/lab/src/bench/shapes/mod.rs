@@ -5,6 +5,7 @@ mod indexes;
 mod interfaces;
 mod probe;
 mod programs;
+mod sources;
 
 use std::fmt;
 use std::time::Duration;
@@ -49,13 +50,19 @@ enum Family {
     Direct,
     /// Large sources, and spaces of many programs
     Deploy,
+    /// Handlers that import common packages
+    Packages,
+    /// Many distinct sources, tiny and large
+    Sources,
+    /// Sorting, grouping, regular expressions, JSON, cloning, diffs, maps and dates
+    Compute,
 }
 
 impl Family {
     fn usual_size(self) -> u64 {
         match self {
             Self::Effects => 200,
-            Self::Deploy => 500,
+            Self::Deploy | Self::Packages | Self::Sources | Self::Compute => 500,
             Self::Space => 5_000,
             Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Index | Self::Direct => 1_000,
         }
@@ -72,6 +79,9 @@ impl Family {
             Self::Index => indexes::index(probe).await,
             Self::Direct => interfaces::direct(probe).await,
             Self::Deploy => interfaces::deploy(probe).await,
+            Self::Packages => sources::packages(probe).await,
+            Self::Sources => sources::variants(probe).await,
+            Self::Compute => sources::compute(probe).await,
         }
     }
 }
