@@ -136,6 +136,8 @@ pub struct Activity {
     pub copies: u64,
     /// The leases that an executor holds, or the spaces in the shards that a store leads.
     pub spaces: u64,
+    /// The spaces that it runs.
+    pub leases: u64,
     /// The groups that a store leads, the control group among them.
     pub led: Vec<ShardReport>,
     /// It is handing its work over, and wants no more.
@@ -143,6 +145,13 @@ pub struct Activity {
     /// The thousandths of the last seconds in which its machine's cores were busy, plus those in which some
     /// thread waited for one.
     pub strain: u16,
+}
+
+impl Activity {
+    /// That of a node's store, if it has one, and of its executor.
+    pub fn of_node(store: Option<Self>, leases: u64, is_stopping: bool) -> Self {
+        Self { leases, ..store.unwrap_or(Self { spaces: leases, stopping: is_stopping, ..Self::default() }) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

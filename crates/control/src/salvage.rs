@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{Answer, CONTROL_GROUP, Role, Stranded};
+use tidewell_model::cluster::{Answer, CONTROL_GROUP, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
 use crate::atlas::Atlas;
@@ -46,7 +46,7 @@ impl Salvage {
 
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not.
     pub fn unheard<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
-        let stores = atlas.nodes().filter(|(info, _)| info.role == Role::Store).map(|(info, _)| info.id());
+        let stores = atlas.nodes().filter(|(info, _)| info.role.stores()).map(|(info, _)| info.id());
         stores.filter(|store| !self.holdings.contains_key(store))
     }
 

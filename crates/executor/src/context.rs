@@ -8,7 +8,7 @@ use tidewell_model::outbox::Place;
 use tidewell_model::program::Code;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::run::Runner;
-use tidewell_model::{CodeHash, Message, Millis, Name, NodeId};
+use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
 
 use crate::cache::Chunk;
 use crate::codes::Codes;
@@ -23,11 +23,23 @@ pub type SpaceId = u64;
 #[derive(Debug)]
 pub enum Purpose {
     Load(Batch),
-    Wave { number: u64, takes_turn: bool },
+    Wave {
+        number: u64,
+        takes_turn: bool,
+    },
     Turn,
     Release,
-    Deliver { target: Name },
-    Resume { target: Name, head: Place },
+    /// Whether the state at this seq has committed.
+    Commit {
+        seq: Seq,
+    },
+    Deliver {
+        target: Name,
+    },
+    Resume {
+        target: Name,
+        head: Place,
+    },
     Trim,
     Report,
 }

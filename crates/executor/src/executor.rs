@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::feed::{Feed, Notice};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -71,20 +70,19 @@ impl<R: Runner> Executor<R> {
         }
     }
 
-    /// Takes a `Feed`, a `Notice`, a `Reply`, a `Query` or an `Inspect`.
+    /// Takes a `Feed`, a `Reply`, a `Query` or an `Inspect`.
     pub fn receive(&mut self, now: Now, from: NodeId, message: Message) {
         self.cx.now = now.mono;
         match message {
             Message::Feed(feed) => {
-                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch, Some(&feed)) else { return };
+                let Some(id) = self.leased(&feed.space, feed.holder, feed.epoch) else { return };
                 if feed.nudge {
                     self.cx.send(from, Message::Alive { space: feed.space.clone(), epoch: feed.epoch });
                 }
                 self.wake(id, |space, cx| space.on_feed(cx, feed));
             }
-            Message::Notice(notice) if notice.holder == self.cx.config.boot => self.on_notice(notice),
             Message::Query { id: call, space, holder, selection } => {
-                let Some(id) = self.leased(&space, holder.boot, holder.epoch, None) else {
+                let Some(id) = self.leased(&space, holder.boot, holder.epoch) else {
                     return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
                 };
                 let query = Query { asker: from, call, min_seq: holder.seq, selection };
@@ -176,25 +174,17 @@ impl<R: Runner> Executor<R> {
         self.slots.is_empty() && self.cx.caller.in_flight() == 0
     }
 
+    pub fn check_invariants(&self) {
+        assert_eq!((self.ids.len(), self.round.len()), (self.slots.len(), self.slots.len()));
+        self.slots.values().for_each(|slot| slot.space.check_invariants());
+    }
+
     pub fn stats(&self) -> Stats {
         Stats { spaces: self.slots.len() as u64, cache_bytes: self.cx.bytes_used() as u64, ..self.cx.stats }
     }
 
-    /// A notice may be void, so it never closes a space.
-    fn on_notice(&mut self, notice: Notice) {
-        let (id, has_opened) = match self.ids.get(&notice.space) {
-            Some(id) if self.slots[id].space.epoch() == notice.epoch => (*id, false),
-            None if notice.is_grant => {
-                let start = Start { min_seq: notice.after, changes_lost: false };
-                (self.open(notice.space.clone(), notice.epoch, start), true)
-            }
-            _ => return,
-        };
-        self.wake(id, |space, cx| space.on_notice(cx.now, notice, has_opened));
-    }
-
     /// The space that a message is for, opened if the epoch is new. `None` if the lease is not ours.
-    fn leased(&mut self, name: &Name, holder: BootId, epoch: Epoch, feed: Option<&Feed>) -> Option<SpaceId> {
+    fn leased(&mut self, name: &Name, holder: BootId, epoch: Epoch) -> Option<SpaceId> {
         if holder != self.cx.config.boot {
             return None;
         }
@@ -202,12 +192,7 @@ impl<R: Runner> Executor<R> {
             let slot = &mut **self.slots.get_mut(&id).expect("a space with an id is open");
             prefetch(slot);
             let held = slot.space.epoch();
-            if slot.space.is_lease_unconfirmed() {
-                if feed.is_some_and(|feed| slot.space.confirm_lease(feed)) {
-                    return Some(id);
-                }
-                mark!("a lease comes otherwise than its notice said");
-            } else if epoch.leadership != held.leadership {
+            if epoch.leadership != held.leadership {
                 // After a rollback the newer lease may have the lower number, so only the store can tell.
                 if slot.successor.replace(epoch) != Some(epoch) {
                     self.wake(id, Space::check_lease);

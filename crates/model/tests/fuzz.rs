@@ -60,7 +60,7 @@ fn messages() {
     bolero::check!().for_each(|bytes: &[u8]| {
         let mut messages: Vec<_> = wire::decode(bytes.to_vec().into()).map_while(Result::ok).collect();
         // Random bytes are seldom a frame, so they are also taken as one message's body.
-        for label in [Label::Call, Label::Replica] {
+        for label in [Label::Leader(0), Label::Replica] {
             messages.extend(Sealed { label, body: bytes.to_vec().into() }.open());
         }
         let mut frame = Vec::new();

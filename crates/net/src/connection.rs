@@ -13,11 +13,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Frames;
 use crate::handshake::Session;
-use crate::pace::Pace;
 use crate::peer::Peer;
 use crate::pulse::{Pulse, Verdict};
 use crate::stream::Stream;
-use crate::transport::Shared;
+use crate::transport::{Shared, Timing};
 use crate::{Admission, Error, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,7 +26,8 @@ pub struct Connection {
     peer: Arc<Peer>,
     pulse: Arc<Pulse>,
     stream: Stream,
-    pace: Mutex<Pace>,
+    /// When it last took messages from the queue.
+    written_at: Mutex<Option<Instant>>,
     in_a_hurry: AtomicBool,
     closing: AtomicBool,
 }
@@ -39,7 +39,7 @@ pub fn start(shared: &Arc<Shared>, session: Session) {
         peer: shared.peer(session.peer.id),
         stream: Stream::new(session.stream, pulse.clone()),
         pulse,
-        pace: Mutex::new(Pace::new(shared.counters.messages_sent.get())),
+        written_at: Mutex::default(),
         in_a_hurry: AtomicBool::new(false),
         closing: AtomicBool::new(false),
     });
@@ -55,14 +55,20 @@ impl Connection {
         self.pulse.wake_writer.notify_one();
     }
 
-    /// Has what is queued written without a rest. On a quiet node the calling thread does so itself. On a
-    /// busy one it has more work waiting, and the task is likely to be awake.
-    pub fn write_now(&self) {
-        let is_busy = self.pace.lock().rests_until().is_some();
-        if is_busy || !self.stream.try_write(|| self.take_queue()) {
+    /// Has what is queued written, by the calling thread if that need not wait.
+    pub fn write_soon(&self, timing: Timing) {
+        if timing == Timing::NextTick && self.rests_until().is_some_and(|until| Instant::now() < until) {
+            self.wake_writer();
+        } else if !self.stream.try_write(|| self.take_queue(), &self.shared.counters) {
             self.in_a_hurry.store(true, Relaxed);
             self.wake_writer();
         }
+    }
+
+    /// A write costs both ends a system call and wakes a few threads, whatever it carries. So writes keep the
+    /// node's period apart, and the first after a rest goes at once.
+    fn rests_until(&self) -> Option<Instant> {
+        self.written_at.lock().map(|at| at + self.shared.period())
     }
 
     async fn run(self: Arc<Self>, handshake_time: Duration, ours: watch::Receiver<Vec<u8>>, theirs: Vec<u8>) {
@@ -111,20 +117,20 @@ impl Connection {
             self.pulse.wake_writer.notified().await;
             self.rest().await;
             if self.closing.load(Relaxed) {
-                return Ok(self.stream.shut_down().await?);
+                return Ok(self.stream.shut_down(&self.shared.counters).await?);
             }
             let take = || match self.take_queue() {
                 frames if frames.is_empty() && self.pulse.take_debt() => Frames::sign_of_life(),
                 frames => frames,
             };
-            self.stream.write(take).await?;
+            self.stream.write(take, &self.shared.counters).await?;
         }
     }
 
     async fn rest(&self) {
-        let rested = self.pace.lock().rests_until();
         while !self.in_a_hurry.swap(false, Relaxed)
-            && let Some(rested) = rested.filter(|&rested| Instant::now() < rested)
+            && self.peer.has_queued()
+            && let Some(rested) = self.rests_until().filter(|&rested| Instant::now() < rested)
             && timeout_at(rested, self.pulse.wake_writer.notified()).await.is_ok()
         {}
     }
@@ -135,7 +141,7 @@ impl Connection {
             counters.writes.add(1);
             counters.messages_sent.add(frames.messages());
             counters.bytes_sent.add(frames.bytes().len());
-            self.pace.lock().on_write(Instant::now(), counters.messages_sent.get());
+            *self.written_at.lock() = Some(Instant::now());
         }
         frames
     }

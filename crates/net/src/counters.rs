@@ -1,6 +1,10 @@
 //! What the transport has done, for metrics.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Beyond this, a write has lost its core.
+const LONGEST_WRITE_NANOS: usize = 500_000;
 
 #[derive(Debug, Default)]
 pub struct Counter(AtomicU64);
@@ -27,6 +31,8 @@ pub struct Counters {
     pub messages_dropped: Counter,
     /// Each carries all the messages that had gathered for a peer.
     pub writes: Counter,
+    /// The time that the writes took, less what encrypting and copying their bytes must have taken.
+    pub write_nanos: Counter,
     pub bytes_sent: Counter,
     pub bytes_received: Counter,
     pub connections_made: Counter,
@@ -36,4 +42,11 @@ pub struct Counters {
     pub connections_refused: Counter,
     pub open_connections: Counter,
     pub queued_bytes: Counter,
+}
+
+impl Counters {
+    /// A byte takes about a nanosecond.
+    pub(crate) fn note_write(&self, bytes: usize, took: Duration) {
+        self.write_nanos.add((took.as_nanos() as usize).saturating_sub(bytes).min(LONGEST_WRITE_NANOS));
+    }
 }

@@ -10,7 +10,6 @@ mod counters;
 mod dial;
 mod frame;
 mod handshake;
-mod pace;
 mod peer;
 mod pulse;
 mod socket;
@@ -21,7 +20,7 @@ mod transport;
 use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
-pub use transport::{Batch, Transport};
+pub use transport::{Batch, Timing, Transport};
 
 pub type PeerId = u64;
 

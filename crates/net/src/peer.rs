@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::connection::Connection;
 use crate::frame::Frames;
 use crate::pulse::SILENCE_LIMIT;
-use crate::transport::Shared;
+use crate::transport::{Shared, Timing};
 use crate::{Error, PeerId, dial};
 
 /// A queue of this length takes no more.
@@ -74,11 +74,15 @@ impl Peer {
         }
     }
 
-    pub fn send_at_once(self: &Arc<Self>, shared: &Arc<Shared>, frames: Frames) {
-        self.enqueue(shared, frames.messages(), |queue| queue.append(frames));
-        if let Some(carrier) = self.carrier() {
-            carrier.write_now();
+    pub fn send_frames(self: &Arc<Self>, shared: &Arc<Shared>, frames: Frames, timing: Timing) {
+        let is_first = self.enqueue(shared, frames.messages(), |queue| queue.append(frames));
+        if let Some(carrier) = self.carrier().filter(|_| is_first || timing == Timing::Now) {
+            carrier.write_soon(timing);
         }
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.state.lock().queue.is_empty()
     }
 
     fn carrier(&self) -> Option<Arc<Connection>> {

@@ -8,11 +8,13 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 
+use crate::Counters;
 use crate::frame::Frames;
 use crate::pulse::Pulse;
 use crate::socket::Socket;
@@ -47,12 +49,12 @@ impl Stream {
     }
 
     /// Writes what `take` gives, unless the stream is in use. False if the task has to go on from here.
-    pub fn try_write(&self, take: impl FnOnce() -> Frames) -> bool {
+    pub fn try_write(&self, take: impl FnOnce() -> Frames, counters: &Counters) -> bool {
         let Some(mut state) = self.state.try_lock().filter(|state| state.outgoing.is_empty()) else {
             return false;
         };
         state.begin(take(), &self.pulse);
-        match state.poll_finish(&mut Context::from_waker(Waker::noop()), &self.pulse) {
+        match state.poll_finish(&mut Context::from_waker(Waker::noop()), &self.pulse, counters) {
             Poll::Ready(Ok(())) => return true,
             Poll::Ready(Err(error)) => state.failure = Some(error),
             Poll::Pending => {}
@@ -61,21 +63,21 @@ impl Stream {
     }
 
     /// For the task. Finishes what another thread began, and then writes what `take` gives.
-    pub async fn write(&self, take: impl FnOnce() -> Frames) -> io::Result<()> {
+    pub async fn write(&self, take: impl FnOnce() -> Frames, counters: &Counters) -> io::Result<()> {
         let mut take = Some(take);
         std::future::poll_fn(|context| {
             let mut state = self.state.lock();
-            ready!(state.poll_finish(context, &self.pulse))?;
+            ready!(state.poll_finish(context, &self.pulse, counters))?;
             let Some(take) = take.take() else { return Poll::Ready(Ok(())) };
             state.begin(take(), &self.pulse);
-            state.poll_finish(context, &self.pulse)
+            state.poll_finish(context, &self.pulse, counters)
         })
         .await
     }
 
     /// For the task, once the connection no longer carries its peer's queue.
-    pub async fn shut_down(&self) -> io::Result<()> {
-        self.write(Frames::default).await?;
+    pub async fn shut_down(&self, counters: &Counters) -> io::Result<()> {
+        self.write(Frames::default, counters).await?;
         std::future::poll_fn(|context| Pin::new(&mut self.state.lock().tls).poll_shutdown(context)).await
     }
 
@@ -94,16 +96,25 @@ impl State {
         (self.outgoing, self.written) = (frames, 0);
     }
 
-    fn poll_finish(&mut self, context: &mut Context<'_>, pulse: &Pulse) -> Poll<io::Result<()>> {
+    fn poll_finish(
+        &mut self,
+        context: &mut Context<'_>,
+        pulse: &Pulse,
+        counters: &Counters,
+    ) -> Poll<io::Result<()>> {
         self.failure.take().map_or(Ok(()), Err)?;
         if self.outgoing.is_empty() {
             return Poll::Ready(Ok(()));
         }
+        let began = Instant::now();
         while self.written < self.outgoing.bytes().len() {
             let rest = &self.outgoing.bytes()[self.written..];
             self.written += ready!(Pin::new(&mut self.tls).poll_write(context, rest))?;
         }
         ready!(Pin::new(&mut self.tls).poll_flush(context))?;
+        if self.outgoing.messages() > 0 {
+            counters.note_write(self.outgoing.bytes().len(), began.elapsed());
+        }
         // Under the lock, so that the answer cannot be read before it is awaited.
         if std::mem::take(&mut self.outgoing).messages() > 0 {
             pulse.wrote_messages(self.is_answer);

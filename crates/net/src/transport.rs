@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
@@ -31,6 +33,7 @@ pub struct Shared {
     pub tls: Tls,
     pub counters: Counters,
     pub started_at: Instant,
+    period_nanos: AtomicU64,
     bound: SocketAddr,
     peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
     runtime: Handle,
@@ -54,6 +57,7 @@ impl Transport {
             handler,
             counters: Counters::default(),
             started_at: Instant::now(),
+            period_nanos: AtomicU64::new(0),
             bound,
             peers: RwLock::default(),
             runtime: Handle::current(),
@@ -78,8 +82,17 @@ impl Transport {
     }
 
     /// For a thread that has many messages to send at the end of its round.
-    pub fn batch(&self) -> Batch<'_> {
-        Batch { shared: &self.0, frames: HashMap::default() }
+    pub fn batch(&self, timing: Timing) -> Batch<'_> {
+        Batch { shared: &self.0, timing, frames: HashMap::default() }
+    }
+
+    /// The least time between two writes to a peer, unless the second is for [`Timing::Now`]. It starts at zero.
+    pub fn period(&self) -> Duration {
+        self.0.period()
+    }
+
+    pub fn set_period(&self, period: Duration) {
+        self.0.period_nanos.store(period.as_nanos() as u64, Relaxed);
     }
 
     /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
@@ -115,10 +128,18 @@ impl Transport {
     }
 }
 
-/// Messages that leave when it is dropped, in one write to each peer, however busy the node is. They are
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    Now,
+    /// With the next write to the peer, which is at most a period after the last.
+    NextTick,
+}
+
+/// Messages that are queued when it is dropped, for one write to each peer. They are
 /// encoded under no lock, so a thread that loses its core meanwhile holds up no other.
 pub struct Batch<'a> {
     shared: &'a Arc<Shared>,
+    timing: Timing,
     frames: HashMap<PeerId, Frames>,
 }
 
@@ -128,7 +149,7 @@ impl Batch<'_> {
         let frames = self.frames.entry(to).or_default();
         self.shared.encode(to, frames, write);
         if frames.bytes().len() >= BATCH_BYTES {
-            self.shared.peer(to).send_at_once(self.shared, std::mem::take(frames));
+            self.shared.peer(to).send_frames(self.shared, std::mem::take(frames), Timing::Now);
         }
     }
 }
@@ -136,12 +157,16 @@ impl Batch<'_> {
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
         for (to, frames) in self.frames.drain() {
-            self.shared.peer(to).send_at_once(self.shared, frames);
+            self.shared.peer(to).send_frames(self.shared, frames, self.timing);
         }
     }
 }
 
 impl Shared {
+    pub fn period(&self) -> Duration {
+        Duration::from_nanos(self.period_nanos.load(Relaxed))
+    }
+
     pub fn encode(&self, to: PeerId, frames: &mut Frames, write: impl FnOnce(&mut Vec<u8>)) {
         if !frames.push(self.config.max_message_bytes, write) {
             tracing::error!(peer = to, "dropped a message that is over the size limit");

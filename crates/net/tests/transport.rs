@@ -161,7 +161,7 @@ async fn a_quiet_node_writes_a_batch_from_the_thread_that_made_it() {
     let (one, two) = pair();
     one.send(2, &[0]);
     until(|| two.has(0)).await;
-    let mut batch = one.net.batch();
+    let mut batch = one.net.batch(tidewell_net::Timing::Now);
     (1..=3).for_each(|byte| batch.send(2, |buffer| buffer.push(byte)));
     assert_eq!(one.net.counters().writes.get(), 1);
     drop(batch);
@@ -185,7 +185,7 @@ async fn batches_and_single_messages_of_several_threads_stay_whole_and_in_order(
                 if number % 3 == 0 {
                     net.send(2, write)
                 } else {
-                    net.batch().send(2, write)
+                    net.batch(tidewell_net::Timing::Now).send(2, write)
                 }
                 std::thread::sleep(Duration::from_micros(200));
             }

@@ -1,7 +1,7 @@
 //! mimalloc, made to fetch each block before it is asked for.
 //!
 //! It hands out blocks that were freed long ago, and must read each one to find the next. That read missed
-//! the processor's caches so often that it was the costliest instruction of a handler thread.
+//! the processor's caches so often that it was the costliest instruction of a lane.
 
 use std::alloc::{GlobalAlloc, Layout};
 

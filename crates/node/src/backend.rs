@@ -46,10 +46,11 @@ impl Backend for NodeBackend {
                 "this node has not joined a cluster yet; a new one needs `tidewell cluster init`".into()
             );
         }
-        match &self.switchboard.parts().duty {
-            Duty::Store(inbox) => inbox.readiness(self.clock.now().mono),
-            Duty::Executor(threads) => threads.readiness(),
+        let Duty { store, lanes, .. } = &self.switchboard.parts().duty;
+        if lanes.is_stuck() {
+            return Err("one of the threads that lead and run spaces is stuck".into());
         }
+        store.as_ref().map_or(Ok(()), |store| store.readiness(self.clock.now().mono))
     }
 
     fn compile(&self, source: &str) -> Result<Code, CompileError> {

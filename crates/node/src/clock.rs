@@ -1,6 +1,6 @@
 //! The one place where a node reads the time.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidewell_model::Now;
 
@@ -12,6 +12,10 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn start() -> Self {
         Self { started: Instant::now() }
+    }
+
+    pub fn elapsed(self) -> Duration {
+        self.started.elapsed()
     }
 
     pub fn now(self) -> Now {

@@ -1,7 +1,7 @@
 //! Threads, sockets and timers that drive the cores.
 //!
-//! [`cores`] joins the cores of one process, still without I/O. Around it, `store` and `executor` hold
-//! each role's threads, `membership` keeps the node in its cluster, and `switchboard` carries messages
+//! [`cores`] joins the cores of one process, still without I/O. Around it, `lanes` and `store` hold
+//! the threads, `membership` keeps the node in its cluster, and `switchboard` carries messages
 //! between their inboxes, the gateway and the transport.
 
 mod allocator;
@@ -9,13 +9,14 @@ mod allowance;
 mod backend;
 mod clock;
 pub mod cores;
-mod executor;
 mod files;
 mod https;
+mod lanes;
 mod mailbox;
 mod membership;
 mod metrics;
 mod options;
+mod pacing;
 mod run;
 mod spare_pages;
 mod stop;

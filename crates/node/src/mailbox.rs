@@ -7,39 +7,24 @@ use parking_lot::{Condvar, Mutex};
 
 /// Beyond this, messages are dropped, as the network might have dropped them.
 const MAX_BYTES: usize = 128 << 20;
-/// How long an item waits for company. It is then taken when the thread next looks.
-const LINGER: Duration = Duration::from_millis(100);
 
+/// Whether items wake the thread, or wait until it looks for another reason.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Now,
-    /// Does not wake the thread before the time that it has named.
-    WhenDue,
-    /// Never wakes the thread, and is taken with those, or when it has lingered.
-    InCompany,
-    /// Never wakes the thread, and is taken with the urgent items.
-    NextTick,
+    Later,
+}
+
+impl Urgency {
+    pub fn now_if(is_urgent: bool) -> Self {
+        if is_urgent { Self::Now } else { Self::Later }
+    }
 }
 
 struct Contents<T> {
-    urgent: Vec<T>,
-    gathering: Vec<T>,
-    /// From when the gathering items are worth a round of their own.
-    ripe_at: Option<Instant>,
+    items: Vec<T>,
     bytes: usize,
-    /// The thread sleeps although the next items to gather are due.
-    awaits_any: bool,
-}
-
-impl<T> Contents<T> {
-    fn gather(&mut self, item: T, ripe_at: Instant) {
-        self.gathering.push(item);
-        self.ripe_at = Some(self.ripe_at.map_or(ripe_at, |earlier| earlier.min(ripe_at)));
-    }
-
-    fn is_ripe(&self, due: Instant, now: Instant) -> bool {
-        self.ripe_at.is_some_and(|ripe_at| ripe_at.max(due) <= now)
-    }
+    is_urgent: bool,
 }
 
 pub(crate) struct Mailbox<T> {
@@ -49,81 +34,47 @@ pub(crate) struct Mailbox<T> {
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let contents = Contents {
-            urgent: Vec::new(),
-            gathering: Vec::new(),
-            ripe_at: None,
-            bytes: 0,
-            awaits_any: false,
-        };
+        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
         Self { contents: Mutex::new(contents), filled: Condvar::new() }
     }
 }
 
 impl<T> Mailbox<T> {
-    /// For inputs that must not be lost, and whose senders are bounded by other means.
+    /// For an input that must not be lost, and whose sender is bounded by other means.
     pub fn put(&self, item: T) {
-        self.contents.lock().urgent.push(item);
-        self.filled.notify_one();
+        self.put_all([item], Urgency::Now);
+    }
+
+    pub fn put_all(&self, items: impl IntoIterator<Item = T>, urgency: Urgency) {
+        self.add(items, 0, urgency, usize::MAX);
     }
 
     /// Takes the items, which hold about `bytes` beyond their own size, or drops them if it is full.
-    pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize) {
-        self.offer_sorted(items.into_iter().map(|item| (Urgency::Now, item)), bytes);
+    pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency) {
+        self.add(items, bytes, urgency, MAX_BYTES);
     }
 
-    pub fn offer_sorted(&self, items: impl Iterator<Item = (Urgency, T)>, bytes: usize) {
-        let (now, mut contents) = (Instant::now(), self.contents.lock());
-        if contents.bytes + (contents.urgent.len() + contents.gathering.len()) * size_of::<T>() >= MAX_BYTES {
+    fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) {
+        let mut contents = self.contents.lock();
+        if contents.bytes + size_of_val(&contents.items[..]) >= limit {
             return;
         }
         contents.bytes += bytes;
-        let mut wakes = false;
-        for (urgency, item) in items {
-            wakes |= urgency == Urgency::Now || (urgency == Urgency::WhenDue && contents.awaits_any);
-            match urgency {
-                Urgency::Now | Urgency::NextTick => contents.urgent.push(item),
-                Urgency::WhenDue => contents.gather(item, now),
-                Urgency::InCompany => contents.gather(item, now + LINGER),
-            }
-        }
-        drop(contents);
-        if wakes {
+        contents.items.extend(items);
+        if urgency == Urgency::Now && !std::mem::replace(&mut contents.is_urgent, true) {
+            drop(contents);
             self.filled.notify_one();
         }
     }
 
-    /// Moves everything into the empty `batch`, waiting up to `patience` for something to come. For a
-    /// mailbox whose items are all urgent.
+    /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.
     pub fn take(&self, batch: &mut Vec<T>, patience: Duration) {
-        self.take_sorted(batch, &mut Vec::new(), Instant::now(), patience);
-    }
-
-    /// Never waits, and leaves the items that gather.
-    pub fn take_urgent(&self, batch: &mut Vec<T>) {
-        std::mem::swap(&mut self.contents.lock().urgent, batch);
-    }
-
-    /// Like `take`, but the items that are not urgent go into `gathered`, and stay where they are until `due`.
-    pub fn take_sorted(&self, urgent: &mut Vec<T>, gathered: &mut Vec<T>, due: Instant, patience: Duration) {
         let mut contents = self.contents.lock();
-        // Read under the lock, so that no item that is there has come later.
-        let mut now = Instant::now();
-        let deadline = now + patience;
-        while contents.urgent.is_empty() && !contents.is_ripe(due, now) && now < deadline {
-            contents.awaits_any = due <= now;
-            self.filled.wait_until(&mut contents, if due <= now { deadline } else { deadline.min(due) });
-            now = Instant::now();
+        if !contents.is_urgent && !patience.is_zero() {
+            self.filled.wait_while_until(&mut contents, |it| !it.is_urgent, Instant::now() + patience);
         }
-        contents.awaits_any = false;
-        std::mem::swap(&mut contents.urgent, urgent);
-        if contents.is_ripe(due, now) {
-            contents.ripe_at = None;
-            std::mem::swap(&mut contents.gathering, gathered);
-        }
-        if contents.gathering.is_empty() {
-            contents.bytes = 0;
-        }
+        (contents.bytes, contents.is_urgent) = (0, false);
+        std::mem::swap(&mut contents.items, batch);
     }
 }
 
@@ -131,59 +82,34 @@ impl<T> Mailbox<T> {
 mod tests {
     use super::*;
 
-    const LONG: Duration = Duration::from_secs(600);
-
-    fn take(mailbox: &Mailbox<u8>, due: Instant) -> (Vec<u8>, Vec<u8>) {
-        let (mut urgent, mut gathered) = (Vec::new(), Vec::new());
-        mailbox.take_sorted(&mut urgent, &mut gathered, due, LONG);
-        (urgent, gathered)
+    fn take(mailbox: &Mailbox<u8>, patience: Duration) -> Vec<u8> {
+        let mut batch = Vec::new();
+        mailbox.take(&mut batch, patience);
+        batch
     }
 
     #[test]
-    fn urgent_items_pass_those_that_are_not_due() {
-        let mailbox = Mailbox::default();
-        mailbox
-            .offer_sorted([(Urgency::WhenDue, 1), (Urgency::Now, 2), (Urgency::WhenDue, 3)].into_iter(), 0);
-        assert_eq!(take(&mailbox, Instant::now() + LONG), (vec![2], vec![]));
-        let due = Instant::now() + Duration::from_millis(5);
-        assert_eq!(take(&mailbox, due), (vec![], vec![1, 3]));
-        assert!(Instant::now() >= due);
-    }
-
-    #[test]
-    fn an_item_that_comes_after_it_was_due_wakes_the_thread() {
-        let mailbox = Mailbox::default();
+    fn an_item_that_can_wait_goes_with_the_next_urgent_one_or_when_patience_ends() {
+        let (mailbox, start, patience) = (Mailbox::default(), Instant::now(), Duration::from_millis(5));
+        mailbox.put_all([1], Urgency::Later);
+        assert_eq!(take(&mailbox, patience), [1]);
+        assert!(start.elapsed() >= patience);
+        mailbox.put_all([2], Urgency::Later);
         std::thread::scope(|scope| {
-            let taker = scope.spawn(|| take(&mailbox, Instant::now()));
-            while !mailbox.contents.lock().awaits_any {
-                std::thread::yield_now();
-            }
-            mailbox.offer_sorted([(Urgency::WhenDue, 1)].into_iter(), 0);
-            assert_eq!(taker.join().unwrap(), (vec![], vec![1]));
+            let taker = scope.spawn(|| take(&mailbox, Duration::from_secs(600)));
+            mailbox.put(3);
+            assert_eq!(taker.join().unwrap(), [2, 3]);
         });
     }
 
     #[test]
-    fn an_item_that_wants_company_goes_with_the_next_or_after_a_while() {
-        let (mailbox, start) = (Mailbox::default(), Instant::now());
-        mailbox.offer_sorted([(Urgency::InCompany, 1)].into_iter(), 0);
-        let mut gathered = Vec::new();
-        while gathered.is_empty() {
-            mailbox.take_sorted(&mut Vec::new(), &mut gathered, start, LINGER / 10);
-        }
-        assert!(start.elapsed() >= LINGER);
-        mailbox.offer_sorted([(Urgency::InCompany, 2), (Urgency::WhenDue, 3)].into_iter(), 0);
-        assert_eq!(take(&mailbox, start), (vec![], vec![2, 3]));
-    }
-
-    #[test]
-    fn items_that_gather_count_toward_the_bound() {
+    fn a_full_mailbox_drops_what_is_offered_and_keeps_what_is_put() {
         let mailbox = Mailbox::default();
-        mailbox.offer_sorted([(Urgency::WhenDue, 1), (Urgency::Now, 2)].into_iter(), MAX_BYTES);
-        take(&mailbox, Instant::now() + LONG);
-        mailbox.offer([3], 0);
-        assert_eq!(take(&mailbox, Instant::now()), (vec![], vec![1]));
-        mailbox.offer([4], 0);
-        assert_eq!(take(&mailbox, Instant::now()), (vec![4], vec![]));
+        mailbox.offer([1], MAX_BYTES, Urgency::Now);
+        mailbox.offer([2], 0, Urgency::Now);
+        mailbox.put(3);
+        assert_eq!(take(&mailbox, Duration::ZERO), [1, 3]);
+        mailbox.offer([4], 0, Urgency::Now);
+        assert_eq!(take(&mailbox, Duration::ZERO), [4]);
     }
 }

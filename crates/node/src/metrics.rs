@@ -27,10 +27,11 @@ impl Collector for NodeMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (parts, out) = (self.0.parts(), &mut encoder);
         network(out, parts.transport.counters())?;
-        match &parts.duty {
-            Duty::Store(inbox) => store(out, &inbox.readings()),
-            Duty::Executor(threads) => executor(out, &threads.stats()),
-        }
+        let period = parts.transport.period().as_micros() as u64;
+        write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
+        let Duty { role, store: inbox, lanes } = &parts.duty;
+        inbox.iter().try_for_each(|inbox| store(out, &inbox.readings()))?;
+        if role.executes() { executor(out, &lanes.stats()) } else { Ok(()) }
     }
 }
 

@@ -16,14 +16,14 @@ use crate::store::AllowedHost;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// A store keeps data; an executor runs programs
+    /// A store keeps data, and an executor runs programs. Give each machine one node that does both
     #[arg(long, value_parser = role_parser())]
     pub role: Role,
     /// This node's name, unique in the cluster and the same at every start
     #[arg(long)]
     pub name: Name,
     /// A store's data folder. Executors keep nothing on disk
-    #[arg(long, required_if_eq("role", "store"))]
+    #[arg(long, required_if_eq_any([("role", "store"), ("role", "both")]))]
     pub data: Option<PathBuf>,
     /// Where to listen for other nodes
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
@@ -84,8 +84,9 @@ pub struct Options {
 }
 
 pub fn role_parser() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["store", "executor"])
-        .map(|role| if role == "store" { Role::Store } else { Role::Executor })
+    const ROLES: [Role; 3] = [Role::Both, Role::Store, Role::Executor];
+    PossibleValuesParser::new(ROLES.map(Role::name))
+        .map(|name| *ROLES.iter().find(|role| role.name() == name).expect("it is one of them"))
 }
 
 /// A node would try a malformed address for ever, as if it were down.

@@ -1,5 +1,6 @@
 //! Starting a node's parts, and stopping them.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,15 +19,15 @@ use crate::allowance::Allowance;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::cores::handover::Handover;
-use crate::cores::store_host;
-use crate::executor::inbox::ExecutorThreads;
+use crate::cores::{leaders, store_host};
 use crate::files::read_secret;
+use crate::lanes::inbox::Lanes;
 use crate::membership::{MembershipTask, find_seeds};
 use crate::metrics::NodeMetrics;
+use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
-use crate::store::inbox::StoreInbox;
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, executor, https, spare_pages, store};
+use crate::{Options, https, lanes, spare_pages, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
@@ -45,7 +46,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     make_room_for_files().context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((options.cores() / 4).max(1))
+        .worker_threads((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))
         .thread_name("sockets")
         .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
@@ -89,15 +90,12 @@ impl Node {
             certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
         spare_pages::start(options.cores(), options.memory.as_u64() as usize)?;
         let sandbox = self.start_sandbox()?;
-        let duty = match options.role {
-            Role::Store => Duty::Store(self.start_store(&stop)?),
-            Role::Executor => Duty::Executor(self.start_executor(&stop, &sandbox)?),
-        };
+        let duty = self.start_duty(&stop, &sandbox)?;
         let listener =
             self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
         let map_file =
-            options.data.as_ref().filter(|_| options.role == Role::Store).map(|data| data.join(MAP_FILE));
-        let holds_copies = matches!(&duty, Duty::Store(inbox) if inbox.held_copies);
+            options.data.as_ref().filter(|_| options.role.stores()).map(|data| data.join(MAP_FILE));
+        let holds_copies = duty.store.as_ref().is_some_and(|inbox| inbox.held_copies);
         let (membership, membership_task) =
             MembershipTask::new(self.info.clone(), self.boot, options.seeds.len(), map_file, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
@@ -112,6 +110,7 @@ impl Node {
         find_seeds(&membership, switchboard, &self.info, &options.seeds).await;
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
+        tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {
             Some(failure) = failures.recv() => return Err(failure),
@@ -127,60 +126,84 @@ impl Node {
 
     async fn hand_over(&self) {
         let duty = &self.switchboard.parts().duty;
-        let handover = Handover::begin(self.options.role, self.clock.now().mono);
+        let handover = Handover::begin(self.clock.now().mono);
         duty.begin_stopping();
         while !handover.is_over(self.clock.now().mono, &duty.activity()) {
             tokio::time::sleep(HANDOVER_POLL).await;
         }
     }
 
-    fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
-        let secret = blake3::derive_key("tidewell 2027-01 seeds of programs' random numbers", &self.secret);
-        let threads = if self.options.role == Role::Executor { self.handler_threads() } else { 0 };
-        let eighth = self.options.memory.as_u64() as usize / 8;
-        let code_cache_bytes = if threads == 0 { 0 } else { eighth };
-        Sandbox::new(tidewell_sandbox::Config { secret, threads, code_cache_bytes, paused_bytes: 3 * eighth })
+    /// The budgets of the node's store and of its executor.
+    fn memory(&self) -> (usize, usize) {
+        let (role, all) = (self.options.role, self.options.memory.as_u64() as usize);
+        let each = all / if role == Role::Both { 2 } else { 1 };
+        (each * usize::from(role.stores()), each * usize::from(role.executes()))
     }
 
-    fn start_store(&self, stop: &Stop) -> anyhow::Result<Arc<StoreInbox>> {
-        let data = self.options.data.as_deref().context("a store needs --data")?;
-        let memory = self.options.memory.as_u64() as usize;
-        let open =
-            || Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), memory / 4 * 3);
-        let disk = open().with_context(|| data.display().to_string())?;
-        Allowance::new(memory, memory, self.options.cores()).enforce(disk.engine.spares_dropper())?;
-        let node = self.info.id();
+    /// A node of one role mostly shares its machine with one of the other.
+    fn lane_count(&self) -> usize {
+        match self.options.role {
+            Role::Both => self.options.cores(),
+            Role::Executor => self.options.cores().div_ceil(2),
+            Role::Store => self.options.cores().div_ceil(4),
+        }
+    }
+
+    fn start_sandbox(&self) -> anyhow::Result<Sandbox> {
+        let secret = blake3::derive_key("tidewell 2027-01 seeds of programs' random numbers", &self.secret);
+        let threads = if self.options.role.executes() { self.lane_count() } else { 0 };
+        let eighth = self.memory().1 / 8;
+        Sandbox::new(tidewell_sandbox::Config {
+            secret,
+            threads,
+            code_cache_bytes: eighth,
+            paused_bytes: 3 * eighth,
+        })
+    }
+
+    fn start_duty(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Duty> {
+        let (role, (for_store, for_executor)) = (self.options.role, self.memory());
+        let lanes = Lanes::new(self.boot, self.clock, self.lane_count());
+        let executor = tidewell_executor::Config {
+            memory_budget: for_executor / 2,
+            ..tidewell_executor::Config::new(self.boot, 0)
+        };
+        let mut jobs =
+            lanes::Jobs { leading: None, executing: role.executes().then(|| (executor, sandbox.clone())) };
+        let (mut store, mut drop_spare_buffers) = (None, None);
+        if role.stores() {
+            let data = self.options.data.as_deref().context("a store needs --data")?;
+            let open = || {
+                Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), for_store / 4 * 3)
+            };
+            let disk = open().with_context(|| data.display().to_string())?;
+            drop_spare_buffers = Some(disk.engine.spares_dropper());
+            let replica =
+                tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
+            let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
+            jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
+            let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };
+            store = Some(store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)?);
+        }
+        lanes::start(self.info.id(), &lanes, &self.switchboard, stop, &jobs)?;
+        // The rest of an executor's is for paused runs, which come with a backlog.
+        let (caches, sandbox) = (for_store + for_executor / 2 + for_executor / 8, sandbox.clone());
+        Allowance::new(for_store + for_executor, caches, self.options.cores()).enforce(move || {
+            drop_spare_buffers.iter().for_each(|drop_them| drop_them());
+            sandbox.drop_spare_machines();
+        })?;
+        Ok(Duty { role, store, lanes })
+    }
+
+    fn shard_config(&self, data: &Path) -> anyhow::Result<tidewell_store::Config> {
         let volume = rustix::fs::statvfs(data).with_context(|| data.display().to_string())?;
         let space_bytes =
             self.options.space_size.map_or(volume.f_blocks * volume.f_frsize / 5, |it| it.as_u64());
         let retention = self.options.retention.as_millis() as u64;
         let old_secret = self.options.old_secret_file.as_deref().map(read_secret).transpose()?;
         let keyring = tidewell_store::Keyring::new(&self.secret, old_secret.as_deref());
-        let config = store_host::Config {
-            machine: self.info.machine.clone(),
-            replica: tidewell_replica::Config::new(node, self.boot, rand::random()).within(memory),
-            shard: tidewell_store::Config {
-                space_bytes,
-                ..tidewell_store::Config::new(node, retention, memory / 4, keyring)
-            },
-            placement: tidewell_control::Policy::default(),
-        };
-        store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)
-    }
-
-    fn start_executor(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Arc<ExecutorThreads>> {
-        let threads = ExecutorThreads::new(self.boot, self.clock, self.handler_threads());
-        let (memory, sandbox) = (self.options.memory.as_u64() as usize, sandbox.clone());
-        executor::start(&threads, &self.switchboard, stop, &sandbox, memory / 2)?;
-        // The rest is for paused runs, which come with a backlog.
-        let caches = memory / 2 + memory / 8;
-        Allowance::new(memory, caches, self.options.cores())
-            .enforce(move || sandbox.drop_spare_machines())?;
-        Ok(threads)
-    }
-
-    fn handler_threads(&self) -> usize {
-        self.options.cores().div_ceil(2)
+        let config = tidewell_store::Config::new(self.info.id(), retention, self.memory().0 / 4, keyring);
+        Ok(tidewell_store::Config { space_bytes, ..config })
     }
 
     /// Clients must not take the files that the store and the links to other nodes need.

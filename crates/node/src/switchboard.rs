@@ -4,35 +4,62 @@ use std::sync::{Arc, OnceLock};
 
 use tidewell_control::Activity;
 use tidewell_gateway::Gateway;
-use tidewell_model::cluster::MapChange;
+use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::wire::{self, Label, Sealed};
 use tidewell_model::{Message, NodeId};
-use tidewell_net::{Admission, Handler, PeerId, Transport};
+use tidewell_net::{Admission, Batch, Handler, PeerId, Timing, Transport};
 
 use crate::cores::routing::{is_for_duty, route};
-use crate::executor::inbox::ExecutorThreads;
+use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
 use crate::store::inbox::StoreInbox;
 
 /// The threads that do this node's own job.
-pub(crate) enum Duty {
-    Store(Arc<StoreInbox>),
-    Executor(Arc<ExecutorThreads>),
+pub(crate) struct Duty {
+    pub role: Role,
+    pub store: Option<Arc<StoreInbox>>,
+    pub lanes: Arc<Lanes>,
 }
 
 impl Duty {
     pub fn activity(&self) -> Activity {
+        let leases = self.lanes.stats().iter().map(|stats| stats.spaces).sum();
+        Activity::of_node(self.store.as_ref().map(|store| store.activity()), leases, self.lanes.is_stopping())
+    }
+
+    /// Begins to hand leaderships and leases over to other nodes.
+    pub fn begin_stopping(&self) {
+        self.store.iter().for_each(|store| store.begin_stopping());
+        self.lanes.begin_stopping();
+    }
+}
+
+/// A message on its way to a thread. One from another node is decoded by the thread that uses it.
+#[expect(clippy::large_enum_variant, reason = "a box would be freed on another core")]
+pub(crate) enum Mail {
+    Sealed(Sealed),
+    Open(Message),
+}
+
+impl Mail {
+    fn label(&self) -> Label {
         match self {
-            Self::Store(inbox) => inbox.activity(),
-            Self::Executor(threads) => threads.activity(),
+            Self::Sealed(sealed) => sealed.label,
+            Self::Open(message) => Label::of(message),
         }
     }
 
-    /// Begins to hand leaderships or leases over to other nodes.
-    pub fn begin_stopping(&self) {
+    pub fn is_sign_of_life(&self) -> bool {
+        matches!(self, Self::Sealed(Sealed { label: Label::Replica, body }) if tidewell_replica::is_sign_of_life(body))
+    }
+
+    /// A malformed message is dropped, as the network might have dropped it.
+    pub fn open(self, from: NodeId) -> Option<Message> {
         match self {
-            Self::Store(inbox) => inbox.begin_stopping(),
-            Self::Executor(threads) => threads.begin_stopping(),
+            Self::Sealed(sealed) => {
+                sealed.open().inspect_err(|error| tracing::warn!(?from, %error, "dropped a message")).ok()
+            }
+            Self::Open(message) => Some(message),
         }
     }
 }
@@ -63,62 +90,86 @@ impl Switchboard {
         self.parts.wait()
     }
 
+    /// To another node it goes with the next tick.
     pub fn send(&self, to: NodeId, message: Message) {
-        if to == self.me {
-            self.deliver_own([message]);
-        } else {
-            self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
+        if to != self.me {
+            return self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
+        }
+        let lanes = &self.parts().duty.lanes;
+        match Label::of(&message).lane(lanes.count()) {
+            Some(lane) => lanes.deliver(lane, to, [Mail::Open(message)], 0),
+            None => self.deliver(to, [Mail::Open(message)].into_iter(), 0),
         }
     }
 
-    /// Sends what a thread has gathered in a round, without waiting for more.
-    pub fn send_all(&self, messages: impl IntoIterator<Item = (NodeId, Message)>) {
-        let (mut batch, mut own) = (self.parts().transport.batch(), Vec::new());
-        for (to, message) in messages {
-            if to == self.me {
-                own.push(message);
-            } else {
-                batch.send(to.0, |frame| wire::encode(&message, frame));
+    /// Sends what a lane has gathered in a round, with the next tick.
+    pub fn send_all(&self, messages: Vec<(NodeId, Message)>) {
+        self.send_batch(self.parts().transport.batch(Timing::NextTick), messages);
+    }
+
+    /// Sends what the Raft thread has gathered, and takes along whatever waits for those nodes.
+    pub fn send_now(&self, messages: Vec<(NodeId, Message)>) {
+        self.send_batch(self.parts().transport.batch(Timing::Now), messages);
+    }
+
+    fn send_batch(&self, mut batch: Batch<'_>, mut messages: Vec<(NodeId, Message)>) {
+        messages.retain(|(to, message)| {
+            if *to != self.me {
+                batch.send(to.0, |frame| wire::encode(message, frame));
             }
-        }
+            *to == self.me
+        });
         drop(batch);
-        self.deliver_own(own);
+        if !messages.is_empty() {
+            self.deliver(self.me, messages.into_iter().map(|(_, message)| Mail::Open(message)), 0);
+        }
     }
 
     pub fn publish(&self, change: &Arc<MapChange>) {
         let parts = self.parts();
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
         change.routes.iter().for_each(|route| parts.gateway.learn(route));
-        match &parts.duty {
-            Duty::Store(inbox) => inbox.on_map(change),
-            Duty::Executor(threads) => threads.on_map(change),
-        }
+        parts.duty.lanes.on_map(change);
+        parts.duty.store.iter().for_each(|store| store.on_map(change));
     }
 
-    /// A thread's inbox takes messages in one form, wherever they come from.
-    fn deliver_own(&self, messages: impl IntoIterator<Item = Message>) {
-        let mut frame = Vec::new();
-        for message in messages {
-            if is_for_duty(Label::of(&message)) {
-                wire::encode(&message, &mut frame);
-            } else {
-                self.pass_on(self.me, message);
+    /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
+    fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) {
+        let Some(Parts { gateway, membership, duty, .. }) = self.parts.get() else { return };
+        let (mut for_lanes, mut for_store, mut count) = (Vec::new(), Vec::new(), 0);
+        for mail in mail {
+            count += 1;
+            let label = mail.label();
+            if is_for_duty(label) {
+                membership.contacted_by(from);
+            }
+            match (label.lane(duty.lanes.count()), label) {
+                (Some(lane), _) => {
+                    for_lanes.resize_with(duty.lanes.count(), Vec::new);
+                    for_lanes[lane].push(mail);
+                }
+                (_, Label::Replica | Label::Store) => for_store.push(mail),
+                (_, Label::Probe) if duty.role.executes() => {
+                    self.send(from, Message::Beat(duty.lanes.beat()))
+                }
+                _ => match mail.open(from) {
+                    Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
+                    Some(message) => {
+                        route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))
+                    }
+                    None => {}
+                },
             }
         }
-        self.on_frame(self.me.0, frame);
-    }
-
-    fn pass_on(&self, from: NodeId, message: Message) {
-        let Some(parts) = self.parts.get() else { return };
-        if let Some(bytes) = route(&parts.gateway, from, message) {
-            parts.membership.receive(from, bytes);
+        if let Some(store) = duty.store.as_ref().filter(|_| !for_store.is_empty()) {
+            let share = bytes * for_store.len() / count;
+            store.deliver(from, for_store, share);
+        }
+        for (lane, mail) in for_lanes.into_iter().enumerate().filter(|(_, mail)| !mail.is_empty()) {
+            let share = bytes * mail.len() / count;
+            duty.lanes.deliver(lane, from, mail, share);
         }
     }
-}
-
-/// A malformed message is dropped, as the network might have dropped it.
-pub(crate) fn open(from: NodeId, sealed: Sealed) -> Option<Message> {
-    sealed.open().inspect_err(|error| tracing::warn!(?from, %error, "dropped a message")).ok()
 }
 
 impl Handler for Switchboard {
@@ -130,23 +181,14 @@ impl Handler for Switchboard {
     }
 
     fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
-        let Some(parts) = self.parts.get().filter(|parts| !parts.membership.is_fenced()) else { return };
-        let (from, bytes, mut for_duty) = (NodeId(from), frame.len(), Vec::new());
-        for sealed in wire::split(frame.into()) {
-            match sealed {
-                Ok(sealed) if is_for_duty(sealed.label) => for_duty.push(sealed),
-                Ok(sealed) => open(from, sealed).into_iter().for_each(|message| self.pass_on(from, message)),
-                Err(error) => tracing::warn!(?from, %error, "dropped the rest of a frame"),
-            }
-        }
-        if for_duty.is_empty() {
+        if self.parts.get().is_none_or(|parts| parts.membership.is_fenced()) {
             return;
         }
-        parts.membership.contacted_by(from);
-        match &parts.duty {
-            Duty::Store(inbox) => inbox.deliver(from, for_duty, bytes),
-            Duty::Executor(threads) => threads.deliver(from, for_duty, bytes, |reply| self.send(from, reply)),
-        }
+        let (from, bytes) = (NodeId(from), frame.len());
+        let sealed = wire::split(frame.into()).filter_map(|sealed| {
+            sealed.inspect_err(|error| tracing::warn!(?from, %error, "dropped the rest of a frame")).ok()
+        });
+        self.deliver(from, sealed.map(Mail::Sealed), bytes);
     }
 
     fn on_link_down(&self, peer: PeerId) {
@@ -156,14 +198,13 @@ impl Handler for Switchboard {
             parts.transport.set_address(peer, &address);
         }
         parts.gateway.on_unreachable(NodeId(peer));
-        if let Duty::Executor(threads) = &parts.duty {
-            threads.on_unreachable(NodeId(peer));
-        }
+        parts.duty.lanes.on_unreachable(NodeId(peer));
     }
 
     fn on_absent(&self, peer: PeerId) {
-        if let Some(Parts { duty: Duty::Store(inbox), .. }) = self.parts.get() {
-            inbox.on_absent(NodeId(peer));
+        if let Some(Parts { duty: Duty { store: Some(store), lanes, .. }, .. }) = self.parts.get() {
+            store.on_absent(NodeId(peer));
+            lanes.on_absent(NodeId(peer));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A store's cores on an in-memory disk, alone in their cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::message::CallId;
@@ -8,57 +9,82 @@ use tidewell_model::request::{Commit, Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::watch::Target;
+use tidewell_model::wire::LaneId;
 use tidewell_model::{DocId, Json, Message, Name, NodeId, Now};
+use tidewell_node::cores::lane::{Lane, LaneInput};
+use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_replica::Engine;
-use tidewell_replica::memory::{MemoryEngine, MemoryLog};
+use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
+use tidewell_sandbox::SandboxRunner;
 
 const STORE: NodeId = NodeId(1);
 const GATEWAY: NodeId = NodeId(2);
 const SHARD: u64 = 1;
+const LANES: usize = 2;
 
 struct Store {
     host: StoreHost<MemoryEngine>,
+    lanes: Vec<Lane<SandboxRunner, MemorySnapshot>>,
     log: MemoryLog,
     engine: MemoryEngine,
     now: Now,
+    /// The log's batches that the disk has yet to sync.
+    unsynced: Vec<u64>,
+    has_stuck_disk: bool,
+    sent: Vec<(NodeId, Message)>,
 }
 
 impl Store {
     fn found() -> Self {
         let (log, engine, now) = (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1 });
-        let config = Config {
-            machine: "machine".into(),
-            replica: tidewell_replica::Config::new(STORE, 1, 1),
-            shard: tidewell_store::Config::new(
-                STORE,
-                86_400_000,
-                1 << 20,
-                tidewell_store::Keyring::new(b"secret", None),
-            ),
-            placement: Default::default(),
-        };
-        let mut host = StoreHost::open(config, Arc::new(log.clone()), engine.clone(), now).unwrap();
+        let replica = tidewell_replica::Config::new(STORE, 1, 1);
+        let config = Config { replica, placement: Default::default(), lanes: LANES };
+        let mut host =
+            StoreHost::open(config, Arc::new(log.clone()), engine.clone(), Duration::ZERO).unwrap();
         let (range, replicas) = (HashRange::ALL, vec![STORE]);
         let routes = vec![Route { shard: SHARD, range, generation: 0, term: 0, leader: None, replicas }];
         host.on_map(&MapChange { routes, is_genesis: true, ..MapChange::default() });
-        let mut store = Self { host, log, engine, now };
+        let lane = |index| {
+            let lane = LaneId { index, count: LANES };
+            let shard = tidewell_store::Config {
+                lane,
+                ..tidewell_store::Config::new(
+                    STORE,
+                    86_400_000,
+                    1 << 20,
+                    tidewell_store::Keyring::new(b"secret", None),
+                )
+            };
+            let config = leaders::Config { machine: "machine".into(), shard, pending_bytes: 1 << 20 };
+            Lane::new(STORE, lane, Some(Leaders::new(config)), None)
+        };
+        let (lanes, (unsynced, sent)) = ((0..LANES).map(lane).collect(), Default::default());
+        let mut store = Self { host, lanes, log, engine, now, unsynced, has_stuck_disk: false, sent };
         store.run();
         store
     }
 
-    /// Lets a second pass, and returns what was sent.
-    fn run(&mut self) -> Vec<(NodeId, Message)> {
-        let mut sent = Vec::new();
+    fn round(&mut self, lane: usize, input: Option<LaneInput<MemorySnapshot>>) {
+        self.lanes[lane].take_in(self.now, input.into_iter());
+        self.lanes[lane].work(self.now, |_| false);
+        let work = self.lanes[lane].end_round(Duration::from_millis(self.now.mono));
+        self.sent.extend(work.messages);
+        work.reports.into_iter().for_each(|report| self.host.on_report(report));
+    }
+
+    /// Lets a second pass, and returns the replies.
+    fn run(&mut self) -> Vec<Result<Response, Refusal>> {
         for _ in 0..100 {
             self.now.mono += 10;
-            self.host.set_time(self.now);
+            self.host.set_time(Duration::from_millis(self.now.mono), Duration::ZERO);
             let work = self.host.flush().unwrap();
-            self.host.end_round();
-            sent.extend(work.messages);
+            self.sent.extend(work.messages);
             for batch in work.log {
-                let token = batch.token;
+                self.unsynced.push(batch.token);
                 self.log.write(batch);
+            }
+            for token in self.unsynced.extract_if(.., |_| !self.has_stuck_disk) {
                 self.log.sync(token);
                 self.host.replicas().log_synced(token);
             }
@@ -66,39 +92,67 @@ impl Store {
                 self.engine.flush();
                 self.host.replicas().engine_flushed();
             }
+            work.news.into_iter().for_each(|(lane, news)| self.round(lane, Some(LaneInput::News(news))));
+            (0..LANES).for_each(|lane| self.round(lane, None));
         }
-        sent
+        let reply =
+            |(_, message)| if let Message::Reply { result, .. } = message { Some(result) } else { None };
+        self.sent.drain(..).filter_map(reply).collect()
+    }
+
+    fn send(&mut self, space: &Name, request: Request) {
+        let id = CallId { boot: 1, lane: 0, number: self.now.mono };
+        let call = LaneInput::Message(GATEWAY, Message::Call { id, space: space.clone(), request });
+        self.round(LaneId::of(space.space_hash(), LANES).index, Some(call));
     }
 
     fn call(&mut self, space: &Name, request: Request) -> Result<Response, Refusal> {
-        let id = CallId { boot: 1, lane: 0, number: self.now.mono };
-        self.host.receive(GATEWAY, Message::Call { id, space: space.clone(), request });
-        let reply =
-            |(_, message)| if let Message::Reply { result, .. } = message { Some(result) } else { None };
-        self.run().into_iter().find_map(reply).expect("every call is answered")
+        self.send(space, request);
+        self.run().pop().expect("every call is answered")
     }
 }
 
-/// Its rules would still count the upper spaces as theirs, and vouch for watches of them.
+fn write() -> Request {
+    let writes = vec![(DocId::new("doc").unwrap(), Some(Json::of(&1)))];
+    Request::Commit(Commit {
+        expect: Vec::new(),
+        writes,
+        user: "user".into(),
+        key: None,
+        skips_triggers: false,
+    })
+}
+
 #[test]
-fn a_leader_that_cannot_read_what_a_split_takes_away_stops_serving() {
+fn what_the_lanes_write_in_one_tick_shares_one_write_of_the_log_and_is_confirmed_only_after_its_sync() {
+    let mut store = Store::found();
+    let spaces = Vec::from_iter((0..20).map(|number| Name::new(&format!("s{number}")).unwrap()));
+    assert!((0..LANES).all(|lane| spaces.iter().any(|it| LaneId::of(it.space_hash(), LANES).index == lane)));
+    store.has_stuck_disk = true;
+    spaces.iter().for_each(|space| store.send(space, write()));
+    assert_eq!((store.run().len(), store.unsynced.len()), (0, 1));
+    store.has_stuck_disk = false;
+    assert_eq!(store.run().iter().filter(|reply| reply.is_ok()).count(), spaces.len());
+}
+
+#[test]
+fn after_a_split_nobody_vouches_for_the_watches_of_a_part_that_cannot_be_read() {
     let mut store = Store::found();
     let mut spaces = ["a", "b"].map(|name| Name::new(name).unwrap());
     spaces.sort_by_key(Name::space_hash);
     let [lower, upper] = &spaces;
-    let writes = vec![(DocId::new("doc").unwrap(), Some(Json::of(&1)))];
-    let commit = Commit { expect: Vec::new(), writes, user: "user".into(), key: None, skips_triggers: false };
-    store.call(upper, Request::Commit(commit)).unwrap();
+    store.call(upper, write()).unwrap();
     store
         .call(upper, Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1, seen: 0 })
         .unwrap();
-    assert!(matches!(store.call(lower, Request::RenewChannel), Ok(Response::Channel(_))));
+    assert!(matches!(store.call(upper, Request::RenewChannel), Ok(Response::Channel(_))));
 
     let rows = store.engine.snapshot();
     let (table, header) = rows.tables().0.keys().find(|(table, _)| *table == Table::Spaces).unwrap();
     store.engine.fail_reads(*table, header.clone());
     store.host.replicas().split(SHARD, upper.space_hash(), 2).unwrap();
     store.run();
-    let renewed = store.call(lower, Request::RenewChannel);
+    assert_eq!(store.call(lower, Request::RenewChannel), Ok(Response::Done));
+    let renewed = store.call(upper, Request::RenewChannel);
     assert!(matches!(renewed, Err(Refusal::Elsewhere(_))), "{renewed:?}");
 }

@@ -8,6 +8,8 @@ use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use crate::{LogBatch, SnapshotJob};
 
 const MIB: usize = 1 << 20;
+/// An entry of this size takes no further request's writes, so that it always fits in a message.
+pub const FULL_ENTRY_BYTES: usize = 2 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -87,10 +89,9 @@ pub struct Output<T> {
 pub enum Event<T> {
     /// This node now serves the group. Everything it held for the group earlier has come back.
     Leading { group: ShardId, range: HashRange, term: u64 },
-    /// It no longer does. What it still holds comes back later, either way.
+    /// It no longer does, as after an election, and before a handover or a split. What it still holds comes back
+    /// later, either way.
     SteppedDown { group: ShardId },
-    /// A split was proposed, and only this much is still served.
-    RangeChanged { group: ShardId, range: HashRange },
     /// All that was written before the hold is committed and applied, and no other node had begun to
     /// lead the group at the time of the hold.
     Released { group: ShardId, item: T },

@@ -84,6 +84,11 @@ impl RowWriter {
         self.0.put_slice(row.value.unwrap_or_default());
     }
 
+    /// Adds all that another writer has written.
+    pub fn append(&mut self, rows: &[u8]) {
+        self.0.put_slice(Rows::of(rows).expect("they come from a writer").0);
+    }
+
     /// Overwrites the value of the row that starts at `place`, which must be of the same length.
     pub fn overwrite(&mut self, place: usize, row: Row<'_>) {
         let value = row.value.unwrap_or_default();

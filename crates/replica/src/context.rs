@@ -67,6 +67,8 @@ pub(crate) struct Context<T> {
     pub reshaped: bool,
     /// The process is about to stop, and wants to lead nothing.
     pub draining: bool,
+    /// One of the threads that write its groups has stopped.
+    pub is_stalled: bool,
     /// Until then, this node's disk counts as slower than its peers'.
     pub slow_until: Millis,
 }
@@ -89,6 +91,7 @@ impl<T> Context<T> {
             rumours: BTreeMap::new(),
             reshaped: true,
             draining: false,
+            is_stalled: false,
             slow_until: 0,
             config,
         }
@@ -101,7 +104,7 @@ impl<T> Context<T> {
     pub fn is_reluctant(&self) -> bool {
         // In a bulk load the engines are full in turn, and must not pass the leaderships around.
         let was_full = self.engine_is_full || self.now < self.engine_changed_at + self.config.stall_ms();
-        self.draining || self.now < self.slow_until || was_full
+        self.draining || self.is_stalled || self.now < self.slow_until || was_full
     }
 
     pub fn is_engine_stuck(&self) -> bool {

@@ -4,15 +4,10 @@ use bytes::Bytes;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
 
-use crate::Engine;
-use crate::command::{Row, Territory};
 use crate::group::Leadership;
+use crate::{Draft, Engine};
 
-/// Back-pressure sets in above this many held items.
-const MAX_HELD: usize = 1 << 16;
-
-/// Applied state under this leader's pending writes. What is read may never commit, and this node may
-/// have been deposed, so nothing that rests on it may leave except through [`Leader::hold`].
+/// A group's own [`Draft`], and its output gate.
 ///
 /// All that is written through one handle commits whole or not at all, and in order. Take a new one for
 /// each request: its writes must fit in one message between nodes, with 5 MiB to spare.
@@ -49,16 +44,23 @@ impl<E, T> Leader<'_, E, T> {
     where
         E: Engine,
     {
-        self.leadership.pending.bytes() >= self.max_pending_bytes
-            || self.leadership.holds.len() >= MAX_HELD
-            || self.leadership.brake.holds_back()
-            || self.engine.is_behind()
+        self.leadership.is_congested(self.engine, self.max_pending_bytes)
     }
 
-    fn write(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        let is_owned = Territory::of(self.group, self.range).contains(table, key);
-        assert!(is_owned, "group {} does not own the key {key:?} of {table:?}", self.group);
-        self.leadership.pending.write(Row { table, key, value });
+    /// Lets other threads write the group, each with a [`Draft`] of its own for keys of its own, through
+    /// [`Replicas::hand_in`](crate::Replicas::hand_in). A handover or split then waits for
+    /// [`Replicas::end_delegation`](crate::Replicas::end_delegation).
+    pub fn delegate(&mut self) {
+        self.leadership.is_delegated = true;
+    }
+
+    fn draft(&mut self) -> Draft<'_, E> {
+        Draft {
+            group: self.group,
+            range: self.range,
+            applied: self.engine,
+            pending: &mut self.leadership.pending,
+        }
     }
 }
 
@@ -74,10 +76,10 @@ impl<E: View, T> View for Leader<'_, E, T> {
 
 impl<E: View, T> Txn for Leader<'_, E, T> {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
-        self.write(table, key, Some(value));
+        self.draft().put(table, key, value);
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
-        self.write(table, key, None);
+        self.draft().delete(table, key);
     }
 }

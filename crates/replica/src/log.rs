@@ -60,6 +60,17 @@ pub struct LogBatch {
     pub writes: Vec<(ShardId, LogWrite)>,
 }
 
+impl LogBatch {
+    /// Of its entries.
+    pub fn bytes(&self) -> usize {
+        let entries = self.writes.iter().filter_map(|(_, write)| match write {
+            LogWrite::Append(entries) => Some(entries),
+            _ => None,
+        });
+        entries.flatten().map(|entry| entry.data.len()).sum()
+    }
+}
+
 /// The disk refused a write. Its contents are now unknown, so the process must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot write to the disk: {0}")]

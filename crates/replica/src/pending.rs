@@ -1,106 +1,176 @@
 //! A leader's writes that are not applied yet, and reading through them.
 //!
-//! Each log entry is one small layer: the entry's own bytes, and an index of them. So a write allocates nothing,
-//! and applying an entry drops its layer whole. The leader keeps the number of layers small by merging flushes
-//! while many are in flight.
+//! What is written between two ticks is one small layer: its rows in the log's encoding, and an index of them. So a
+//! write allocates nothing, and applying a layer drops it whole. Only each key's last write goes into the log.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::{HashMap, SpaceHash};
 
-use crate::command::{Row, RowWriter, TABLES, table_number};
-use crate::key::{Key, directed};
+use crate::command::{Row, RowWriter};
+use crate::key::head_of;
 
 /// Room for the rows of a few events.
 const FIRST_BYTES: usize = 4096;
 const FIRST_ROWS: usize = 28;
-const MOST_FIRST_BYTES: usize = 16 * FIRST_BYTES;
-const MOST_FIRST_ROWS: usize = 16 * FIRST_ROWS;
+const MOST_FIRST_BYTES: usize = 64 * FIRST_BYTES;
+const MOST_FIRST_ROWS: usize = 64 * FIRST_ROWS;
 
-/// Where each key's newest row starts in an entry.
+/// One key of a layer.
+#[derive(Clone, Copy)]
+struct Slot {
+    hash: u64,
+    /// Where its last row starts. `None` if the layer has made the row and deleted it again.
+    place: Option<u32>,
+    /// No row had this key before the layer.
+    is_new: bool,
+    earlier_of_space: Option<u32>,
+}
+
 #[derive(Default)]
 struct Index {
-    /// With the key's hash.
-    by_hash: HashTable<(u64, usize)>,
-    /// Made by the first scan. Most layers meet none.
-    in_order: OnceCell<[BTreeMap<Key, usize>; TABLES.len()]>,
+    slots: Vec<Slot>,
+    by_key: HashTable<u32>,
+    /// Each space's newest slot.
+    by_space: HashMap<SpaceHash, u32>,
 }
 
 #[derive(Clone, Copy)]
 struct Layer<'a> {
-    entry: &'a [u8],
+    text: &'a [u8],
     index: &'a Index,
 }
 
 impl<'a> Layer<'a> {
-    fn find(self, hash: u64, table: Table, key: &[u8]) -> Option<Row<'a>> {
-        let found = self.index.by_hash.find(hash, is_row(self.entry, hash, table, key));
-        found.map(|&(_, place)| Row::at(self.entry, place))
+    fn row(self, slot: u32) -> Option<Row<'a>> {
+        self.index.slots[slot as usize].place.map(|place| Row::at(self.text, place as usize))
     }
 
-    fn rows(self, scan: Scan<'_>) -> impl Iterator<Item = Row<'a>> + use<'a> {
-        let in_order = self.index.in_order.get_or_init(|| {
-            let mut tables = <[BTreeMap<Key, usize>; TABLES.len()]>::default();
-            for &(_, place) in &self.index.by_hash {
-                let row = Row::at(self.entry, place);
-                tables[table_number(row.table)].insert(Key::new(row.key), place);
+    fn find(self, hash: u64, table: Table, key: &[u8]) -> Option<u32> {
+        let is_it = |&slot: &u32| {
+            self.index.slots[slot as usize].hash == hash
+                && self.row(slot).is_some_and(|row| row.table == table && row.key == key)
+        };
+        self.index.by_key.find(hash, is_it).copied()
+    }
+
+    fn rows_of(self, space: SpaceHash) -> impl Iterator<Item = Row<'a>> {
+        let earlier = move |&slot: &u32| self.index.slots[slot as usize].earlier_of_space;
+        let slots = std::iter::successors(self.index.by_space.get(&space).copied(), earlier);
+        slots.filter_map(move |slot| self.row(slot))
+    }
+
+    /// In no order.
+    fn gather(self, scan: Scan<'_>, rows: &mut Vec<Row<'a>>) {
+        let is_wanted = |row: &Row<'_>| {
+            row.table == scan.table && scan.start <= row.key && scan.end.is_none_or(|end| row.key < end)
+        };
+        match head_of(scan.start) {
+            space if scan.end.is_some_and(|end| head_of(end) == space) => {
+                rows.extend(self.rows_of(space).filter(is_wanted));
             }
-            tables
-        });
-        let end = scan.end.map(Key::new).map_or(Bound::Unbounded, Bound::Excluded);
-        let places = in_order[table_number(scan.table)].range((Bound::Included(Key::new(scan.start)), end));
-        directed(places, scan.reverse).map(move |(_, &place)| Row::at(self.entry, place))
+            _ => rows
+                .extend((0..self.index.slots.len() as u32).filter_map(|at| self.row(at)).filter(is_wanted)),
+        }
     }
 }
 
-fn is_row(entry: &[u8], hash: u64, table: Table, key: &[u8]) -> impl Fn(&(u64, usize)) -> bool {
-    move |&(own_hash, place)| {
-        own_hash == hash && matches!(Row::at(entry, place), row if row.table == table && row.key == key)
+struct Open {
+    writer: RowWriter,
+    index: Index,
+    /// Some of the writer's rows have been replaced.
+    has_dead_rows: bool,
+}
+
+impl Open {
+    fn with_capacity(bytes: usize, rows: usize) -> Self {
+        let (slots, by_key) = (Vec::with_capacity(rows), HashTable::with_capacity(rows));
+        let index = Index { slots, by_key, by_space: HashMap::default() };
+        Self { writer: RowWriter::with_capacity(bytes), index, has_dead_rows: false }
+    }
+
+    fn layer(&self) -> Layer<'_> {
+        Layer { text: self.writer.written(), index: &self.index }
+    }
+
+    fn write(&mut self, hash: u64, row: Row<'_>, is_new: bool) {
+        let end = u32::try_from(self.writer.written().len()).expect("a layer is sealed long before 4 GiB");
+        let Some(at) = self.layer().find(hash, row.table, row.key) else {
+            let Index { slots, by_key, by_space } = &mut self.index;
+            let at = slots.len() as u32;
+            let earlier_of_space = by_space.insert(head_of(row.key), at);
+            slots.push(Slot { hash, place: Some(end), is_new, earlier_of_space });
+            by_key.insert_unique(hash, at, |&slot| slots[slot as usize].hash);
+            return self.writer.push(row);
+        };
+        let slot = &mut self.index.slots[at as usize];
+        let place = slot.place.expect("a slot is found by its row") as usize;
+        if Row::at(self.writer.written(), place).value.map(<[u8]>::len) == row.value.map(<[u8]>::len) {
+            return self.writer.overwrite(place, row);
+        }
+        self.has_dead_rows = true;
+        slot.place = (row.value.is_some() || !slot.is_new).then(|| {
+            self.writer.push(row);
+            end
+        });
+    }
+
+    fn seal(self) -> Sealed {
+        let Self { mut writer, mut index, has_dead_rows } = self;
+        if has_dead_rows {
+            let mut live = RowWriter::with_capacity(writer.written().len());
+            for place in index.slots.iter_mut().filter_map(|slot| slot.place.as_mut()) {
+                let row = Row::at(writer.written(), *place as usize);
+                *place = live.written().len() as u32;
+                live.push(row);
+            }
+            writer = live;
+        }
+        Sealed { rows: writer.finish(), index }
+    }
+}
+
+struct Sealed {
+    rows: Bytes,
+    index: Index,
+}
+
+impl Sealed {
+    fn layer(&self) -> Layer<'_> {
+        Layer { text: &self.rows, index: &self.index }
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Pending {
-    open: Option<(RowWriter, Index)>,
-    /// By the index of their entries.
-    sealed: VecDeque<(u64, Bytes, Index)>,
+pub struct Pending {
+    open: Option<Open>,
+    /// Oldest first, each with its number.
+    sealed: VecDeque<(u64, Arc<Sealed>)>,
     sealed_bytes: usize,
-    /// The bytes and rows that entries have lately had. A new one starts with room for as many.
+    /// The bytes and rows that layers have lately had. A new one starts with room for as many.
     usual: (usize, usize),
     /// Random, because users choose the keys.
     hasher: RandomState,
 }
 
 impl Pending {
-    pub fn write(&mut self, row: Row<'_>) {
-        let hash = self.hasher.hash_one(row.key);
-        let (writer, index) = self.open.get_or_insert_with(|| {
-            let index =
-                Index { by_hash: HashTable::with_capacity(FIRST_ROWS.max(self.usual.1)), ..Index::default() };
-            (RowWriter::with_capacity(FIRST_BYTES.max(self.usual.0)), index)
-        });
-        let (entry, end) = (writer.written(), writer.written().len());
-        let slot = index.by_hash.entry(hash, is_row(entry, hash, row.table, row.key), |&(hash, _)| hash);
-        let (_, place) = slot.or_insert((hash, end)).into_mut();
-        // As a header mostly is. Otherwise both rows stay in the entry, and are applied in order.
-        if *place < end && Row::at(entry, *place).value.map(<[u8]>::len) == row.value.map(<[u8]>::len) {
-            return writer.overwrite(*place, row);
-        }
-        *place = end;
-        writer.push(row);
-        if let Some(in_order) = index.in_order.get_mut() {
-            in_order[table_number(row.table)].insert(Key::new(row.key), end);
-        }
+    /// `is_new` promises that no row has the key.
+    pub(crate) fn write(&mut self, row: Row<'_>, is_new: bool) {
+        let (bytes, rows) = self.usual;
+        let open = self
+            .open
+            .get_or_insert_with(|| Open::with_capacity(FIRST_BYTES.max(bytes), FIRST_ROWS.max(rows)));
+        open.write(self.hasher.hash_one(row.key), row, is_new);
     }
 
     pub fn open_bytes(&self) -> usize {
-        self.open.as_ref().map_or(0, |(writer, _)| writer.written().len())
+        self.open.as_ref().map_or(0, |open| open.writer.written().len())
     }
 
     pub fn bytes(&self) -> usize {
@@ -111,92 +181,123 @@ impl Pending {
         self.sealed.len()
     }
 
-    /// Turns the open layer, which must have rows, into the data of the entry `number`.
-    pub fn seal(&mut self, number: u64) -> Bytes {
-        let (writer, index) = self.open.take().expect("something has been written");
-        let entry = writer.finish();
+    /// Ends the open layer, if anything has been written, and gives its rows as a log entry holds them.
+    pub fn seal(&mut self, number: u64) -> Option<Bytes> {
+        let open = self.open.take()?;
         let follow = |usual: usize, last: usize, most| (usual - usual / 8).max(last).min(most);
         self.usual = (
-            follow(self.usual.0, entry.len(), MOST_FIRST_BYTES),
-            follow(self.usual.1, index.by_hash.len(), MOST_FIRST_ROWS),
+            follow(self.usual.0, open.writer.written().len(), MOST_FIRST_BYTES),
+            follow(self.usual.1, open.index.slots.len(), MOST_FIRST_ROWS),
         );
-        self.sealed_bytes += entry.len();
-        self.sealed.push_back((number, entry.clone(), index));
-        entry
+        let sealed = open.seal();
+        let rows = sealed.rows.clone();
+        self.sealed_bytes += rows.len();
+        self.sealed.push_back((number, Arc::new(sealed)));
+        Some(rows)
     }
 
+    /// Forgets the layers up to this number.
     pub fn drop_applied(&mut self, applied: u64) {
-        while let Some((_, entry, _)) = self.sealed.pop_front_if(|(number, ..)| *number <= applied) {
-            self.sealed_bytes -= entry.len();
+        while let Some((_, sealed)) = self.sealed.pop_front_if(|(number, _)| *number <= applied) {
+            self.sealed_bytes -= sealed.rows.len();
         }
+    }
+
+    /// One space as it is now, for another thread to read. Later writes do not change it.
+    pub fn freeze<S: View>(&self, space: SpaceHash, applied: S) -> Frozen<S> {
+        let has_space = |index: &Index| index.by_space.contains_key(&space);
+        let mut newest_first = Vec::new();
+        if let Some(open) = self.open.as_ref().filter(|open| has_space(&open.index)) {
+            let mut copy = Open::with_capacity(FIRST_BYTES, FIRST_ROWS);
+            open.layer().rows_of(space).for_each(|row| copy.write(self.hasher.hash_one(row.key), row, false));
+            newest_first.push(Arc::new(copy.seal()));
+        }
+        let sealed = self.sealed.iter().rev().map(|(_, sealed)| sealed);
+        newest_first.extend(sealed.filter(|sealed| has_space(&sealed.index)).cloned());
+        Frozen { newest_first, hasher: self.hasher.clone(), applied }
     }
 
     fn newest_first(&self) -> impl Iterator<Item = Layer<'_>> {
-        let open = self.open.iter().map(|(writer, index)| Layer { entry: writer.written(), index });
-        open.chain(self.sealed.iter().rev().map(|(_, entry, index)| Layer { entry, index }))
+        self.open.iter().map(Open::layer).chain(self.sealed.iter().rev().map(|(_, sealed)| sealed.layer()))
     }
 
-    pub fn get(&self, below: &impl View, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let hash = self.hasher.hash_one(key);
-        match self.newest_first().find_map(|layer| layer.find(hash, table, key)) {
-            Some(row) => Ok(row.value.map(Bytes::copy_from_slice)),
-            None => below.get(table, key),
-        }
-    }
-
-    pub fn scan(
+    pub(crate) fn get(
         &self,
         below: &impl View,
-        scan: Scan<'_>,
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<(), ReadError> {
-        if scan.end.is_some_and(|end| end <= scan.start) {
-            return Ok(());
-        }
-        let mut above = Merge::new(self.newest_first().map(|layer| layer.rows(scan)), scan.reverse);
-        let mut going = true;
-        below.scan(scan, &mut |key, value| {
-            while let Some(Row { key: newer_key, value: newer, .. }) = above.pop_up_to(Some(key)) {
-                going = newer.is_none_or(|newer| visit(newer_key, newer));
-                if !going || newer_key == key {
-                    return going;
-                }
+        table: Table,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, ReadError> {
+        get(self.newest_first(), self.hasher.hash_one(key), below, table, key)
+    }
+
+    pub(crate) fn scan(&self, below: &impl View, range: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
+        scan(self.newest_first(), below, range, visit)
+    }
+}
+
+/// See [`Pending::freeze`].
+pub struct Frozen<S> {
+    newest_first: Vec<Arc<Sealed>>,
+    hasher: RandomState,
+    applied: S,
+}
+
+impl<S: View> View for Frozen<S> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        let layers = self.newest_first.iter().map(|sealed| sealed.layer());
+        get(layers, self.hasher.hash_one(key), &self.applied, table, key)
+    }
+
+    fn scan(&self, range: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
+        scan(self.newest_first.iter().map(|sealed| sealed.layer()), &self.applied, range, visit)
+    }
+}
+
+type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+fn get<'a>(
+    mut newest_first: impl Iterator<Item = Layer<'a>>,
+    hash: u64,
+    below: &impl View,
+    table: Table,
+    key: &[u8],
+) -> Result<Option<Bytes>, ReadError> {
+    match newest_first.find_map(|layer| layer.row(layer.find(hash, table, key)?)) {
+        Some(row) => Ok(row.value.map(Bytes::copy_from_slice)),
+        None => below.get(table, key),
+    }
+}
+
+fn scan<'a>(
+    newest_first: impl Iterator<Item = Layer<'a>>,
+    below: &impl View,
+    scan: Scan<'_>,
+    visit: Visit<'_>,
+) -> Result<(), ReadError> {
+    if scan.end.is_some_and(|end| end <= scan.start) {
+        return Ok(());
+    }
+    let order = |a: &[u8], b: &[u8]| if scan.reverse { b.cmp(a) } else { a.cmp(b) };
+    let mut rows = Vec::new();
+    newest_first.for_each(|layer| layer.gather(scan, &mut rows));
+    // The sort is stable, so each key's newest row stays.
+    rows.sort_by(|a, b| order(a.key, b.key));
+    rows.dedup_by_key(|row| row.key);
+    let (mut above, mut going) = (rows.into_iter().peekable(), true);
+    below.scan(scan, &mut |key, value| {
+        while let Some(newer) = above.next_if(|newer| order(newer.key, key).is_le()) {
+            going = newer.value.is_none_or(|value| visit(newer.key, value));
+            if !going || newer.key == key {
+                return going;
             }
-            going = visit(key, value);
-            going
-        })?;
-        while going && let Some(Row { key, value, .. }) = above.pop_up_to(None) {
-            going = value.is_none_or(|value| visit(key, value));
         }
-        Ok(())
+        going = visit(key, value);
+        going
+    })?;
+    if going {
+        above.all(|row| row.value.is_none_or(|value| visit(row.key, value)));
     }
-}
-
-/// The layers' rows in a scan's order, each key once with its newest value.
-struct Merge<'a, Rest> {
-    /// Newest first: each layer's next row, and the rest.
-    layers: Vec<(Row<'a>, Rest)>,
-    reverse: bool,
-}
-
-impl<'a, Rest: Iterator<Item = Row<'a>>> Merge<'a, Rest> {
-    fn new(newest_first: impl Iterator<Item = Rest>, reverse: bool) -> Self {
-        Self { layers: newest_first.filter_map(|mut rest| Some((rest.next()?, rest))).collect(), reverse }
-    }
-
-    /// The next row, unless it comes after `limit`.
-    fn pop_up_to(&mut self, limit: Option<&[u8]>) -> Option<Row<'a>> {
-        let reverse = self.reverse;
-        let order = |a: &[u8], b: &[u8]| if reverse { b.cmp(a) } else { a.cmp(b) };
-        let row = self.layers.iter().map(|(row, _)| *row).min_by(|a, b| order(a.key, b.key))?;
-        if limit.is_some_and(|limit| order(row.key, limit).is_gt()) {
-            return None;
-        }
-        self.layers.retain_mut(|(next, rest)| {
-            next.key != row.key || rest.next().map(|following| *next = following).is_some()
-        });
-        Some(row)
-    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -229,6 +330,10 @@ mod tests {
         rows
     }
 
+    fn key_of(number: u8) -> Vec<u8> {
+        [&SpaceHash::from(number / 6).to_be_bytes()[..], &[number]].concat()
+    }
+
     proptest! {
         #[test]
         fn reads_see_the_newest_write_wherever_it_is(
@@ -236,40 +341,57 @@ mod tests {
             (start, end, reverse, limit) in (0..12u8, prop::option::of(0..13u8), any::<bool>(), 1..12usize),
         ) {
             let (mut pending, mut applied, mut expected) = <(Pending, MemoryTables, MemoryTables)>::default();
-            let mut entries = VecDeque::new();
-            let end = end.map(|end| [end]);
-            let scan = Scan { table: Table::Data, start: &[start], end: end.as_ref().map(|end| &end[..]), reverse };
+            let (mut entries, mut frozen) = (VecDeque::new(), Vec::new());
+            let (start, end) = (key_of(start), end.map(key_of));
+            let scan = Scan { table: Table::Data, start: &start, end: end.as_deref(), reverse };
             for (index, (table, key, value, then)) in (1..).zip(steps) {
-                let row = Row { table: USED[table], key: &[key], value: value.as_deref() };
-                pending.write(row);
+                let row = Row { table: USED[table], key: &key_of(key), value: value.as_deref() };
+                pending.write(row, value.is_some() && expected.get(row.table, row.key) == Ok(None));
                 write(&mut expected, row);
                 if then < 2 {
-                    let bytes = pending.open_bytes();
-                    entries.push_back((index, pending.seal(index)));
-                    prop_assert_eq!(entries[entries.len() - 1].1.len(), bytes);
+                    entries.push_back((index, pending.seal(index).unwrap()));
                 } else if then == 2 && let Some((index, entry)) = entries.pop_front() {
                     Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row));
                     pending.drop_applied(index);
-                } else if then < 6 {
+                } else if then == 3 {
+                    frozen.push((pending.freeze(0, applied.clone()), expected.clone()));
+                } else if then < 7 {
                     prop_assert_eq!(
                         first_rows(limit, |visit| pending.scan(&applied, scan, visit).unwrap()),
                         first_rows(limit, |visit| expected.scan(scan, visit).unwrap())
                     );
                 }
             }
-            for (table, key) in USED.into_iter().flat_map(|table| (0..12).map(move |key| (table, [key]))) {
+            for (table, key) in USED.into_iter().flat_map(|table| (0..12).map(move |key| (table, key_of(key)))) {
                 prop_assert_eq!(pending.get(&applied, table, &key), expected.get(table, &key));
+            }
+            let first_space = Scan { start: &key_of(0), end: Some(&key_of(5)), ..scan };
+            for (frozen, then) in frozen {
+                prop_assert_eq!(frozen.get(Table::Queues, &key_of(3)), then.get(Table::Queues, &key_of(3)));
+                prop_assert_eq!(
+                    first_rows(limit, |visit| frozen.scan(first_space, visit).unwrap()),
+                    first_rows(limit, |visit| then.scan(first_space, visit).unwrap())
+                );
             }
         }
     }
 
     #[test]
-    fn a_row_that_keeps_its_length_is_in_the_entry_once() {
+    fn an_entry_has_only_the_last_write_of_a_key_and_none_of_a_row_that_came_and_went() {
         let mut pending = Pending::default();
-        for value in [b"old", b"new"] {
-            pending.write(Row { table: Table::Spaces, key: b"key", value: Some(value) });
+        let writes = [
+            (&b"header"[..], Some(&b"old"[..]), false),
+            (b"event", Some(b"payload"), true),
+            (b"header", Some(b"newer"), false),
+            (b"event", None, false),
+            (b"stored", Some(b"again"), false),
+            (b"stored", None, false),
+        ];
+        for (key, value, is_new) in writes {
+            pending.write(Row { table: Table::Queues, key, value }, is_new);
         }
-        let entry = pending.seal(1);
-        assert_eq!(Vec::from_iter(Rows::of(&entry).unwrap().map(|row| row.value)), [Some(&b"new"[..])]);
+        let entry = pending.seal(1).unwrap();
+        let rows = Vec::from_iter(Rows::of(&entry).unwrap().map(|row| (row.key, row.value)));
+        assert_eq!(rows, [(&b"header"[..], Some(&b"newer"[..])), (b"stored", None)]);
     }
 }

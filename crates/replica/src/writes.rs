@@ -70,6 +70,7 @@ impl Staged {
 #[derive(Default)]
 pub(crate) struct EngineQueue {
     staged: Vec<Staged>,
+    writes: u64,
     unflushed_bytes: usize,
     unflushed_since: Option<Millis>,
     flush_wanted: bool,
@@ -110,9 +111,14 @@ impl EngineQueue {
         }
         engine.write(&batch)?;
         self.staged.clear();
+        self.writes += 1;
         self.unflushed_since.get_or_insert(now);
         self.flush_is_free = engine.is_ready_for_flush();
         Ok(())
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.writes
     }
 
     /// Returns the number of a flush that covers all that is staged so far.

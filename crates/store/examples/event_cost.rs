@@ -114,8 +114,14 @@ fn main() -> Result<(), ReadError> {
     let mut send_to_all = |sink: &mut Sink, request: Request| {
         for space in &spaces {
             let id = CallId { boot: 1, lane: 0, number: 0 };
-            let context =
-                &mut Context { now, txn: sink, executors: &executors, route: &route, out: &mut out };
+            let context = &mut Context {
+                now,
+                txn: sink,
+                executors: &executors,
+                layers: Default::default(),
+                route: &route,
+                out: &mut out,
+            };
             shard.handle(context, node, Message::Call { id, space: space.clone(), request: request.clone() });
             out.held.clear();
         }

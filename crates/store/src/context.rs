@@ -4,6 +4,7 @@ use tidewell_model::message::{CallId, ReadJob};
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
+use tidewell_model::wire::LaneId;
 use tidewell_model::{Message, Millis, Name, NodeId, Now, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
@@ -13,6 +14,8 @@ use crate::{Executors, HttpJob, Keyring};
 pub struct Config {
     /// The node that leads the shard.
     pub node: NodeId,
+    /// It serves only the spaces that hash to this lane.
+    pub lane: LaneId,
     /// How long idempotency keys and outcomes are kept, at least.
     pub retention: Millis,
     /// The bound on the rows that this one shard keeps in memory.
@@ -30,6 +33,7 @@ impl Config {
     pub fn new(node: NodeId, retention: Millis, cache_bytes: usize, keyring: Keyring) -> Self {
         Self {
             node,
+            lane: LaneId::ONLY,
             retention,
             cache_bytes,
             wave_bytes: MAX_WRITTEN_BYTES,
@@ -45,7 +49,16 @@ pub struct Context<'a> {
     pub txn: &'a mut dyn Txn,
     pub executors: &'a Executors,
     pub route: &'a Route,
+    pub layers: Layers,
     pub out: &'a mut Output,
+}
+
+/// Writes commit in numbered layers. By default, each has committed by the next request.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Layers {
+    /// The one that is being written.
+    pub open: u64,
+    pub committed: u64,
 }
 
 /// Drain it once for each batch of messages: a space's feeds are merged while they lie here.
@@ -54,7 +67,8 @@ pub struct Output {
     /// To be carried out in order, once all that has been written so far is committed and applied,
     /// and leadership is confirmed.
     pub held: Vec<Action>,
-    /// May be carried out at once.
+    /// May be carried out at once: refusals, and what lets a holder run ahead of the commit. A read among them is a
+    /// load, and must see all that has been written so far.
     pub immediate: Vec<Action>,
     /// This copy's disk failed these reads. The requests that met them changed nothing.
     pub read_errors: Vec<ReadError>,

@@ -3,17 +3,18 @@
 //! The opinion may be wrong at no cost but time, because only epochs keep a space safe. A store
 //! probes a bounded set, so its traffic does not grow with the fleet: its own machine's executors, those
 //! that hold its leases, and a few more in an order of its own. A store of a large cluster leaves those few alone
-//! while its own machine has room. When another store falls silent, it also probes that one's neighbours, whose
-//! leases it may be about to inherit.
+//! while its own machine has room.
+//!
+//! A node that is an executor too keeps its leases, since they then need no message, unless it is saturated.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
-use tidewell_model::cluster::{MapChange, Role};
+use tidewell_model::cluster::MapChange;
 use tidewell_model::feed::Beat;
-use tidewell_model::{BootId, HashMap, Millis, NodeId, Text};
+use tidewell_model::{BootId, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PROBE_EVERY: Millis = 200;
@@ -27,8 +28,6 @@ const OWN_PAUSE: Millis = 400;
 const REMOTE_CANDIDATES: usize = 4;
 /// How many are probed to find those, when many are silent.
 const MAX_REMOTE_PROBES: usize = 32;
-/// A store that has been silent for so long may have gone down with its machine.
-const SUSPECT_SILENCE: Range<Millis> = 250..5_000;
 
 // The cost of a candidate, in thousandths of its capacity.
 const MAX_WAIT_COST: Millis = 2_000;
@@ -41,8 +40,6 @@ const SHEDDING_BUSY: u16 = 300;
 const SATURATED: u32 = 850;
 /// Leases come home to an executor on this machine that costs less. It is far from shedding them again.
 const WELCOMING: u32 = 150;
-/// An executor that is less busy than this has time to spare.
-const NEARLY_IDLE: u32 = 30;
 
 /// The start of an executor that holds a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -72,8 +69,9 @@ pub(crate) struct Crowding {
 
 #[derive(Debug, Default)]
 struct Peer {
-    machine: Text,
     local: bool,
+    /// It is this very process.
+    is_own: bool,
     beat: Option<Beat>,
     heard_at: Millis,
     /// Since its last beat, its address has been found without a process.
@@ -97,6 +95,9 @@ impl Peer {
     }
 
     fn cost(&self, beat: Beat, now: Millis) -> u32 {
+        if self.is_own {
+            return if u32::from(beat.busy_permille) < SATURATED { 0 } else { 2 * SATURATED / 3 };
+        }
         let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
         pressure(beat)
             + self.grants.load(Relaxed) * GRANT_COST
@@ -110,7 +111,7 @@ fn pressure(beat: Beat) -> u32 {
     u32::from(beat.busy_permille) + beat.queue_wait.min(MAX_WAIT_COST) as u32
 }
 
-/// One for each store process, shared by the shards that it leads.
+/// One for each lane of a store, shared by the shards that it serves.
 #[derive(Debug)]
 pub struct Executors {
     node: NodeId,
@@ -119,9 +120,6 @@ pub struct Executors {
     /// Own machine first, then by rendezvous hash.
     preference: BTreeSet<(bool, u64, NodeId)>,
     candidates: Vec<NodeId>,
-    machines_of_stores: HashMap<NodeId, Text>,
-    /// When each store was last heard, unless that was long ago.
-    stores_heard: BTreeMap<NodeId, Millis>,
     /// The last beat of any executor, and since when they have come without a silence. A new leader
     /// counts a holder's silence from before its election, unless it may have been cut off itself.
     heard_at: Millis,
@@ -132,15 +130,13 @@ pub struct Executors {
 
 impl Executors {
     pub fn new(node: NodeId, machine: Text) -> Self {
-        let (peers, preference, candidates, machines_of_stores, stores_heard) = Default::default();
+        let (peers, preference, candidates) = Default::default();
         Self {
             node,
             machine,
             peers,
             preference,
             candidates,
-            machines_of_stores,
-            stores_heard,
             heard_at: 0,
             in_touch_since: 0,
             ticked_at: 0,
@@ -149,20 +145,17 @@ impl Executors {
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
-        let stores = change.nodes.iter().filter(|info| info.role == Role::Store);
-        self.machines_of_stores.extend(stores.map(|info| (info.id(), info.machine.clone())));
-        for info in change.nodes.iter().filter(|info| info.role == Role::Executor) {
+        for info in change.nodes.iter().filter(|info| info.role.executes()) {
             let id = info.id();
             self.preference.remove(&self.rank(id));
             let peer = self.peers.entry(id).or_default();
-            (peer.machine, peer.local) = (info.machine.clone(), info.machine == self.machine);
+            (peer.local, peer.is_own) = (info.machine == self.machine, id == self.node);
             self.preference.insert(self.rank(id));
             self.next_round = 0;
         }
         for &id in &change.retired {
             self.preference.remove(&self.rank(id));
             self.peers.remove(&id);
-            self.machines_of_stores.remove(&id);
             self.candidates.retain(|&candidate| candidate != id);
         }
     }
@@ -181,20 +174,19 @@ impl Executors {
         }
         self.next_round = now + PROBE_EVERY;
         self.choose_candidates(now);
-        self.stores_heard.retain(|_, heard_at| now < *heard_at + SUSPECT_SILENCE.end);
-        let silent =
-            self.stores_heard.iter().filter(|(_, heard_at)| now >= *heard_at + SUSPECT_SILENCE.start);
-        let suspects = Vec::from_iter(silent.filter_map(|(store, _)| self.machines_of_stores.get(store)));
         let mut probes = Vec::new();
         for (&id, peer) in &mut self.peers {
             *peer.grants.get_mut() /= 2;
-            let wanted = std::mem::take(peer.holds_leases.get_mut())
-                || self.candidates.contains(&id)
-                || suspects.contains(&&peer.machine);
+            let wanted = std::mem::take(peer.holds_leases.get_mut()) || self.candidates.contains(&id);
             peer.probed_since = wanted.then(|| peer.probed_since.filter(|_| !was_paused).unwrap_or(now));
             probes.extend(wanted.then_some(id));
         }
         probes
+    }
+
+    /// How long its next tick can wait.
+    pub fn rest(&self, now: Millis) -> Duration {
+        Duration::from_millis(self.next_round.saturating_sub(now))
     }
 
     fn choose_candidates(&mut self, now: Millis) {
@@ -206,7 +198,10 @@ impl Executors {
                 has_room |= peer.offer(now).is_some_and(|beat| peer.cost(beat, now) < SHEDDING_BUSY.into());
             } else {
                 let is_large = self.peers.len() - (self.candidates.len() - probed) > REMOTE_CANDIDATES;
-                if has_room && is_large || hopeful == REMOTE_CANDIDATES || probed == MAX_REMOTE_PROBES {
+                if has_room && (is_large || self.peers.contains_key(&self.node))
+                    || hopeful == REMOTE_CANDIDATES
+                    || probed == MAX_REMOTE_PROBES
+                {
                     break;
                 }
                 let untried = peer.probed_since.is_none_or(|since| now < since + SILENCE);
@@ -247,11 +242,6 @@ impl Executors {
         }
     }
 
-    /// Stores that share a group hear each other several times a second.
-    pub fn on_store_heard(&mut self, now: Millis, store: NodeId) {
-        self.stores_heard.insert(store, now);
-    }
-
     /// Judges a holder for a shard that has been led since `led_since`, and keeps it probed.
     pub(crate) fn health(&self, holder: Lessee, now: Millis, led_since: Millis) -> Health {
         let Some(peer) = self.peers.get(&holder.node) else {
@@ -268,26 +258,34 @@ impl Executors {
             Some(beat) if beat.draining || beat.boot != holder.boot => Health::Gone,
             Some(beat) => match self.crowding(holder.node, beat, now) {
                 Some(crowding) => Health::Crowded(crowding),
-                None if !peer.local && self.is_home_welcoming(holder.node, now) => Health::Away,
+                None if !self.is_home(peer) && self.is_home_welcoming(holder.node, now) => Health::Away,
                 None => Health::Well,
             },
             None => Health::Well,
         }
     }
 
+    fn is_home(&self, peer: &Peer) -> bool {
+        if self.peers.contains_key(&self.node) { peer.is_own } else { peer.local }
+    }
+
     fn is_home_welcoming(&self, holder: NodeId, now: Millis) -> bool {
         let next = self.cheapest(now, Some(holder));
-        next.is_some_and(|(next, cost)| self.peers[&next.node].local && cost < WELCOMING)
+        next.is_some_and(|(next, cost)| match &self.peers[&next.node] {
+            Peer { is_own: true, beat: Some(beat), .. } => u32::from(beat.busy_permille) < 2 * SATURATED / 3,
+            peer => peer.local && cost < WELCOMING,
+        })
     }
 
     fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {
-        let busy = Some(pressure(beat)).filter(|_| beat.busy_permille >= SHEDDING_BUSY)?;
+        let (busy, least) = if node == self.node {
+            (beat.busy_permille.into(), SATURATED)
+        } else {
+            (pressure(beat), SHEDDING_BUSY.into())
+        };
+        let busy = Some(busy).filter(|_| u32::from(beat.busy_permille) >= least)?;
         let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
         Some(Crowding { excess: (500 * (busy - cost) / busy).into(), is_saturated: busy >= SATURATED })
-    }
-
-    pub(crate) fn is_nearly_idle(&self, node: NodeId) -> bool {
-        self.peers.get(&node).and_then(|peer| peer.beat).is_some_and(|beat| pressure(beat) < NEARLY_IDLE)
     }
 
     pub(crate) fn can_grant(&self, now: Millis) -> bool {

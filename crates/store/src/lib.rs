@@ -19,7 +19,7 @@ mod serve;
 mod shard;
 mod stats;
 
-pub use context::{Action, Config, Context, Output};
+pub use context::{Action, Config, Context, Layers, Output};
 pub use executors::Executors;
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;

@@ -61,3 +61,31 @@ pub struct Stats {
     pub split_at: Option<SpaceHash>,
     pub cache_bytes: u64,
 }
+
+impl Stats {
+    /// Those of a whole shard, from those of its lanes.
+    pub fn of_parts(parts: impl Iterator<Item = Self> + Clone) -> Self {
+        let sum = |of: fn(Self) -> u64| parts.clone().map(of).sum();
+        // The median of the parts' medians, weighted by their loads.
+        let mut medians = Vec::from_iter(parts.clone().filter_map(|part| Some((part.split_at?, part.load))));
+        medians.sort_unstable();
+        let (total, mut below) = (medians.iter().map(|(_, load)| load).sum::<u64>(), 0);
+        let median = medians.into_iter().find(|(_, load)| {
+            below += load;
+            2 * below >= total
+        });
+        Self {
+            counters: parts.clone().fold(Counters::default(), |sum, part| sum + part.counters),
+            spaces: sum(|part| part.spaces),
+            leases: sum(|part| part.leases),
+            pending_events: sum(|part| part.pending_events),
+            pending_effects: sum(|part| part.pending_effects),
+            stuck_spaces: sum(|part| part.stuck_spaces),
+            strained_spaces: sum(|part| part.strained_spaces),
+            spaces_to_reencrypt: sum(|part| part.spaces_to_reencrypt),
+            load: sum(|part| part.load),
+            split_at: median.map(|(hash, _)| hash),
+            cache_bytes: sum(|part| part.cache_bytes),
+        }
+    }
+}

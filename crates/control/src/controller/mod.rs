@@ -163,7 +163,7 @@ impl Controller {
                 Some(format!("the cluster knows {} in another role; give this node a new name", info.name))
             }
             // Its lone founder, if it lost its disk, could not tell that the cluster lives on.
-            None if info.role == Role::Store && self.store_machines(|_| true) == 1 => Some(
+            None if info.role.stores() && self.store_machines(|_| true) == 1 => Some(
                 "this cluster has one copy of its data and takes no more stores; \
                  found a cluster with three stores on three machines as its seeds"
                     .into(),
@@ -231,7 +231,7 @@ impl Controller {
     /// How many machines have a store that passes the test, counted no further than a shard needs.
     fn store_machines(&self, counts: impl Fn(NodeId) -> bool) -> usize {
         let mut machines = Vec::new();
-        for (info, _) in self.atlas.nodes().filter(|(info, _)| info.role == Role::Store) {
+        for (info, _) in self.atlas.nodes().filter(|(info, _)| info.role.stores()) {
             if !machines.contains(&&info.machine) && counts(info.id()) {
                 machines.push(&info.machine);
             }

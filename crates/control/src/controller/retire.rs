@@ -29,13 +29,13 @@ impl Controller {
     fn check_spare(&self, now: Millis, info: &NodeInfo) -> Result<(), ApiError> {
         let (name, node) = (&info.name, info.id());
         let stays = |other| other != node && !self.atlas.is_draining(other) && self.roll.is_up(now, other);
-        let is_successor = |(other, _): (&NodeInfo, _)| other.role == Role::Executor && stays(other.id());
+        let is_successor = |(other, _): (&NodeInfo, _)| other.role.executes() && stays(other.id());
         let reason = match info.role {
-            Role::Store if self.store_machines(stays) < COPIES => format!(
+            Role::Store | Role::Both if self.store_machines(stays) < COPIES => format!(
                 "without {name}, fewer than {COPIES} machines would have a running store, \
                  and every shard needs {COPIES} copies: add a store first"
             ),
-            Role::Executor if !self.atlas.nodes().any(is_successor) => {
+            Role::Executor | Role::Both if !self.atlas.nodes().any(is_successor) => {
                 format!("without {name}, no executor would be running: add one first")
             }
             _ => return Ok(()),
@@ -60,7 +60,7 @@ impl Controller {
         let is_at_rest = self.planner.is_at_rest(now, &self.roll, self.atlas.routes().count() + 1);
         let is_empty = |info: &&NodeInfo| match (info.role, self.roll.activity(now, info.id())) {
             // An order from before the drain could still make a running store a voter.
-            (Role::Store, activity) => {
+            (Role::Store | Role::Both, activity) => {
                 !members.contains(&info.id())
                     && (is_at_rest || activity.is_none() && self.roll.is_complete(now))
             }

@@ -6,7 +6,6 @@
 //! serve each other without such a handshake, so the recovered cluster keeps dialling them.
 
 use rand::Rng;
-use tidewell_model::cluster::Role;
 use tidewell_model::{Millis, NodeId, ShardId};
 
 use super::{Member, MemberAction};
@@ -73,7 +72,7 @@ impl Member {
 
     pub(super) fn fence(&mut self, lost: impl Iterator<Item = NodeId>) {
         let (cluster, stamp) = (self.atlas.cluster().unwrap_or_default(), self.rng.random());
-        let stores = lost.filter_map(|node| self.atlas.node(node)).filter(|it| it.role == Role::Store);
+        let stores = lost.filter_map(|node| self.atlas.node(node)).filter(|it| it.role.stores());
         self.hear_of_fences(&Vec::from_iter(stores.map(|it| Fence { cluster, store: it.clone(), stamp })));
         for node in Vec::from_iter(self.atlas.nodes().map(|(info, _)| info.id())) {
             self.send(node, ToMember::Fences(self.atlas.fences.clone()));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use tidewell_model::cluster::{Answer, ClusterId, Role};
+use tidewell_model::cluster::{Answer, ClusterId};
 use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
 
 use super::{Member, MemberAction};
@@ -74,7 +74,7 @@ impl Member {
                 return refusal(ErrorCode::BadRequest, message);
             }
         }
-        if seeds.iter().all(|seed| seed.info.role != Role::Store) {
+        if seeds.iter().all(|seed| !seed.info.role.stores()) {
             return refusal(ErrorCode::BadRequest, "none of the seeds is a store".into());
         }
         let id = ClusterId::of_a_new_cluster(self.rng.random());
@@ -89,7 +89,7 @@ impl Member {
     /// Seeds that have all lost their maps and kept their copies found nothing new. The first map lets them start
     /// their groups, and the control group has the rest.
     pub(super) fn redraw_lost_map(&mut self) {
-        let is_whole = |seed: &Unmapped| seed.holds_copies || seed.info.role != Role::Store;
+        let is_whole = |seed: &Unmapped| seed.holds_copies || !seed.info.role.stores();
         let is_seed = self.seeds.values().any(|&seed| seed == self.info.id());
         if let Some(seeds) = self.unmapped_seeds().filter(|seeds| seeds.iter().all(is_whole))
             && is_seed
@@ -101,7 +101,7 @@ impl Member {
     }
 
     fn lay_out(&mut self, seeds: &[Unmapped], id: Option<ClusterId>) {
-        let stores = seeds.iter().map(|seed| &seed.info).filter(|info| info.role == Role::Store);
+        let stores = seeds.iter().map(|seed| &seed.info).filter(|info| info.role.stores());
         self.learn(genesis::lay_out(&Vec::from_iter(stores.cloned()), id).news_for(0));
     }
 

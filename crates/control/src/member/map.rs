@@ -73,7 +73,7 @@ impl Member {
     pub(super) fn vouch_for_map(&mut self) {
         let version = self.atlas.version();
         let is_current = self.current_version.is_some_and(|current| version >= current);
-        if self.info.role != Role::Store || !is_current || self.vouched_version == version {
+        if !self.info.role.stores() || !is_current || self.vouched_version == version {
             return;
         }
         if self.vouched_version == 0 && self.saved_version < version {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::Role;
 use tidewell_model::{HashMap, Millis, NodeId, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -80,7 +79,7 @@ fn number<'a>(numbers: &mut HashMap<Option<&'a Text>, usize>, name: Option<&'a T
 impl Fleet {
     pub fn new(now: Millis, atlas: &Atlas, roll: &Roll) -> Self {
         let (mut fleet, mut machines, mut zones) = (Self::default(), HashMap::default(), HashMap::default());
-        for (info, draining) in atlas.nodes().filter(|(info, _)| info.role == Role::Store) {
+        for (info, draining) in atlas.nodes().filter(|(info, _)| info.role.stores()) {
             let (id, at) = (info.id(), fleet.stores.len());
             let machine = number(&mut machines, Some(&info.machine));
             let zone = number(&mut zones, info.zone.as_ref());

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewell_model::caller::FOREVER;
 use tidewell_model::program::Program;
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq, mark};
+use tidewell_model::{ApiError, Epoch, HashMap, Millis, Name, Seq};
 
 use crate::Stats;
 use crate::cache::span::SpanSet;
@@ -30,7 +30,7 @@ use crate::engine::RunKey;
 use crate::loader::Loader;
 use crate::outbox::Outbox;
 use crate::queue::{Arrival, Queue};
-use committing::{causes, journal, oversize, turn, wave};
+use committing::{causes, gate, journal, oversize, turn, wave};
 use delivering::{drain, growth};
 pub use deriving::query::Query;
 use deriving::{graph, query};
@@ -80,7 +80,6 @@ pub struct Space {
     /// The feed's position: the cache is the store's state at this seq.
     seq: Seq,
     opening: Option<Box<opening::Opening>>,
-    rehearsal: running::rehearsal::Rehearsal,
     lag: feed::Lag,
     ending: Option<Ending>,
     last_active: Millis,
@@ -111,6 +110,7 @@ pub struct Space {
     causes: causes::Causes,
     waves: wave::Waves,
     oversize: oversize::Oversize,
+    gate: gate::Gate,
     pace: schedule::Pace,
     contention: turn::Contention,
     queries: query::Queries,
@@ -127,7 +127,6 @@ impl Space {
             epoch,
             seq: start.min_seq,
             opening: None,
-            rehearsal: Default::default(),
             lag: Default::default(),
             ending: None,
             last_active: now,
@@ -152,6 +151,7 @@ impl Space {
             causes: Default::default(),
             waves: Default::default(),
             oversize: Default::default(),
+            gate: Default::default(),
             pace: Default::default(),
             contention: Default::default(),
             queries: Default::default(),
@@ -172,8 +172,7 @@ impl Space {
     }
 
     pub fn ending(&self) -> Option<Ending> {
-        // A space that started afresh would take its lease for granted.
-        self.ending.map(|ending| if self.is_lease_unconfirmed() { Ending::LeaseOver } else { ending })
+        self.ending
     }
 
     pub fn levels(&self) -> Levels {
@@ -197,9 +196,7 @@ impl Space {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if !self.is_lease_unconfirmed() {
-            self.drain_outbox(cx);
-        }
+        self.drain_outbox(cx);
         self.send_loads(cx);
     }
 
@@ -217,6 +214,7 @@ impl Space {
             (Purpose::Deliver { target }, answer) => self.on_delivered(cx, target, answer.ok()),
             (Purpose::Resume { target, head }, answer) => self.on_resumed(cx, target, head, answer.ok()),
             (Purpose::Trim, answer) => self.on_trimmed(answer.is_ok()),
+            (Purpose::Commit { seq }, answer) => self.on_lease_checked(cx, seq, answer.is_ok()),
             (Purpose::Report, _) => {}
             (Purpose::Release, _) => {
                 (self.releasing, self.last_active) = (false, cx.now);
@@ -235,16 +233,11 @@ impl Space {
             self.contention.next_timer(),
             self.graph.retry_at,
             self.growth.rests_until,
-            self.rehearsal.confirm_by,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
 
     pub fn on_timer(&mut self, cx: &mut Context) {
-        if self.rehearsal.confirm_by.is_some_and(|by| by <= cx.now) {
-            mark!("no feed follows a notice");
-            self.ending = Some(Ending::LeaseOver);
-        }
         self.shrink();
         self.repair_if_due(cx.now);
         self.outbox.on_timer(cx.now);
@@ -301,6 +294,7 @@ impl Space {
     /// Ends the space, and gives its paused runs.
     pub fn close(mut self, cx: &mut Context) -> Vec<RunKey> {
         self.refuse_queries(cx);
+        self.close_gate(cx);
         self.dropped_runs.extend(self.jobs.values().filter_map(|job| job.paused));
         cx.litter.extend(self.cache.into_litter());
         self.dropped_runs
@@ -309,17 +303,16 @@ impl Space {
     /// The store refuses if anything has happened since `seen`, so an event that arrives meanwhile
     /// either keeps this lease or causes the next.
     fn release_if_idle(&mut self, cx: &mut Context) {
-        let no_work = self.jobs.is_empty() && self.queue.is_empty() && self.outbox.is_empty();
+        let no_work =
+            self.jobs.is_empty() && self.queue.is_empty() && self.outbox.is_empty() && self.gate.is_empty();
         let no_calls = self.loader.is_empty() && self.waves.is_quiet() && !self.releasing;
-        if no_work && no_calls && !self.is_lease_unconfirmed() && !self.has_wave_work(cx) {
+        if no_work && no_calls && !self.has_wave_work(cx) {
             self.releasing = true;
             self.call(cx, Request::Release { epoch: self.epoch, seen: self.seq }, Purpose::Release);
         }
     }
 
     fn call(&self, cx: &mut Context, request: Request, purpose: Purpose) {
-        let is_load = matches!(purpose, Purpose::Load(_));
-        assert!(is_load || !self.is_lease_unconfirmed(), "a space acts on a lease that may be another's");
         cx.call(self.name.clone(), request, FOREVER, (self.id, purpose));
     }
 }

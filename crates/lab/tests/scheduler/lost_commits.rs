@@ -120,8 +120,7 @@ fn a_holder_that_kept_running_drops_what_it_held_and_serves_again() {
         }
         let lost = world.post("p", increment("n"));
         world.settle();
-        world.filter =
-            Box::new(|message| (!matches!(message, Message::Feed(_) | Message::Notice(_))).then_some(0));
+        world.filter = Box::new(|message| (!matches!(message, Message::Feed(_))).then_some(0));
         world.restore(SPACE, &old);
         let events = Vec::from_iter((0..20).map(|_| world.post("p", increment("n"))));
         world.filter = Box::new(|_| Some(0));

@@ -13,7 +13,6 @@ mod language;
 mod loads;
 mod lost_commits;
 mod memory;
-mod notices;
 mod oracle;
 mod outbox;
 mod random;

@@ -51,9 +51,16 @@ fn two_executors_that_drain_one_outbox_apply_each_effect_once_and_in_order() {
     let mut world = World::default();
     world.deploy_plain(&["p", "away:p"]);
     let sends = (0..50).map(|n| world.send_op("away:p", [vec![Op::Add(n)], increment("got")].concat()));
-    world.run("p", sends.collect());
-    let paused = world.holder();
+    let sends = sends.collect();
+    // The first holder's delivery is still on its way when the second one's arrives.
+    let mut delay = 2_000;
+    world.filter = Box::new(move |message| {
+        Some(if delivers_to(message, "away") { std::mem::take(&mut delay) } else { 0 })
+    });
     let deliveries = world.record(|message| delivers_to(message, "away"));
+    world.post("p", sends);
+    world.run_until("the first delivery", |_| !deliveries.borrow().is_empty());
+    let paused = world.holder();
     world.nodes[paused].paused_until = world.now + 2_000;
     world.run_for(2_500);
     assert_eq!(deliveries.borrow().len(), 2);

@@ -38,7 +38,7 @@ pub struct Setup {
     /// The chance that a page, or a batch of answers, is cut short.
     pub short_pages: f64,
     pub space_bytes: u64,
-    /// What the executors' beats say. Only idle ones get notices.
+    /// What the executors' beats say.
     pub busy_permille: u16,
 }
 
@@ -313,7 +313,14 @@ impl World {
         let (now, executors) = (clock(self.now), &self.executors);
         act(
             &mut self.shard,
-            &mut Context { now, txn: &mut self.tables, executors, route: &route, out: &mut out },
+            &mut Context {
+                now,
+                txn: &mut self.tables,
+                executors,
+                route: &route,
+                layers: Default::default(),
+                out: &mut out,
+            },
         );
         for action in out.immediate.into_iter().chain(out.held) {
             match action {

@@ -43,6 +43,26 @@ impl fmt::Display for ClusterId {
 pub enum Role {
     Store,
     Executor,
+    /// A store and an executor in one process.
+    Both,
+}
+
+impl Role {
+    pub fn stores(self) -> bool {
+        self != Self::Executor
+    }
+
+    pub fn executes(self) -> bool {
+        self != Self::Store
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Store => "store",
+            Self::Executor => "executor",
+            Self::Both => "both",
+        }
+    }
 }
 
 /// What a node says about itself.

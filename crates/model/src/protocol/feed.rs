@@ -1,6 +1,6 @@
 //! What a shard's leader pushes to the executor that holds a space's lease.
 //!
-//! The store keeps no subscription. It pushes each commit once, and the executor repairs a gap with
+//! The store keeps no subscription. It pushes each write once, ahead of its commit, and the executor repairs a gap with
 //! loads. While a leased space has work and stays quiet, the leader repeats an empty feed, so that a
 //! lost last message is noticed too.
 
@@ -21,7 +21,8 @@ pub struct Holder {
     pub seq: Seq,
 }
 
-/// Everything that committed in a space in `after + 1 ..= through`, in order.
+/// Everything that was written in a space in `after + 1 ..= through`, in order. It commits unless the leadership ends
+/// first, and then the lease ends too.
 /// The first feed of an epoch is also its grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
@@ -31,6 +32,8 @@ pub struct Feed {
     pub epoch: Epoch,
     pub after: Seq,
     pub through: Seq,
+    /// The space has committed at least this far.
+    pub committed: Seq,
     pub items: Vec<FeedItem>,
     /// Asks for a [`crate::Message::Alive`], if the space is making what progress it can.
     pub nudge: bool,
@@ -49,20 +52,6 @@ pub enum FeedItem {
     },
 }
 
-/// Word of an event whose acceptance has yet to commit, and may never. Its holder may load what the event will
-/// need, and nothing else may rest on it. So only a feed makes the lease that it names real.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notice {
-    pub space: Name,
-    pub holder: BootId,
-    pub epoch: Epoch,
-    /// The write that accepts the event also grants the lease.
-    pub is_grant: bool,
-    /// The space's seq before that write.
-    pub after: Seq,
-    pub event: Box<Event>,
-}
-
 /// A client's direct write or a deploy. It is stored as a change row, until a wave consumes it,
 /// whenever the space has a lease holder or any derived value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,11 +62,11 @@ pub struct Change {
     pub programs: Vec<(Name, Option<Program>)>,
 }
 
-/// An executor's answer to a store's probe, given off the handler threads.
+/// An executor's answer to a store's probe, given off the lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub boot: BootId,
-    /// The share of its handler threads' time that was used lately, in thousandths.
+    /// The share of its lanes' time that was used lately, in thousandths.
     pub busy_permille: u16,
     /// How long runnable events have lately waited for a thread.
     pub queue_wait: Millis,

@@ -1,4 +1,4 @@
-//! What an executor loads from the store. One batch is answered from one committed snapshot.
+//! What an executor loads from the store. One batch is answered from one snapshot, with all that has been fed.
 
 use std::sync::Arc;
 
@@ -17,9 +17,6 @@ pub struct LoadBatch {
     pub epoch: Epoch,
     /// Answered only from a snapshot at this seq or later.
     pub min_seq: Seq,
-    /// The asker has only had a [`crate::feed::Notice`] of its lease. So a snapshot at `min_seq` in which that
-    /// epoch is the next to be granted may answer too.
-    pub is_early: bool,
     pub loads: Vec<Load>,
 }
 
@@ -59,8 +56,8 @@ pub enum Load {
         after: u64,
         limit: u32,
     },
-    /// A few documents that an event of this program, or else the first pending one, is likely to need. None will do.
-    LikelyReads(Option<Name>),
+    /// A few documents that the first pending event is likely to need. None will do.
+    LikelyReads,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMessage;
-use crate::feed::{Beat, Feed, Holder, Notice};
+use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::watch::Push;
 use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash};
@@ -44,7 +44,6 @@ pub enum Message {
     Reread(Box<ReadJob>),
 
     Feed(Feed),
-    Notice(Notice),
     /// An executor's answer to a nudge.
     Alive {
         space: Name,

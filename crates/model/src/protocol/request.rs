@@ -90,8 +90,8 @@ pub enum Request {
     Resume { epoch: Epoch, target: Name, mark: Mark },
     /// `Done`. Deletes outbox rows up to the one that each target has taken. Needs no lease.
     Trim { marks: Vec<(Name, Place)> },
-    /// `Done` or `Superseded`. The holder has heard of a lease from another leadership.
-    CheckLease { epoch: Epoch, seen: Seq },
+    /// `Done`, once all that has been fed has committed, or `Superseded`.
+    CheckLease { epoch: Epoch, committed: Seq },
     /// `Done` or `Superseded`. The holder has just tried in vain to load some of the space's own records.
     Unreadable { epoch: Epoch, records: Text, held_up: HeldUp },
 }
@@ -121,12 +121,13 @@ impl Request {
     /// The lease that it is made under, and a seq that the holder knows to have committed.
     pub fn lease(&self) -> Option<(Epoch, Seq)> {
         match self {
-            Self::Wave(wave) => Some((wave.epoch, wave.seen)),
-            Self::Load(batch) => Some((batch.epoch, if batch.is_early { 0 } else { batch.min_seq })),
-            Self::Release { epoch, seen } | Self::CheckLease { epoch, seen } => Some((*epoch, *seen)),
-            Self::TakeTurn { epoch } | Self::Resume { epoch, .. } | Self::Unreadable { epoch, .. } => {
-                Some((*epoch, 0))
-            }
+            Self::Wave(wave) => Some((wave.epoch, 0)),
+            Self::CheckLease { epoch, committed } => Some((*epoch, *committed)),
+            Self::Load(LoadBatch { epoch, .. })
+            | Self::Release { epoch, .. }
+            | Self::TakeTurn { epoch }
+            | Self::Resume { epoch, .. }
+            | Self::Unreadable { epoch, .. } => Some((*epoch, 0)),
             _ => None,
         }
     }
@@ -263,7 +264,7 @@ pub enum Response {
     Delivered(Mark),
     /// The first row above this number comes next after that mark.
     Resume(u64),
-    /// The last hash of the shard that answered.
+    /// The hash after which the asker is to go on.
     FaultsCleared(crate::SpaceHash),
 }
 

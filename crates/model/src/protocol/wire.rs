@@ -6,11 +6,10 @@
 use bytes::{Buf, Bytes};
 use postcard::Error::{DeserializeBadEnum, DeserializeUnexpectedEnd};
 
-use crate::Message;
 use crate::cluster::ClusterMessage;
-use crate::feed::{Feed, Notice};
+use crate::feed::Feed;
 use crate::prefetch::prefetch;
-use crate::request::Request;
+use crate::{Message, SpaceHash};
 
 /// Nodes agree on this when they connect.
 pub const VERSION: u16 = 5;
@@ -18,16 +17,35 @@ pub const VERSION: u16 = 5;
 const LENGTH_BYTES: usize = 4;
 const LABEL_BYTES: usize = 3;
 
+/// One of a node's threads for spaces, each of which leads or runs those that hash to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneId {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl LaneId {
+    pub const ONLY: Self = Self { index: 0, count: 1 };
+
+    /// Shards go by the high bits, so the low ones spread each shard's spaces over all lanes.
+    pub fn of(hash: SpaceHash, count: usize) -> Self {
+        Self { index: usize::from(hash as u16) % count, count }
+    }
+
+    pub fn has(self, hash: SpaceHash) -> bool {
+        Self::of(hash, self.count) == self
+    }
+}
+
 /// All that it takes to pass a message on within a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Label {
-    /// A call whose answer waits for the shard's other copies.
-    Call,
-    /// One that only tidies up, and that nobody waits for.
-    Chore,
+    /// For the leader of a space whose hash ends in these bits.
+    Leader(u16),
     Replica,
+    /// For the leaders on all lanes.
     Beat,
-    /// Anything else for a store's thread.
+    /// Anything else for a store's Raft thread.
     Store,
     /// For the holder of a space whose hash ends in these bits.
     Holder(u16),
@@ -41,29 +59,35 @@ pub enum Label {
 impl Label {
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::Call { request: Request::Load(_), .. } => Self::Store,
-            Message::Call { request: Request::Trim { .. } | Request::Release { .. }, .. } => Self::Chore,
-            Message::Call { .. } => Self::Call,
+            Message::Call { space, .. } | Message::Alive { space, .. } => {
+                Self::Leader(space.space_hash() as u16)
+            }
+            Message::ClearFaults { hash, .. } => Self::Leader(*hash as u16),
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
             Message::Feed(Feed { space, .. })
-            | Message::Notice(Notice { space, .. })
             | Message::Query { space, .. }
             | Message::Inspect { space, .. } => Self::Holder(space.space_hash() as u16),
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) => Self::Member,
-            Message::ClearFaults { .. }
-            | Message::Reread(_)
-            | Message::Alive { .. }
-            | Message::Cluster(_) => Self::Store,
+            Message::Reread(_) | Message::Cluster(_) => Self::Store,
+        }
+    }
+
+    /// Which of so many lanes it is for, if it is for one.
+    pub fn lane(self, count: usize) -> Option<usize> {
+        match self {
+            Self::Leader(bits) | Self::Holder(bits) => Some(LaneId::of(bits.into(), count).index),
+            Self::Reply(lane) => Some(lane.into()).filter(|&lane| lane < count),
+            _ => None,
         }
     }
 
     fn to_bytes(self) -> [u8; LABEL_BYTES] {
         let (kind, number) = match self {
-            Self::Call => (0, 0),
+            Self::Leader(bits) => (0, bits),
             Self::Replica => (1, 0),
             Self::Beat => (2, 0),
             Self::Store => (3, 0),
@@ -72,7 +96,6 @@ impl Label {
             Self::Probe => (6, 0),
             Self::Push => (7, 0),
             Self::Member => (8, 0),
-            Self::Chore => (9, 0),
         };
         let [low, high] = number.to_le_bytes();
         [kind, low, high]
@@ -81,7 +104,7 @@ impl Label {
     fn from_bytes([kind, low, high]: [u8; LABEL_BYTES]) -> postcard::Result<Self> {
         let number = u16::from_le_bytes([low, high]);
         Ok(match kind {
-            0 => Self::Call,
+            0 => Self::Leader(number),
             1 => Self::Replica,
             2 => Self::Beat,
             3 => Self::Store,
@@ -90,7 +113,6 @@ impl Label {
             6 => Self::Probe,
             7 => Self::Push,
             8 => Self::Member,
-            9 => Self::Chore,
             _ => return Err(DeserializeBadEnum),
         })
     }

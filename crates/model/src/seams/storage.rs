@@ -73,11 +73,26 @@ pub trait View {
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError>;
 }
 
+impl<V: View> View for std::sync::Arc<V> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        V::get(self, table, key)
+    }
+
+    fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
+        V::scan(self, scan, visit)
+    }
+}
+
 /// A leader's view: applied state under its own pending writes. All that is written through one
 /// of these goes into one log entry, so it commits whole or not at all, and never before earlier writes.
 pub trait Txn: View {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
     fn delete(&mut self, table: Table, key: &[u8]);
+
+    /// Puts a row under a key that has none. If it is deleted in the same entry, neither is written.
+    fn insert(&mut self, table: Table, key: &[u8], value: &[u8]) {
+        self.put(table, key, value);
+    }
 }
 
 /// Tables in memory, for tests and simulations. A clone is a cheap snapshot.

@@ -1,4 +1,4 @@
-//! Large waves and deliveries, which the store's thread takes one or two at a time.
+//! Large waves and deliveries, which a lane takes one or two at a time, and any that meet a congested shard.
 //!
 //! Spaces that feed themselves can send these without end. Everything small is handled between two of
 //! them, so other spaces wait for one, and not for all. Their senders wait for an answer before they
@@ -55,15 +55,24 @@ pub(super) struct Bulk {
 }
 
 impl Bulk {
-    /// Gives the message back unless it is large.
-    pub fn offer(&mut self, hash: SpaceHash, from: NodeId, message: Message) -> Option<Message> {
-        let weight = match &message {
-            Message::Call { request: request @ (Request::Wave(_) | Request::Deliver { .. }), .. } => {
-                weight_of(request)
-            }
-            _ => 0,
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Gives the message back unless it has to wait. Executors run ahead of the log, so only this holds them to its pace.
+    pub fn offer(
+        &mut self,
+        hash: SpaceHash,
+        from: NodeId,
+        message: Message,
+        is_congested: bool,
+    ) -> Option<Message> {
+        let Message::Call { request: request @ (Request::Wave(_) | Request::Deliver { .. }), .. } = &message
+        else {
+            return Some(message);
         };
-        if weight < LARGE {
+        let weight = weight_of(request);
+        if weight < LARGE && !is_congested {
             return Some(message);
         }
         if self.weight < MAX_WEIGHT {

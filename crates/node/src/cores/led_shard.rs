@@ -1,38 +1,67 @@
-//! A shard that this node leads: its rules, joined to its Raft group.
+//! One lane's part of a shard that this node leads: its rules, on top of what they have written ahead of the log.
+
+use std::sync::Arc;
 
 use tidewell_model::routing::Route;
-use tidewell_model::{ApiError, ErrorCode, Message, NodeId, Now};
-use tidewell_replica::{Engine, Replicas};
-use tidewell_store::{Action, Context, Executors, Output, Shard};
+use tidewell_model::storage::View;
+use tidewell_model::time::TICK;
+use tidewell_model::{ApiError, ErrorCode, Message, Millis, NodeId, Now};
+use tidewell_replica::{Draft, FULL_ENTRY_BYTES, Pending};
+use tidewell_store::{Action, Context, Executors, Layers, Output, Shard};
 
+use super::delegation::{Layer, Proposal, Session};
 use super::intake::{Arrival, Intake};
 
-/// What every shard of a process works with.
-pub(super) struct Surroundings<E: Engine> {
-    pub replicas: Replicas<E, Action>,
+/// With this many layers in flight, further writes gather in one, since a read may have to look into each.
+const MAX_LAYERS_IN_FLIGHT: usize = 8;
+/// Back-pressure sets in above this many held actions.
+const MAX_HELD: usize = 1 << 14;
+
+/// What all of a lane's shards work with.
+pub(super) struct Surroundings<S> {
+    pub lane: usize,
+    /// `None` until the Raft thread has had news.
+    pub applied: Option<Arc<S>>,
     pub executors: Executors,
     pub now: Now,
+    /// Back-pressure sets in above this much that one shard has written here and not applied.
+    pub pending_bytes: usize,
+    pub proposals: Vec<Proposal>,
 }
 
 pub(super) struct LedShard {
+    pub session: Session,
     pub rules: Shard,
     pub route: Route,
     pub out: Output,
-    /// The rules could not let go of the spaces that a split took, and must never run again.
-    pub is_broken: bool,
+    pub pending: Pending,
+    /// As the Raft thread last said.
+    pub is_group_congested: bool,
+    layers: Layers,
+    /// Since when something has been written, if it has not been sealed.
+    written_at: Option<Millis>,
     intake: Intake,
 }
 
 impl LedShard {
-    pub fn new(rules: Shard, route: Route) -> Self {
-        Self { rules, route, out: Output::default(), is_broken: false, intake: Intake::default() }
+    pub fn new(session: Session, rules: Shard, route: Route) -> Self {
+        let (out, pending, intake) = Default::default();
+        Self {
+            session,
+            rules,
+            route,
+            out,
+            pending,
+            is_group_congested: false,
+            layers: Layers { open: 1, committed: 0 },
+            written_at: None,
+            intake,
+        }
     }
 
-    pub fn handle<E: Engine>(&mut self, around: &mut Surroundings<E>, from: NodeId, message: Message) {
+    pub fn handle<S: View>(&mut self, around: &mut Surroundings<S>, from: NodeId, message: Message) {
         let message = match Arrival::of(from, message, around.now.mono) {
-            Ok(arrival) => {
-                self.intake.offer(arrival, self.is_congested(around)).map(|arrival| arrival.message)
-            }
+            Ok(arrival) => self.intake.offer(arrival, self.is_congested(around)).map(|it| it.message),
             Err(other) => Some(other),
         };
         if let Some(message) = message {
@@ -40,13 +69,16 @@ impl LedShard {
         }
     }
 
-    /// Gives back the deferred calls that may now go on, and refuses those that have waited too long.
-    pub fn next_deferred<E: Engine>(&mut self, around: &mut Surroundings<E>) -> Option<(NodeId, Message)> {
+    /// Lets in the deferred calls that may now go on, and refuses those that have waited too long.
+    pub fn take_in_deferred<S: View>(&mut self, around: &mut Surroundings<S>) {
         self.intake.refuse_overdue(around.now.mono);
         std::mem::take(&mut self.intake.refused).into_iter().for_each(|arrival| self.refuse(arrival));
-        let arrival =
-            (!self.intake.is_empty() && !self.is_congested(around)).then(|| self.intake.next())??;
-        Some((arrival.from, arrival.message))
+        while !self.intake.is_empty()
+            && !self.is_congested(around)
+            && let Some(Arrival { from, message, .. }) = self.intake.next()
+        {
+            self.run(around, |rules, context| rules.handle(context, from, message));
+        }
     }
 
     pub fn take_deferred(&mut self) -> Option<(NodeId, Message)> {
@@ -58,30 +90,70 @@ impl LedShard {
         self.intake.end_round()
     }
 
-    /// Runs the rules, unless leadership has ended.
-    pub fn run<E: Engine>(
+    pub fn run<S: View>(
         &mut self,
-        around: &mut Surroundings<E>,
+        around: &mut Surroundings<S>,
         step: impl FnOnce(&mut Shard, &mut Context),
     ) {
-        let Some(mut leader) = around.replicas.leader(self.route.shard).filter(|_| !self.is_broken) else {
-            return;
-        };
-        let range = leader.range();
-        let has_split = range != self.route.range;
-        self.route.range = range;
+        let applied = around.applied.as_deref().expect("a session begins with news");
+        let (group, range) = (self.session.group, self.route.range);
+        let txn = &mut Draft { group, range, applied, pending: &mut self.pending };
         let (now, executors) = (around.now, &around.executors);
-        let mut context =
-            Context { now, txn: &mut leader, executors, route: &self.route, out: &mut self.out };
-        if has_split && let Err(error) = self.rules.shrink(&mut context, range) {
-            self.is_broken = true;
-            return self.out.read_errors.push(error);
+        step(
+            &mut self.rules,
+            &mut Context { now, txn, executors, route: &self.route, layers: self.layers, out: &mut self.out },
+        );
+        if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
+            self.propose(around, false);
+        } else if self.pending.open_bytes() > 0 {
+            self.written_at.get_or_insert(now.mono);
         }
-        step(&mut self.rules, &mut context);
     }
 
-    fn is_congested<E: Engine>(&self, around: &mut Surroundings<E>) -> bool {
-        around.replicas.leader(self.route.shard).is_some_and(|leader| leader.is_congested())
+    /// Whether the next tick is to take a proposal. Writes that nobody waits for go with the next that somebody does,
+    /// such as an acceptance with its wave, but not much later.
+    pub fn wants_tick(&self, now: Millis) -> bool {
+        let has_lingered = self.written_at.is_some_and(|at| now >= at + TICK.as_millis() as Millis);
+        (!self.out.held.is_empty() || has_lingered) && self.pending.sealed_count() < MAX_LAYERS_IN_FLIGHT
+    }
+
+    pub fn has_unsealed(&self) -> bool {
+        self.written_at.is_some() || !self.out.held.is_empty()
+    }
+
+    pub fn propose<S>(&mut self, around: &mut Surroundings<S>, is_last: bool) {
+        let number = self.layers.open;
+        self.layers.open += 1;
+        self.written_at = None;
+        let (rows, held) = (self.pending.seal(number), std::mem::take(&mut self.out.held));
+        let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
+            || self.pending.bytes() >= around.pending_bytes / 2;
+        let layer = Layer { session: self.session, lane: around.lane, number, is_awaited };
+        around.proposals.push(Proposal { rows, held, layer, is_last });
+    }
+
+    pub fn on_applied(&mut self, layer: u64) {
+        assert_eq!(layer, self.layers.committed + 1, "layers commit in order");
+        self.layers.committed = layer;
+        self.pending.drop_applied(layer);
+    }
+
+    pub fn is_congested<S>(&self, around: &Surroundings<S>) -> bool {
+        self.is_group_congested
+            || self.pending.bytes() >= around.pending_bytes
+            || self.out.held.len() >= MAX_HELD
+    }
+
+    /// Between rounds.
+    pub fn check_invariants<S: View>(&mut self, applied: &S) {
+        let Layers { open, committed } = self.layers;
+        assert!(
+            committed + (self.pending.sealed_count() as u64) < open,
+            "only uncommitted layers are pending"
+        );
+        assert!(self.pending.open_bytes() == 0 || self.written_at.is_some(), "every write awaits a tick");
+        let (group, range) = (self.session.group, self.route.range);
+        self.rules.check_invariants(&Draft { group, range, applied, pending: &mut self.pending });
     }
 
     fn refuse(&mut self, Arrival { from, message, .. }: Arrival) {

@@ -1,13 +1,20 @@
 //! How the cores fit together within one process. Like them it does no I/O, so the simulator runs
 //! exactly this.
+//!
+//! A node's spaces are dealt out to its `lane`s, one for each core. A lane has the `leaders` of its spaces, the
+//! executor that runs them, or both. It works ahead of the log, and at each `tick` hands what it has written to the
+//! `store_host`, which replicates it and is the output gate: it alone lets out what rests on those writes.
 
 mod bulk;
+pub mod delegation;
 pub mod handover;
 mod intake;
-pub mod lanes;
+pub mod lane;
+pub mod leaders;
 mod led_shard;
 pub mod routing;
 mod steering;
 pub mod store_host;
 pub mod store_work;
+pub mod tick;
 pub mod vitals;

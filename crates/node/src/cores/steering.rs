@@ -9,7 +9,9 @@ use tidewell_model::{Message, Millis, NodeId, SpaceHash};
 use tidewell_replica::{CopyStatus, Engine, GroupStatus, Replicas, Role};
 use tidewell_store::Action;
 
-type Groups<E> = Replicas<E, Action>;
+use super::delegation::Held;
+
+type Groups<E> = Replicas<E, Held>;
 
 pub(super) struct Steering {
     me: NodeId,
@@ -175,7 +177,7 @@ impl Steering {
         controller
             .take_outgoing(now)
             .into_iter()
-            .for_each(|(to, message)| leader.hold(Action::Send(to, message)));
+            .for_each(|(to, message)| leader.hold(Action::Send(to, message).into()));
         true
     }
 }

@@ -1,8 +1,8 @@
-//! Everything that one store process decides: its Raft groups, the rules of the shards that it leads,
-//! and the controller if it leads the control group.
+//! What a store's Raft thread decides: its groups, its tick, and the controller if it leads the control group.
 //!
-//! A driver sets the time, feeds in a batch of inputs, and takes the [`Work`] that follows. What the
-//! rules hold is passed to the Raft group, and leaves only when the group releases it.
+//! A driver sets the time, feeds in a batch of inputs, and takes the [`Work`] that follows. The shards that it leads are
+//! delegated to the lanes. What those hold is passed to the Raft group with their writes, and leaves only when the
+//! group releases it: this is the output gate.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,177 +15,192 @@ use tidewell_model::request::Refusal;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
 use tidewell_model::time::TICK;
-use tidewell_model::{BootId, Leadership, Message, Millis, Name, NodeId, Now, ShardId, SpaceHash, Text};
+use tidewell_model::wire::LaneId;
+use tidewell_model::{BootId, Leadership, Message, Millis, NodeId, ShardId, SpaceHash, mark};
 use tidewell_replica::{Engine, Event, GroupStatus, Log, Replicas, Role, WriteError};
-use tidewell_store::{Action, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
+use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
 
-use super::bulk::Bulk;
-use super::led_shard::{LedShard, Surroundings};
+use super::delegation::{Held, Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::steering::Steering;
 use super::store_work::{StoreReadings, Work};
+use super::tick::Tick;
+
+/// How long a handover or split waits for the lanes' last proposals.
+const LAST_PROPOSALS: Millis = 300;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    pub machine: Text,
     pub replica: tidewell_replica::Config,
-    /// Its `cache_bytes` are for all led shards together.
-    pub shard: tidewell_store::Config,
     pub placement: Policy,
+    pub lanes: usize,
+}
+
+/// A shard that the lanes serve, and what they were last told of it.
+struct Delegated {
+    session: Session,
+    route: Route,
+    is_congested: bool,
+    /// Those that have yet to hand in their last proposal.
+    open_lanes: usize,
+    ends_at: Option<Millis>,
 }
 
 pub struct StoreHost<E: Engine> {
-    boot: BootId,
-    shard_config: tidewell_store::Config,
-    around: Surroundings<E>,
-    led: BTreeMap<ShardId, LedShard>,
-    bulk: Bulk,
+    replicas: Replicas<E, Held>,
     steering: Steering,
+    delegated: BTreeMap<ShardId, Delegated>,
+    boot: BootId,
+    sessions: u64,
+    rollbacks_noticed: u64,
+    /// They wait for the tick.
+    proposals: Vec<Proposal>,
+    tick: Tick,
+    /// For each lane.
+    news: Vec<Vec<Item>>,
+    readings: Vec<LaneReadings>,
+    /// The count of the engine's writes that the lanes have seen.
+    shown_writes: u64,
+    /// Since the start of the process.
+    now: Duration,
+    timers_at: Millis,
     stopping: bool,
-    tick_at: Millis,
-    past_counters: Counters,
     reads: Vec<ReadJob>,
     work: Work<E::Snapshot>,
 }
 
 impl<E: Engine> StoreHost<E> {
-    pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Now) -> Result<Self, ReadError> {
-        let executors = Executors::new(config.replica.node, config.machine);
-        let boot = config.replica.boot;
-        let replicas = Replicas::open(config.replica, log, engine, now.mono)?;
+    pub fn open(config: Config, log: Arc<dyn Log>, engine: E, now: Duration) -> Result<Self, ReadError> {
         Ok(Self {
-            boot,
-            shard_config: config.shard,
-            around: Surroundings { replicas, executors, now },
-            led: BTreeMap::new(),
-            bulk: Bulk::default(),
-            steering: Steering::new(config.shard.node, config.placement),
+            boot: config.replica.boot,
+            steering: Steering::new(config.replica.node, config.placement),
+            replicas: Replicas::open(config.replica, log, engine, now.as_millis() as Millis)?,
+            delegated: BTreeMap::new(),
+            sessions: 0,
+            rollbacks_noticed: 0,
+            proposals: Vec::new(),
+            tick: Tick::default(),
+            news: std::iter::repeat_with(Vec::new).take(config.lanes).collect(),
+            readings: vec![LaneReadings::default(); config.lanes],
+            shown_writes: 0,
+            now,
+            timers_at: 0,
             stopping: false,
-            tick_at: 0,
-            past_counters: Counters::default(),
             reads: Vec::new(),
             work: Work::default(),
         })
     }
 
     /// The Raft groups, for reporting finished disk work and for an operator's commands.
-    pub fn replicas(&mut self) -> &mut Replicas<E, Action> {
-        &mut self.around.replicas
+    pub fn replicas(&mut self) -> &mut Replicas<E, Held> {
+        &mut self.replicas
     }
 
-    /// Starts a batch.
-    pub fn set_time(&mut self, now: Now) {
-        self.around.now = now;
+    /// Starts a batch, with the time since the start of the process and the period of the node's tick.
+    pub fn set_time(&mut self, now: Duration, period: Duration) {
+        (self.now, self.tick.period) = (now, period);
+    }
+
+    fn millis(&self) -> Millis {
+        self.now.as_millis() as Millis
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
-        self.steering.on_map(&mut self.around.replicas, change);
-        self.around.executors.on_map(change);
+        self.steering.on_map(&mut self.replicas, change);
     }
 
     /// Before a shutdown: passes the leadership of every group to another copy.
     pub fn begin_stopping(&mut self) {
         self.stopping = true;
-        self.around.replicas.hand_over_all();
+        self.replicas.hand_over_all();
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message) {
+        let now = self.millis();
         match message {
             // Until the map has come, this node may be the double of a running one.
             Message::Replica(_) if !self.steering.has_map() => {}
-            Message::Replica(bytes) => {
-                self.around.executors.on_store_heard(self.around.now.mono, from);
-                self.around.replicas.receive(from, bytes);
-            }
-            Message::Call { id, ref space, .. } => {
-                let hash = space.space_hash();
-                if let Some(message) = self.bulk.offer(hash, from, message) {
-                    self.pass_to_shard(hash, Some(id), from, message);
-                }
-            }
-            Message::ClearFaults { id, hash } => self.pass_to_shard(hash, Some(id), from, message),
-            Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), None, from, message),
+            Message::Replica(bytes) => self.replicas.receive(from, bytes),
             Message::Reread(job) => self.reads.push(*job),
-            Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {
-                self.steering.pass_to_controller(
-                    &mut self.around.replicas,
-                    self.around.now.mono,
-                    from,
-                    &bytes,
-                );
+                self.steering.pass_to_controller(&mut self.replicas, now, from, &bytes);
             }
             Message::Cluster(ClusterMessage::ToForeman(bytes)) => {
-                self.steering.pass_to_foreman(&mut self.around.replicas, self.around.now.mono, from, &bytes)
+                self.steering.pass_to_foreman(&mut self.replicas, now, from, &bytes)
             }
             _ => {}
         }
     }
 
-    /// No process listens at the node's address, so its leaderships and leases need not wait for a timeout.
-    pub fn on_absent(&mut self, node: NodeId) {
-        self.around.replicas.on_absent(node);
-        self.around.executors.on_absent(node);
-    }
-
-    /// A reader could not read this copy of a space.
-    pub fn on_read_error(&mut self, hash: SpaceHash, error: &ReadError) {
-        if let Some(group) = self.around.replicas.group_of(hash) {
-            self.report_corrupt(group, error);
+    pub fn on_report(&mut self, report: Report) {
+        match report {
+            Report::Proposal(proposal) => self.proposals.push(proposal),
+            Report::Stray(asker, id, hash) => self.redirect(asker, id, hash),
+            Report::ReadError(hash, error) => {
+                if let Some(group) = self.replicas.group_of(hash) {
+                    tracing::error!(shard = group, "{error}");
+                    self.replicas.report_corrupt(group);
+                }
+            }
+            Report::Readings(lane, readings) => self.readings[lane] = readings,
         }
     }
 
-    /// If the shard has another leader by now, that one makes the request again.
     pub fn on_http(&mut self, ticket: HttpTicket, result: HttpResult) {
-        if let Some(led) = self.serving(ticket.space.space_hash()).and_then(|group| self.led.get_mut(&group))
-        {
-            led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
-        }
+        let lane = LaneId::of(ticket.space.space_hash(), self.news.len());
+        self.news[lane.index].push(Item::Http(Box::new((ticket, result))));
     }
 
     /// Ends a batch. After an error the process must stop.
     pub fn flush(&mut self) -> Result<Work<E::Snapshot>, WriteError> {
         // Timeouts are judged after the inputs, which may hold what they were waiting for.
-        if self.around.now.mono >= self.tick_at {
-            self.tick();
+        if self.millis() >= self.timers_at {
+            self.run_timers();
+        }
+        if self.tick_due_at().is_some_and(|due| due <= self.now) {
+            self.fire_tick();
         }
         loop {
-            self.take_bulk();
-            self.pass_on_outputs();
-            let output = self.around.replicas.flush()?;
+            let output = self.replicas.flush()?;
             let messages = output.messages.into_iter().map(|(to, bytes)| (to, Message::Replica(bytes)));
             self.work.messages.extend(messages);
             self.work.log.extend(output.log);
             self.work.flush_engine |= output.flush_engine;
             self.work.snapshot_jobs.extend(output.snapshot_jobs);
             let had_events = !output.events.is_empty();
-            self.work.messages.reserve(output.events.len());
             output.events.into_iter().for_each(|event| self.on_event(event));
-            if !had_events && !self.around.replicas.needs_flush() {
+            if !had_events && !self.replicas.needs_flush() {
                 break;
             }
         }
         self.start_reads();
+        self.gather_news();
         self.work.messages.append(&mut self.steering.outgoing);
         Ok(std::mem::take(&mut self.work))
     }
 
-    /// Follows a flush. A round takes only so much new work, however many batches it has. Returns how long
-    /// the next may wait for an input.
-    pub fn end_round(&mut self) -> Duration {
-        let is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
-        if is_behind { Duration::ZERO } else { self.rest().max(TICK) }
+    /// Follows a flush: how long the next batch may wait for an input.
+    pub fn patience(&self, now: Duration) -> Duration {
+        let is_watchful = self.delegated.values().any(|shard| shard.is_congested || shard.ends_at.is_some());
+        let rest =
+            if is_watchful { TICK } else { Duration::from_millis(self.replicas.quiet_for()).max(TICK) };
+        self.tick_due_at().map_or(rest, |due| rest.min(due.saturating_sub(now)))
     }
 
     pub fn readings(&self) -> StoreReadings {
-        let groups = self.around.replicas.status();
+        let groups = self.replicas.status();
         let count = |test: fn(&GroupStatus) -> bool| groups.iter().filter(|group| test(group)).count() as u64;
-        let stats: BTreeMap<_, _> = self.led.iter().map(|(&group, led)| (group, led.rules.stats())).collect();
+        let of_shard = |&group: &ShardId| {
+            let parts = self.readings.iter().flat_map(|lane| &lane.shards).filter(|part| part.0 == group);
+            (group, Stats::of_parts(parts.map(|part| part.1)))
+        };
+        let stats: BTreeMap<_, _> = self.delegated.keys().map(of_shard).collect();
         let shards: Vec<_> = stats.values().copied().collect();
         let report = |group: &GroupStatus| {
             let members = self.steering.report(group.route.clone()?, &group.copies)?;
             let Stats { spaces, load, split_at, .. } = stats.get(&group.group).copied().unwrap_or_default();
             Some(ShardReport { bytes: group.size_bytes, spaces, load, split_at, ..members })
         };
+        let own = Counters { rollbacks_noticed: self.rollbacks_noticed, ..Counters::default() };
         StoreReadings {
             activity: Activity {
                 copies: count(|group| group.group != CONTROL_GROUP),
@@ -194,7 +209,7 @@ impl<E: Engine> StoreHost<E> {
                 stopping: self.stopping,
                 ..Activity::default()
             },
-            counters: shards.iter().fold(self.past_counters, |sum, stats| sum + stats.counters),
+            counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),
             shards,
             has_rejoined: self.steering.has_rejoined,
             recovering: count(|group| group.role == Role::Recovering),
@@ -207,165 +222,155 @@ impl<E: Engine> StoreHost<E> {
         }
     }
 
-    /// How long an idle store can do without a tick.
-    fn rest(&self) -> Duration {
-        let rest = self.around.replicas.quiet_for();
-        let is_free = |led: &LedShard| !led.rules.has_deadline_within(self.around.now, rest);
-        Duration::from_millis(if self.led.values().all(is_free) { rest } else { 0 })
-    }
-
-    fn tick(&mut self) {
-        let now = self.around.now.mono;
-        self.tick_at = now + TICK.as_millis() as Millis;
-        self.around.replicas.tick(now);
-        self.steering.tick(&mut self.around.replicas, now);
-        self.work.messages.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
-        let cache_bytes = self.shard_config.cache_bytes / self.led.len().max(1);
-        for (&group, led) in &mut self.led {
-            led.rules.set_cache_bytes(cache_bytes);
-            if let Some(route) = self.around.replicas.route(group) {
-                // The range follows the leader's own, which shrinks as soon as a split is proposed.
-                led.route = Route { range: led.route.range, ..route };
-            }
-            led.run(&mut self.around, Shard::tick);
+    /// Follows a flush.
+    pub fn check_invariants(&mut self) {
+        for (&group, shard) in self.delegated.iter().filter(|(_, shard)| shard.ends_at.is_none()) {
+            let served = self.replicas.leader(group).map(|leader| leader.range());
+            assert_eq!(served, Some(shard.route.range), "the lanes serve only what shard {group} serves");
+        }
+        let mut last = BTreeMap::new();
+        for Proposal { layer, .. } in &self.proposals {
+            let earlier = last.insert((layer.session.leadership, layer.lane), layer.number);
+            assert!(earlier.is_none_or(|it| it + 1 == layer.number), "a lane's layers come in order");
         }
     }
 
-    fn take_bulk(&mut self) {
-        while let Some(piece) = self
-            .bulk
-            .next(|hash| self.around.replicas.leader_of(hash).is_some_and(|leader| leader.is_congested()))
+    fn run_timers(&mut self) {
+        let now = self.millis();
+        self.timers_at = now + TICK.as_millis() as Millis;
+        self.replicas.tick(now);
+        self.steering.tick(&mut self.replicas, now);
+        for (group, _) in self.delegated.extract_if(.., |_, shard| shard.ends_at.is_some_and(|at| at <= now))
         {
-            let call = if let Message::Call { id, .. } = piece.message { Some(id) } else { None };
-            self.pass_to_shard(piece.hash, call, piece.from, piece.message);
+            mark!("a lane is too late with its last proposal");
+            self.replicas.end_delegation(group);
+        }
+        for (&group, shard) in self.delegated.iter_mut().filter(|(_, shard)| shard.ends_at.is_none()) {
+            let is_congested = self.replicas.is_congested(group);
+            if std::mem::replace(&mut shard.is_congested, is_congested) != is_congested {
+                tell_all(&mut self.news, || Item::Congested(shard.session, is_congested));
+            }
+            if let Some(route) = self.replicas.route(group).filter(|route| *route != shard.route) {
+                tell_all(&mut self.news, || Item::Route(route.clone()));
+                shard.route = route;
+            }
         }
     }
 
-    fn serving(&mut self, hash: SpaceHash) -> Option<ShardId> {
-        let group = self.around.replicas.leader_of(hash)?.group();
-        self.led.contains_key(&group).then_some(group)
+    fn tick_due_at(&self) -> Option<Duration> {
+        let has_proposed = |lane| self.proposals.iter().any(|proposal| proposal.layer.lane == lane);
+        (!self.proposals.is_empty()).then(|| self.tick.due_at((0..self.news.len()).all(has_proposed)))
     }
 
-    fn pass_to_shard(&mut self, hash: SpaceHash, call: Option<CallId>, from: NodeId, message: Message) {
-        if let Some(led) = self.serving(hash).and_then(|group| self.led.get_mut(&group)) {
-            led.handle(&mut self.around, from, message);
-        } else if let Some(id) = call {
-            self.redirect(from, id, hash);
+    fn fire_tick(&mut self) {
+        self.tick.fire(self.now);
+        tell_all(&mut self.news, || Item::Tick { next_at: self.tick.next_at, period: self.tick.period });
+        for Proposal { rows, held, layer, is_last } in std::mem::take(&mut self.proposals) {
+            let (group, held) = (layer.session.group, Held { actions: held, layer: Some(layer) });
+            // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
+            let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)
+            else {
+                mark!("a proposal comes after its session");
+                self.abandon(held);
+                continue;
+            };
+            shard.open_lanes -= usize::from(is_last);
+            let has_ended = shard.open_lanes == 0;
+            self.replicas.hand_in(group, rows, held).unwrap_or_else(|held| self.abandon(held));
+            if has_ended {
+                self.delegated.remove(&group);
+                self.replicas.end_delegation(group);
+            }
         }
     }
 
     fn redirect(&mut self, asker: NodeId, id: CallId, hash: SpaceHash) {
-        let replicas = &self.around.replicas;
-        let route = replicas
-            .group_of(hash)
-            .and_then(|group| replicas.route(group))
-            .or_else(|| self.steering.route_of(hash));
+        let own = self.replicas.group_of(hash).and_then(|group| self.replicas.route(group));
+        let route = own.or_else(|| self.steering.route_of(hash));
         self.work.messages.push((asker, Message::Reply { id, result: Err(Refusal::Elsewhere(route)) }));
     }
 
-    /// Passes what the shards' rules have put out to their groups and to the driver.
-    fn pass_on_outputs(&mut self) {
-        let mut read_errors = Vec::new();
-        let mut strays = Vec::new();
-        for (&group, led) in &mut self.led {
-            while let Some((from, message)) = led.next_deferred(&mut self.around) {
-                let range = self.around.replicas.leader(group).map(|leader| leader.range());
-                let is_led = |space: &Name| range.is_some_and(|range| range.contains(space.space_hash()));
-                if matches!(&message, Message::Call { space, .. } if is_led(space)) {
-                    led.run(&mut self.around, |rules, context| rules.handle(context, from, message));
-                } else {
-                    strays.push((from, message));
-                }
-            }
-            if !led.out.held.is_empty() {
-                match self.around.replicas.leader(group) {
-                    Some(mut leader) => led.out.held.drain(..).for_each(|action| leader.hold(action)),
-                    None => self.work.messages.extend(led.out.held.drain(..).filter_map(Action::abandon)),
-                }
-            }
-            led.out.immediate.drain(..).for_each(|action| {
-                carry_out(action, &mut self.work, &mut self.reads, &mut self.past_counters)
-            });
-            read_errors.extend(led.out.read_errors.drain(..).map(|error| (group, error)));
-        }
-        read_errors.into_iter().for_each(|(group, error)| self.report_corrupt(group, &error));
-        let broken = self.led.iter().filter(|(_, led)| led.is_broken).map(|(&group, _)| group);
-        Vec::from_iter(broken).into_iter().for_each(|group| self.stop_leading(group));
-        strays.into_iter().for_each(|(from, message)| self.receive(from, message));
-    }
-
-    fn on_event(&mut self, event: Event<Action>) {
+    fn on_event(&mut self, event: Event<Held>) {
         match event {
-            Event::Released { item, .. } => {
-                carry_out(item, &mut self.work, &mut self.reads, &mut self.past_counters)
-            }
-            Event::Dropped { item, .. } => self.work.messages.extend(item.abandon()),
+            Event::Released { item, .. } => self.release(item),
+            Event::Dropped { item, .. } => self.abandon(item),
             Event::Leading { group: CONTROL_GROUP, .. } | Event::SteppedDown { group: CONTROL_GROUP } => {
                 self.steering.close_controller();
             }
-            Event::Leading { group, term, .. } => self.start_leading(group, term),
-            Event::SteppedDown { group } => self.stop_leading(group),
-            Event::RangeChanged { group, .. } => {
-                self.led.get_mut(&group).into_iter().for_each(|led| led.run(&mut self.around, |_, _| {}));
+            Event::Leading { group, term, .. } => self.begin_session(group, term),
+            Event::SteppedDown { group } => self.end_session(group),
+        }
+    }
+
+    fn release(&mut self, Held { actions, layer }: Held) {
+        if let Some(Layer { session, lane, number, is_awaited }) = layer {
+            self.news[lane].push(Item::Applied { session, layer: number, is_awaited });
+        }
+        self.work.messages.reserve(actions.len());
+        for action in actions {
+            match action {
+                Action::Send(to, message) => self.work.messages.push((to, message)),
+                Action::Read(job) => self.reads.push(job),
+                Action::Http(job) => self.work.requests.push(*job),
+                Action::ReportRollback(space, evidence) => {
+                    tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");
+                    self.rollbacks_noticed += 1;
+                }
             }
         }
     }
 
-    fn start_leading(&mut self, group: ShardId, term: u64) {
-        let Some(route) = self.around.replicas.route(group) else { return };
-        let Some(leader) = self.around.replicas.leader(group) else { return };
-        let range = leader.range();
-        let now = self.around.now;
-        let leadership = Leadership::draw(&[self.boot, group, term, now.mono, now.wall]);
-        match Shard::open(self.shard_config, leadership, range, &leader, now) {
-            Ok(rules) => {
-                tracing::info!(shard = group, term, %leadership, "leading");
-                let mut led = LedShard::new(rules, Route { range, ..route });
-                led.run(&mut self.around, Shard::end_inherited_leases);
-                self.led.insert(group, led);
-            }
-            Err(error) => self.report_corrupt(group, &error),
-        }
+    fn abandon(&mut self, held: Held) {
+        self.work.messages.extend(held.actions.into_iter().filter_map(Action::abandon));
     }
 
-    fn stop_leading(&mut self, group: ShardId) {
-        let Some(mut led) = self.led.remove(&group) else { return };
+    fn begin_session(&mut self, group: ShardId, term: u64) {
+        let Some(route) = self.replicas.route(group) else { return };
+        let Some(mut leader) = self.replicas.leader(group) else { return };
+        leader.delegate();
+        self.sessions += 1;
+        let leadership = Leadership::draw(&[self.boot, self.sessions]);
+        tracing::info!(shard = group, term, %leadership, "leading");
+        let (session, route) = (Session { group, leadership }, Route { range: leader.range(), ..route });
+        tell_all(&mut self.news, || Item::Begin(session, route.clone()));
+        let shard =
+            Delegated { session, route, is_congested: false, open_lanes: self.news.len(), ends_at: None };
+        self.delegated.insert(group, shard);
+    }
+
+    fn end_session(&mut self, group: ShardId) {
+        let ends_at = self.millis() + LAST_PROPOSALS;
+        let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.ends_at.is_none()) else {
+            return;
+        };
         tracing::info!(shard = group, "no longer leading");
-        self.past_counters = self.past_counters + led.rules.stats().counters;
-        std::iter::from_fn(|| led.take_deferred()).for_each(|(from, message)| self.receive(from, message));
-        self.work.messages.extend(led.out.held.into_iter().filter_map(Action::abandon));
-        self.work.messages.extend(led.rules.close());
+        shard.ends_at = Some(ends_at);
+        tell_all(&mut self.news, || Item::End(shard.session));
     }
 
     /// A snapshot may answer only for ranges that this node holds at the moment it is taken.
     fn start_reads(&mut self) {
         let (held, others): (Vec<_>, Vec<_>) =
-            self.reads.drain(..).partition(|job| self.around.replicas.holds(job.space.space_hash()));
+            self.reads.drain(..).partition(|job| self.replicas.holds(job.space.space_hash()));
         others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.space.space_hash()));
         if !held.is_empty() {
-            self.work.reads.push((self.around.replicas.snapshot(), held));
+            self.work.reads.push((self.replicas.snapshot(), held));
         }
     }
 
-    fn report_corrupt(&mut self, group: ShardId, error: &ReadError) {
-        tracing::error!(shard = group, "{error}");
-        self.around.replicas.report_corrupt(group);
+    /// A lane's old snapshot would keep a write buffer in memory, so each gets the new one, whatever has changed.
+    fn gather_news(&mut self) {
+        let writes = self.replicas.engine_writes();
+        let has_changed = std::mem::replace(&mut self.shown_writes, writes) != writes;
+        let mut applied = None;
+        for (lane, items) in self.news.iter_mut().enumerate().filter(|(_, it)| has_changed || !it.is_empty())
+        {
+            let applied = applied.get_or_insert_with(|| Arc::new(self.replicas.snapshot())).clone();
+            self.work.news.push((lane, News { applied, items: std::mem::take(items) }));
+        }
     }
 }
 
-fn carry_out<Snapshot>(
-    action: Action,
-    work: &mut Work<Snapshot>,
-    reads: &mut Vec<ReadJob>,
-    counters: &mut Counters,
-) {
-    match action {
-        Action::Send(to, message) => work.messages.push((to, message)),
-        Action::Read(job) => reads.push(job),
-        Action::Http(job) => work.requests.push(*job),
-        Action::ReportRollback(space, evidence) => {
-            tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");
-            counters.rollbacks_noticed += 1;
-        }
-    }
+fn tell_all(news: &mut [Vec<Item>], item: impl Fn() -> Item) {
+    news.iter_mut().for_each(|items| items.push(item()));
 }

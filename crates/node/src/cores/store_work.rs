@@ -6,6 +6,8 @@ use tidewell_model::{Message, NodeId};
 use tidewell_replica::{LogBatch, SnapshotJob};
 use tidewell_store::{Counters, HttpJob, Stats};
 
+use super::delegation::News;
+
 #[derive(Debug)]
 pub struct Work<Snapshot> {
     pub messages: Vec<(NodeId, Message)>,
@@ -19,6 +21,8 @@ pub struct Work<Snapshot> {
     pub snapshot_jobs: Vec<SnapshotJob>,
     /// Programs' HTTP requests. Each must be answered.
     pub requests: Vec<HttpJob>,
+    /// Each for the lane beside it.
+    pub news: Vec<(usize, News<Snapshot>)>,
 }
 
 impl<Snapshot> Default for Work<Snapshot> {
@@ -30,6 +34,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             reads: Vec::new(),
             snapshot_jobs: Vec::new(),
             requests: Vec::new(),
+            news: Vec::new(),
         }
     }
 }

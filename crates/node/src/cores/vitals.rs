@@ -1,6 +1,6 @@
 //! What an executor tells the stores about itself.
 //!
-//! Beats are answered off the handler threads, so long runs cannot cost a lease. Each thread leaves
+//! Beats are answered off the lanes, so long runs cannot cost a lease. Each thread leaves
 //! its vitals several times a second, so a dead loop cannot keep one either.
 
 use std::time::Duration;

@@ -1,32 +1,33 @@
-//! What the rest of a node tells the store's thread, and learns from it.
+//! What the rest of a node tells the store's Raft thread, and learns from it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_control::Activity;
 use tidewell_model::cluster::MapChange;
-use tidewell_model::storage::ReadError;
-use tidewell_model::wire::Sealed;
-use tidewell_model::{Millis, NodeId, SpaceHash};
+use tidewell_model::{Millis, NodeId};
 use tidewell_replica::{ChunkRead, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
 
-use super::rounds;
+use super::readers::Readers;
+use crate::cores::delegation::Report;
 use crate::cores::store_work::StoreReadings;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Urgency};
+use crate::switchboard::Mail;
 
 /// The core publishes readings several times a second, unless it is stuck.
 const STUCK_AFTER: Millis = 5_000;
 
 pub(super) enum Input {
-    Message(NodeId, Sealed),
+    Mail(NodeId, Mail),
+    Report(Report),
     Map(Arc<MapChange>),
     Absent(NodeId),
     LogSynced(u64),
     EngineFlushed,
     ChunkRead(ChunkRead),
     WriteFailed(WriteError),
-    ReadError(SpaceHash, ReadError),
     HttpDone(Box<(HttpTicket, HttpResult)>),
     HandOver,
 }
@@ -36,14 +37,23 @@ pub(crate) struct StoreInbox {
     /// The disk had copies of groups at the start.
     pub held_copies: bool,
     pub(super) mailbox: Mailbox<Input>,
+    pub readers: Readers,
+    pub(super) time_in_syncs: Mutex<Duration>,
     /// With the time at which they were taken; `None` until the core has had a map.
     pub(super) readings: Mutex<Option<(Millis, StoreReadings)>>,
 }
 
 impl StoreInbox {
-    pub fn deliver(&self, from: NodeId, messages: Vec<Sealed>, bytes: usize) {
-        let sorted = |message| (rounds::urgency_of(&message), Input::Message(from, message));
-        self.mailbox.offer_sorted(messages.into_iter().map(sorted), bytes);
+    pub fn deliver(&self, from: NodeId, mail: Vec<Mail>, bytes: usize) {
+        let urgency = Urgency::now_if(!mail.iter().all(Mail::is_sign_of_life));
+        self.mailbox.offer(mail.into_iter().map(|mail| Input::Mail(from, mail)), bytes, urgency);
+    }
+
+    pub fn report(&self, reports: Vec<Report>) {
+        if !reports.is_empty() {
+            let urgency = Urgency::now_if(reports.iter().any(|it| !matches!(it, Report::Readings(..))));
+            self.mailbox.put_all(reports.into_iter().map(Input::Report), urgency);
+        }
     }
 
     pub fn on_map(&self, change: &Arc<MapChange>) {
@@ -51,12 +61,17 @@ impl StoreInbox {
     }
 
     pub fn on_absent(&self, node: NodeId) {
-        self.mailbox.offer([Input::Absent(node)], 0);
+        self.mailbox.offer([Input::Absent(node)], 0, Urgency::Now);
     }
 
     /// Passes the leadership of every group to another copy.
     pub fn begin_stopping(&self) {
         self.mailbox.put(Input::HandOver);
+    }
+
+    /// The CPU time that the log's syncs have taken, beyond what their bytes cost.
+    pub fn time_in_syncs(&self) -> Duration {
+        *self.time_in_syncs.lock()
     }
 
     pub fn readings(&self) -> StoreReadings {

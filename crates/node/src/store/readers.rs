@@ -10,12 +10,15 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_model::message::ReadJob;
 use tidewell_model::storage::View;
+use tidewell_replica::disk::DiskSnapshot;
 use tidewell_store::serve;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::inbox::{Input, StoreInbox};
+use super::inbox::StoreInbox;
 use crate::clock::Clock;
+use crate::cores::delegation::Report;
+use crate::cores::leaders::Load;
 use crate::switchboard::Switchboard;
 
 /// Reads beyond these are dropped, and their callers repeat them.
@@ -34,52 +37,60 @@ struct Queue {
 }
 
 #[derive(Default)]
-pub(super) struct Readers {
+pub(crate) struct Readers {
     queue: Mutex<Queue>,
     wanted: Condvar,
 }
 
-impl Readers {
-    pub fn start(
-        count: usize,
-        switchboard: &Arc<Switchboard>,
-        inbox: &Arc<StoreInbox>,
-        clock: Clock,
-    ) -> std::io::Result<Arc<Self>> {
-        let readers = Arc::new(Self::default());
-        let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
-        for _ in 0..count {
-            let (readers, switchboard, inbox) = (readers.clone(), switchboard.clone(), inbox.clone());
-            let (runtime, delay_slots) = (Handle::current(), delay_slots.clone());
-            std::thread::Builder::new().name("reader".into()).spawn(move || {
-                loop {
-                    let (snapshot, job) = readers.next();
-                    let hash = job.space.space_hash();
-                    let served = serve(job, &*snapshot, clock.now());
-                    if let Some(error) = served.read_error {
-                        inbox.mailbox.offer([Input::ReadError(hash, error)], 0);
-                    }
-                    if served.delay == 0 {
-                        switchboard.send(served.to, served.message);
-                        continue;
-                    }
-                    let Ok(slot) = delay_slots.clone().try_acquire_owned() else { continue };
-                    let switchboard = switchboard.clone();
-                    runtime.spawn(async move {
-                        tokio::time::sleep(Duration::from_millis(served.delay)).await;
-                        switchboard.send(served.to, served.message);
-                        drop(slot);
-                    });
+pub(super) fn start(
+    count: usize,
+    switchboard: &Arc<Switchboard>,
+    inbox: &Arc<StoreInbox>,
+    clock: Clock,
+) -> std::io::Result<()> {
+    let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
+    for _ in 0..count {
+        let (switchboard, inbox) = (switchboard.clone(), inbox.clone());
+        let (runtime, delay_slots) = (Handle::current(), delay_slots.clone());
+        std::thread::Builder::new().name("reader".into()).spawn(move || {
+            loop {
+                let (snapshot, job) = inbox.readers.next();
+                let hash = job.space.space_hash();
+                let served = serve(job, &*snapshot, clock.now());
+                inbox.report(Vec::from_iter(served.read_error.map(|error| Report::ReadError(hash, error))));
+                if served.delay == 0 {
+                    switchboard.send(served.to, served.message);
+                    continue;
                 }
-            })?;
-        }
-        Ok(readers)
+                let Ok(slot) = delay_slots.clone().try_acquire_owned() else { continue };
+                let switchboard = switchboard.clone();
+                runtime.spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(served.delay)).await;
+                    switchboard.send(served.to, served.message);
+                    drop(slot);
+                });
+            }
+        })?;
+    }
+    Ok(())
+}
+
+impl Readers {
+    pub fn read(&self, snapshot: DiskSnapshot, jobs: Vec<ReadJob>) {
+        let snapshot: Snapshot = Arc::new(snapshot);
+        self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));
     }
 
-    pub fn read(&self, snapshot: Snapshot, jobs: Vec<ReadJob>) {
+    pub fn load(&self, loads: Vec<Load<DiskSnapshot>>) {
+        if !loads.is_empty() {
+            self.add(loads.into_iter().map(|(space, job)| (Arc::new(space) as Snapshot, job)));
+        }
+    }
+
+    fn add(&self, jobs: impl Iterator<Item = (Snapshot, ReadJob)>) {
         let mut queue = self.queue.lock();
         let room = QUEUE_SLOTS - queue.jobs.len();
-        queue.jobs.extend(jobs.into_iter().take(room).map(|job| (snapshot.clone(), job)));
+        queue.jobs.extend(jobs.take(room));
         self.call_for_help(queue);
     }
 

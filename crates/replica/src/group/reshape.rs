@@ -14,7 +14,7 @@ use super::lead::{Follower, Handover};
 use crate::command::Reshape;
 use crate::context::Context;
 use crate::layout::{Contents, Layout, Standing};
-use crate::{CopyStatus, Event, Refused};
+use crate::{CopyStatus, Refused};
 
 /// With one voter, no other copy could tell it that its disk is old.
 const MIN_VOTERS: usize = 2;
@@ -50,6 +50,7 @@ impl<T> Group<T> {
         Ok(())
     }
 
+    /// Stops serving until the split is applied. Both halves are then served afresh.
     pub fn split(&mut self, context: &mut Context<T>, at: SpaceHash, child: ShardId) -> Result<(), Refused> {
         self.check_ready()?;
         let whole = &self.record.layout;
@@ -67,11 +68,11 @@ impl<T> Group<T> {
         }
         let range = HashRange { first: whole.range.first, last: at - 1 };
         let layout = Layout { generation: whole.generation + 1, range, members: whole.members.clone() };
-        self.propose_layout(context, layout, Some(child));
         if let Some(leadership) = self.serving() {
-            leadership.serving = Some(range);
-            context.events.push(Event::RangeChanged { group: self.id, range });
+            leadership.split = Some(Reshape { layout, child: Some(child) });
         }
+        self.stop_serving(context);
+        self.mark_dirty(context);
         Ok(())
     }
 
@@ -144,7 +145,7 @@ impl<T> Group<T> {
         if is_slow {
             mark!("a leader's disk is much slower than its followers'");
         }
-        if context.draining || is_damaged || is_slow || context.is_engine_stuck() {
+        if context.draining || is_damaged || is_slow || context.is_engine_stuck() || context.is_stalled {
             self.hand_over(context);
         }
         if self.check_ready().is_err() {
@@ -251,7 +252,12 @@ impl<T> Group<T> {
         self.propose_layout(context, self.record.layout.with(node, standing), None);
     }
 
-    fn propose_layout(&mut self, context: &mut Context<T>, layout: Layout, child: Option<ShardId>) {
+    pub(super) fn propose_layout(
+        &mut self,
+        context: &mut Context<T>,
+        layout: Layout,
+        child: Option<ShardId>,
+    ) {
         self.propose_writes(context, true);
         self.propose(context, Reshape { layout, child }.encode());
         let index = self.log().last().index;

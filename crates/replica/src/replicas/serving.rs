@@ -1,5 +1,6 @@
 //! What the cores above use to read and write.
 
+use bytes::Bytes;
 use tidewell_model::{ShardId, SpaceHash};
 
 use super::Replicas;
@@ -21,6 +22,35 @@ impl<E: Engine, T> Replicas<E, T> {
             leadership: group.serving()?,
             max_pending_bytes,
         })
+    }
+
+    /// Adds a sealed layer of a [delegated](Leader::delegate) group to its next entry, and holds the item as
+    /// [`Leader::hold`] does. Gives the item back, and writes nothing, if the delegation has ended.
+    pub fn hand_in(&mut self, id: ShardId, rows: Option<Bytes>, item: T) -> Result<(), T> {
+        let Some(group) = self.groups.get_mut(&id) else { return Err(item) };
+        group.hand_in(&mut self.context, rows, item)
+    }
+
+    /// See [`Leader::is_congested`]. Those who hand in rows bound their own.
+    pub fn is_congested(&mut self, id: ShardId) -> bool {
+        let leadership = self.groups.get_mut(&id).and_then(|group| group.serving());
+        leadership.is_some_and(|leadership| {
+            leadership.is_congested(&self.engine, self.context.config.pending_bytes)
+        })
+    }
+
+    pub fn end_delegation(&mut self, id: ShardId) {
+        self.groups.get_mut(&id).into_iter().for_each(|group| group.end_delegation(&mut self.context));
+    }
+
+    /// While a thread that writes its groups stands still, this node hands them over and wants none.
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.context.is_stalled = is_stalled;
+    }
+
+    /// Changes whenever a [`Replicas::snapshot`] would.
+    pub fn engine_writes(&self) -> u64 {
+        self.context.engine.writes()
     }
 
     /// The shard that this node serves the hash in, if it does.

@@ -65,14 +65,16 @@ fn changes_that_would_harm_a_group_are_refused() {
 }
 
 #[test]
-fn a_split_stops_serving_the_upper_part_at_once_and_moves_no_data() {
+fn a_split_stops_serving_at_once_moves_no_data_and_soon_serves_both_parts() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     (0..20).for_each(|_| cluster.write_everywhere());
     assert!(cluster.begin(0, 12, true));
     cluster.bytes_sent = 0;
     cluster.core(0).split(1, hash(8), 2).unwrap();
-    assert!(cluster.begin(0, 7, true) && !cluster.begin(0, 8, true));
-    let gap_ms = cluster.await_that("the new group", |cluster| cluster.leader(2) == Some(0));
+    assert!(!cluster.begin(0, 7, true) && !cluster.begin(0, 8, true));
+    let gap_ms =
+        cluster.await_that("both parts", |cluster| [1, 2].map(|it| cluster.leader(it)) == [Some(0); 2]);
+    assert!(cluster.begin(0, 7, true) && cluster.begin(0, 8, true));
     assert!(gap_ms <= 200 && cluster.bytes_sent < 2_000, "{gap_ms} ms, {} bytes", cluster.bytes_sent);
     assert!(cluster.learn_routes().iter().all(|route| route.generation == 2));
     assert_eq!(cluster.history.dropped, 0);

@@ -186,6 +186,12 @@ impl<'a> Edit<'a> {
         self.write(family, key, Some(row));
     }
 
+    /// Puts a row under a key that has never had one.
+    pub(super) fn insert<K: KeyPart, R: Serialize>(&mut self, family: &Family<K, R>, key: &K, row: &R) {
+        self.put(family, key, row);
+        self.writes.mark_last_as_new();
+    }
+
     pub(super) fn delete<K: KeyPart, R>(&mut self, family: &Family<K, R>, key: &K) {
         self.write(family, key, None::<&()>);
     }

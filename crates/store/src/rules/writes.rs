@@ -19,6 +19,7 @@ struct Write {
     start: usize,
     key_end: usize,
     end: usize,
+    is_new: bool,
 }
 
 pub struct Writes {
@@ -50,7 +51,12 @@ impl Writes {
         write_key(&mut self.text);
         let key_end = self.text.len();
         row.inspect(|row| encode_into(&mut self.text, row));
-        self.rows.push(Write { table, start, key_end, end: self.text.len() });
+        self.rows.push(Write { table, start, key_end, end: self.text.len(), is_new: false });
+    }
+
+    /// See [`Txn::insert`].
+    pub fn mark_last_as_new(&mut self) {
+        self.rows.last_mut().expect("a row has been written").is_new = true;
     }
 
     /// `None` if the key has not been written; `Some(None)` if its row was deleted.
@@ -68,6 +74,7 @@ impl Writes {
     pub fn apply(&self, txn: &mut dyn Txn) {
         for &write in &self.rows {
             match self.row(write) {
+                Some(row) if write.is_new => txn.insert(write.table, self.key(write), row),
                 Some(row) => txn.put(write.table, self.key(write), row),
                 None => txn.delete(write.table, self.key(write)),
             }

@@ -30,11 +30,7 @@ impl Snapshot<'_> {
     pub(super) fn load_batch(&self, batch: &LoadBatch, notes: &mut Notes) -> Result<Option<Response>> {
         let header = &self.header;
         if header.epoch.number < batch.epoch.number {
-            let awaits_grant = header.lease.is_none() && header.epoch.number + 1 == batch.epoch.number;
-            if !(batch.is_early && awaits_grant && header.seq == batch.min_seq) {
-                return Ok(None);
-            }
-            mark!("a load is answered before its lease is granted");
+            return Ok(None);
         } else if !header.is_leased_at(batch.epoch) {
             mark!("a load comes from a former holder");
             return Ok(Some(Response::Superseded));
@@ -87,17 +83,15 @@ impl Snapshot<'_> {
             Load::OutboxRows { target, after, limit } => {
                 self.outbox_rows(target, *after, *limit).map(Loaded::OutboxRows)
             }
-            Load::LikelyReads(program) => self.likely_reads(program.clone()).map(Loaded::LikelyReads),
+            Load::LikelyReads => self.likely_reads().map(Loaded::LikelyReads),
         }
     }
 
-    /// What the derived values of the program last read. Its handler mostly works on the same,
+    /// What the derived values of the first pending event's program last read. Its handler mostly works on the same,
     /// and they will need it next.
-    fn likely_reads(&self, mut program: Option<Name>) -> Result<Vec<(DocId, Option<Versioned>)>> {
+    fn likely_reads(&self) -> Result<Vec<(DocId, Option<Versioned>)>> {
         let (mut docs, mut bytes) = (Vec::new(), 0);
-        if program.is_none() {
-            program = self.events(0, 1)?.items.pop().map(|event| event.program);
-        }
+        let program = self.events(0, 1)?.items.pop().map(|event| event.program);
         // A guess must not get round an injected fault.
         let Some(program) = program.filter(|_| !self.header.has_faults) else { return Ok(docs) };
         let span = Span::under(&IdRange::under(format!("@{program}/")).prefix);

@@ -21,11 +21,6 @@ impl Agenda {
         }
     }
 
-    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
-        self.in_order.retain(|(_, space)| !departs(space));
-        self.due_at.retain(|space, _| !departs(space));
-    }
-
     pub fn first_due(&self, now: u64) -> Option<Name> {
         self.in_order.first().filter(|(due, _)| *due <= now).map(|(_, space)| space.clone())
     }

@@ -196,10 +196,6 @@ impl Channels {
         }
     }
 
-    pub fn close_all(&mut self) {
-        self.close_where(|_| true);
-    }
-
     fn close_where(&mut self, ends: impl Fn(&Channel) -> bool) {
         let closed: Vec<_> = self.open.extract_if(.., |_, channel| ends(channel)).collect();
         for (subscriber, channel) in closed {

@@ -27,11 +27,6 @@ impl Counts {
             self.spaces.push_back(space.clone());
         }
     }
-
-    /// A space that still needs one asks again.
-    pub fn forget_all(&mut self) {
-        (self.spaces, self.under_way) = Default::default();
-    }
 }
 
 impl Shard {

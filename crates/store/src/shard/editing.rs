@@ -3,7 +3,6 @@
 use tidewell_model::{Millis, Name, era};
 
 use super::Shard;
-use super::notices::notice_of;
 use crate::format::{Header, Reader};
 use crate::problem::Result;
 use crate::rules::{Edit, Setting, Sweep};
@@ -65,16 +64,11 @@ impl Shard {
         }
         edited.writes.apply(context.txn);
         resident.header = edited.header;
+        let committed = resident.horizon.advance(context.layers, edited.header.seq);
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {
-            let headers = (&before, &edited.header);
-            context.out.immediate.extend(notice_of(
-                space,
-                headers,
-                &items,
-                self.meter.rate(),
-                context.executors,
-            ));
-            resident.feed.push(&mut context.out.held, space, holder, before.seq, items, edited.nudge);
+            // The holder's waves follow this edit in the same log, so they commit only if it does.
+            let out = &mut context.out.immediate;
+            resident.feed.push(out, space, holder, before.seq, items, (committed, edited.nudge));
         }
         let cached = resident.cache.bytes();
         self.residents.resize(cached_before, cached);

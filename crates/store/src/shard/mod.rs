@@ -1,4 +1,4 @@
-//! A shard, while this node leads it.
+//! One lane's part of a shard, while this node leads it.
 //!
 //! All that it keeps in memory is either a copy of stored state, or may be lost at no cost but time.
 //! So a new leader needs nothing but the spaces' headers.
@@ -12,7 +12,6 @@ mod editing;
 mod feeds;
 mod leases;
 mod meter;
-mod notices;
 mod outbound;
 mod reencryption;
 mod residents;
@@ -42,7 +41,7 @@ use crate::context::Asker;
 use crate::format::{Header, decode, space_of_header_key};
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
-use crate::{Action, Config, Context, Stats};
+use crate::{Config, Context, Output, Stats};
 
 #[derive(Debug)]
 pub struct Shard {
@@ -100,8 +99,9 @@ impl Shard {
         view: &dyn View,
         now: Now,
     ) -> std::result::Result<Self, ReadError> {
-        let headers = headers_in(view, range)?;
+        let mut headers = headers_in(view, range)?;
         let age = headers.iter().map(|(_, header)| header.age).max().unwrap_or(0);
+        headers.retain(|(space, _)| config.lane.has(space.space_hash()));
         let mut shard = Self {
             config,
             leadership,
@@ -116,7 +116,14 @@ impl Shard {
             turns: Turns::default(),
             unreadable: Unreadable::default(),
             waiters: Waiters::default(),
-            channels: Channels::new(&(leadership, config.node, range.first, now.mono, now.wall)),
+            channels: Channels::new(&(
+                leadership,
+                config.node,
+                config.lane.index,
+                range.first,
+                now.mono,
+                now.wall,
+            )),
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
@@ -145,7 +152,7 @@ impl Shard {
                 self.call(context, asker, &space, request);
             }
             Message::ClearFaults { id, hash } if self.range.contains(hash) => {
-                self.clear_faults(context, Asker { node: from, id });
+                self.clear_faults(context, Asker { node: from, id }, hash);
             }
             Message::ClearFaults { id, .. } => redirect(context, Asker { node: from, id }),
             Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),
@@ -153,50 +160,22 @@ impl Shard {
         }
     }
 
-    /// Gives up the spaces above `range`. After an error the node must stop leading.
-    pub fn shrink(
-        &mut self,
-        context: &mut Context<'_>,
-        range: HashRange,
-    ) -> std::result::Result<(), ReadError> {
-        if range.last >= self.range.last {
-            return Ok(());
-        }
-        let departing = HashRange { first: range.last + 1, last: self.range.last };
-        mark!("a shard gives up spaces");
-        self.range = range;
-        for (space, header) in headers_in(context.txn, departing)? {
-            self.track(&space, &header, &Header::default(), context.now.mono);
-        }
-        let departs = |space: &Name| departing.contains(space.space_hash());
-        self.inherited.retain(|space, _| !departs(space));
-        self.residents.remove_where(departs);
-        self.timers.remove_where(departs);
-        self.sweeps.remove_where(departs);
-        self.outbound.remove_where(departs);
-        self.channels.close_all();
-        self.counts.forget_all();
-        self.sweeping.take_if(|(space, _)| departs(space));
-        self.meter = Meter::new(context.now.mono);
-        let farewells = self.send_away(departs);
-        context.out.immediate.extend(farewells);
-        Ok(())
+    /// Before the leadership ends: tells the clients who wait that their events are accepted, should the last writes commit.
+    pub fn answer_waiters(&mut self, out: &mut Output) {
+        self.waiters.time_out(Millis::MAX, &mut out.held);
     }
 
     /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
-    pub fn close(mut self) -> Vec<(NodeId, Message)> {
-        let sends = self.send_away(|_| true).into_iter().filter_map(|action| match action {
-            Action::Send(to, message) => Some((to, message)),
-            Action::Read(_) | Action::Http(_) | Action::ReportRollback(..) => None,
-        });
-        sends.collect()
+    pub fn close(self) -> Vec<(NodeId, Message)> {
+        let queued = self.turns.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
+        let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
+        let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
+        queued.chain(waiting).map(reply).collect()
     }
 
-    fn send_away(&mut self, departs: impl Fn(&Name) -> bool) -> Vec<Action> {
-        let queued =
-            self.turns.remove_where(&departs).into_iter().map(|asker| (asker, Refusal::Elsewhere(None)));
-        let waiting = self.waiters.remove_where(&departs).into_iter().map(|asker| (asker, Refusal::Unsure));
-        queued.chain(waiting).map(|(asker, refusal)| asker.reply(Err(refusal))).collect()
+    /// Panics unless what it keeps in memory agrees with `view`, which has its pending writes.
+    pub fn check_invariants(&self, view: &dyn View) {
+        self.residents.check_invariants(view);
     }
 
     pub fn stats(&self) -> Stats {

@@ -55,21 +55,6 @@ impl Default for Outbound {
 }
 
 impl Outbound {
-    /// The ends of those spaces' attempts will be told to their new shard.
-    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
-        self.agenda.remove_where(&departs);
-        for (_, lanes) in self.spaces.extract_if(.., |space, _| departs(space)) {
-            for (host, lane) in lanes.by_host {
-                lane.in_flight.iter().for_each(|_| self.places.give_back(host));
-            }
-        }
-        self.ready.retain(|_, spaces| {
-            spaces.retain(|space| !departs(space));
-            !spaces.is_empty()
-        });
-        self.hosts.retain(|host| self.ready.contains_key(host));
-    }
-
     /// A row that is not known may now lie at this key or after it.
     pub fn on_queued(&mut self, space: &Name, key: RequestKey) {
         if let Some(lanes) = self.spaces.get_mut(space) {

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use tidewell_model::storage::View;
 use tidewell_model::{HashMap, Name};
 
-use super::feeds::OpenFeed;
+use super::feeds::{Horizon, OpenFeed};
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::Result;
 use crate::rules::Cache;
@@ -20,6 +20,7 @@ pub struct Resident {
     pub header: Header,
     pub cache: Cache,
     pub feed: OpenFeed,
+    pub horizon: Horizon,
     was_used: bool,
 }
 
@@ -58,8 +59,8 @@ impl Residents {
                 let header = Reader { view, space, prefix: &prefix }.header()?;
                 self.bytes += RESIDENT_BYTES;
                 self.queue.push_back(space.clone());
-                let (cache, feed) = Default::default();
-                Ok(entry.insert(Box::new(Resident { prefix, header, cache, feed, was_used: false })))
+                let (cache, feed, horizon) = Default::default();
+                Ok(entry.insert(Box::new(Resident { prefix, header, cache, feed, horizon, was_used: false })))
             }
         }
     }
@@ -83,15 +84,20 @@ impl Residents {
         }
     }
 
-    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) {
-        for space in std::mem::take(&mut self.queue) {
-            if departs(&space) { self.remove(&space) } else { self.queue.push_back(space) }
-        }
-    }
-
     fn remove(&mut self, space: &Name) {
         if let Some(resident) = self.by_name.remove(space) {
             self.bytes -= RESIDENT_BYTES + resident.cache.bytes();
+        }
+    }
+
+    pub fn check_invariants(&self, view: &dyn View) {
+        assert_eq!(self.queue.len(), self.by_name.len(), "each resident is in line for eviction once");
+        let weights = self.by_name.values().map(|it| RESIDENT_BYTES + it.cache.bytes());
+        assert_eq!(self.bytes, weights.sum::<usize>(), "the residents' size is counted");
+        for (space, resident) in &self.by_name {
+            if let Ok(stored) = (Reader { view, space, prefix: &resident.prefix }).header() {
+                assert_eq!(resident.header, stored, "the header of {space} in memory is the one written");
+            }
         }
     }
 }

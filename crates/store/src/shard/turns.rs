@@ -116,8 +116,7 @@ impl Turns {
         lapsing.collect()
     }
 
-    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) -> Vec<Asker> {
-        let spaces: Vec<Name> = self.taken.keys().filter(|space| departs(space)).cloned().collect();
-        spaces.iter().flat_map(|space| self.end(space)).map(|(asker, _)| asker).collect()
+    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
+        self.taken.into_values().flat_map(|turn| turn.queue).map(|(asker, _)| asker)
     }
 }

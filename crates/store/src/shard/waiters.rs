@@ -88,10 +88,8 @@ impl Waiters {
         }
     }
 
-    pub fn remove_where(&mut self, departs: impl Fn(&Name) -> bool) -> Vec<Asker> {
-        let departing = self.by_deadline.iter().filter(|(_, waiter)| departs(&waiter.space));
-        let tickets: Vec<Ticket> = departing.map(|(&ticket, _)| ticket).collect();
-        tickets.into_iter().map(|ticket| self.remove(ticket).asker).collect()
+    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
+        self.by_deadline.into_values().map(|waiter| waiter.asker)
     }
 
     fn remove(&mut self, ticket: Ticket) -> Box<Waiter> {

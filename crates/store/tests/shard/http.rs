@@ -1,7 +1,7 @@
+use tidewell_model::EventErrorCode;
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
-use tidewell_model::storage::{HashRange, Table};
-use tidewell_model::{EventErrorCode, SpaceHash};
+use tidewell_model::storage::Table;
 use tidewell_store::{HttpBody, HttpJob, HttpResult};
 
 use crate::damage::spoil;
@@ -191,41 +191,6 @@ fn a_space_has_few_requests_in_flight_and_all_are_sent_in_the_end() {
         world.pass(10);
     }
     assert_eq!((rounds, world.pending("a").len()), (vec![16, 16, 16, 16, 16, 16, 4], 100));
-}
-
-fn split_off(world: &mut World, first: SpaceHash) {
-    let range = HashRange { first: 0, last: first - 1 };
-    world.drive(|shard, context| shard.shrink(context, range).unwrap());
-}
-
-#[test]
-fn a_space_that_is_split_off_just_after_its_last_answer_is_left_alone() {
-    let world = &mut requesting(1);
-    let job = world.http.remove(0);
-    answer(world, job, 200);
-    split_off(world, name("a").space_hash());
-    let rows = world.disk.tables.clone();
-    world.answers_nudges = false;
-    world.pass(10_000);
-    assert!(world.disk.tables == rows, "the shard wrote to a space that it does not own");
-}
-
-#[test]
-fn attempts_that_leave_with_a_split_take_no_room_from_the_spaces_that_stay() {
-    let world = &mut World::new(Mode::Warm);
-    let mut spaces: Vec<_> = (0..17).map(|number| format!("s{number}")).collect();
-    spaces.sort_by_key(|space| name(space).space_hash());
-    let make_requests = |world: &mut World, space: &str| {
-        world.install(space);
-        world.ok(space, Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
-        world.emit(space, vec![request(); 16]);
-        world.pass(10);
-    };
-    spaces[1..].iter().for_each(|space| make_requests(world, space));
-    assert_eq!(std::mem::take(&mut world.http).len(), 256);
-    split_off(world, name(&spaces[1]).space_hash());
-    make_requests(world, &spaces[0]);
-    assert_eq!(world.http.len(), 16);
 }
 
 #[test]

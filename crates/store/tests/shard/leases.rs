@@ -1,9 +1,8 @@
 use std::collections::BTreeSet;
 
-use tidewell_model::cluster::{MapChange, NodeInfo, Role};
 use tidewell_model::feed::Beat;
-use tidewell_model::request::{Refusal, Request, Response};
-use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::Table;
 use tidewell_model::{Millis, NodeId};
 
 use crate::shorthand::*;
@@ -290,25 +289,6 @@ fn a_lease_leaves_a_silent_neighbour_in_time_although_no_other_executor_was_prob
 }
 
 #[test]
-fn the_executors_beside_a_silent_store_are_probed_for_a_while() {
-    let world = &mut World::with_executors(Mode::Warm, 2_000);
-    let store = NodeInfo {
-        name: name("store-7"),
-        role: Role::Store,
-        machine: "machine-7".into(),
-        zone: None,
-        address: "".into(),
-        url: "".into(),
-    };
-    world.executors.on_map(&MapChange { nodes: vec![store.clone()], ..MapChange::default() });
-    world.pass(1_000);
-    world.executors.on_store_heard(world.now.mono, store.id());
-    assert_eq!(probed_during(world, 240), [executor(0)].into());
-    assert_eq!(probed_during(world, 5_000), [executor(0), executor(7)].into());
-    assert_eq!(probed_during(world, 1_000), [executor(0)].into());
-}
-
-#[test]
 fn a_lease_in_use_comes_home_between_its_events_once_this_machine_has_room() {
     let world = &mut World::new(Mode::Warm);
     beat(world, 0).busy_permille = 250;
@@ -358,25 +338,9 @@ fn an_idle_shard_touches_no_row_and_sends_nothing() {
 }
 
 #[test]
-fn a_split_halves_the_load_and_the_shard_lets_go_of_the_upper_part() {
+fn a_split_would_halve_the_load() {
     let world = &mut World::new(Mode::Warm);
     let spaces = fill(world, 1_000);
     let at = world.shard.stats().split_at.unwrap();
-    let (lower, upper): (Vec<_>, Vec<_>) = spaces.iter().partition(|space| name(space).space_hash() < at);
-    assert!((400..600).contains(&lower.len()));
-    let waiter = world.send(upper[0], post("1", None, 9_000));
-
-    let range = HashRange { first: 0, last: at - 1 };
-    world.drive(|shard, context| shard.shrink(context, range).unwrap());
-    let stats = world.shard.stats();
-    assert_eq!([stats.spaces, stats.leases, stats.pending_events], [lower.len() as u64; 3]);
-    assert_eq!(world.replies[&waiter], Err(Refusal::Unsure));
-    assert!(matches!(world.call(upper[0], Request::Status), Err(Refusal::Elsewhere(Some(_)))));
-    world.feeds.clear();
-    world.beats.remove(&executor(0));
-    world.pass(2_000);
-    assert!(
-        !world.feeds.is_empty()
-            && world.feeds.iter().all(|(_, feed)| range.contains(feed.space.space_hash()))
-    );
+    assert!((400..600).contains(&spaces.iter().filter(|space| name(space).space_hash() < at).count()));
 }

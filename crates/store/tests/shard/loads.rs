@@ -29,12 +29,7 @@ fn range(prefix: &str, above: Option<&str>, below: Option<&str>, reverse: bool) 
 fn a_load_is_answered_only_in_its_epoch_and_at_its_seq() {
     with_a_lease(|world| {
         let batch = |number, min_seq| {
-            Request::Load(LoadBatch {
-                epoch: epoch(number),
-                min_seq,
-                is_early: false,
-                loads: vec![Load::Doc(id("x"))],
-            })
+            Request::Load(LoadBatch { epoch: epoch(number), min_seq, loads: vec![Load::Doc(id("x"))] })
         };
         assert_eq!(expect!(Response::Loaded, world.ok("a", batch(1, 2))).loaded, [Loaded::Doc(None)]);
         assert_eq!(
@@ -43,43 +38,6 @@ fn a_load_is_answered_only_in_its_epoch_and_at_its_seq() {
         );
         world.ok("a", Request::InjectFault(InjectedFault::Evict));
         assert_eq!(world.ok("a", batch(1, 0)), Response::Superseded);
-    });
-}
-
-#[test]
-fn an_early_load_is_answered_only_just_before_its_grant() {
-    in_every_mode(|world| {
-        world.install("a");
-        let seq = world.put("a", "x", "1");
-        let batch = |number, min_seq, is_early| {
-            Request::Load(LoadBatch {
-                epoch: epoch(number),
-                min_seq,
-                is_early,
-                loads: vec![Load::Doc(id("x"))],
-            })
-        };
-        assert_eq!(expect!(Response::Loaded, world.ok("a", batch(1, seq, true))).seq, seq);
-        for other in [batch(1, seq, false), batch(1, seq - 1, true), batch(2, seq, true)] {
-            assert_eq!(world.call("a", other), Err(Refusal::Unsure));
-        }
-        world.post("a");
-        assert_eq!(world.call("a", batch(2, seq + 1, true)), Err(Refusal::Unsure));
-    });
-}
-
-#[test]
-fn a_notice_is_sent_only_while_the_space_and_its_holder_have_nothing_else_to_do() {
-    with_a_lease(|world| {
-        world.post("a");
-        let [notice] = &world.notices[..] else { panic!("{:?}", world.notices) };
-        assert_eq!((notice.is_grant, notice.epoch.number, notice.after, notice.event.seq), (true, 1, 1, 2));
-
-        world.beats.values_mut().for_each(|beat| beat.busy_permille = 100);
-        world.pass(500);
-        world.install("b");
-        world.post("b");
-        assert_eq!(world.notices.len(), 1);
     });
 }
 

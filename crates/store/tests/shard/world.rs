@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
-use tidewell_model::feed::{Beat, Feed, FeedItem, Notice};
+use tidewell_model::feed::{Beat, Feed, FeedItem};
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
@@ -108,7 +108,6 @@ pub struct World {
     pub replies: BTreeMap<u64, Answer>,
     pub http: Vec<HttpJob>,
     pub rollbacks: Vec<Name>,
-    pub notices: Vec<Notice>,
     pub pushes: Vec<Push>,
     pub last_delay: Millis,
     pub read_errors: usize,
@@ -159,7 +158,6 @@ impl World {
             replies: BTreeMap::new(),
             http: Vec::new(),
             rollbacks: Vec::new(),
-            notices: Vec::new(),
             pushes: Vec::new(),
             last_delay: 0,
             read_errors: 0,
@@ -206,7 +204,17 @@ impl World {
     pub fn drive(&mut self, batch: impl FnOnce(&mut Shard, &mut Context<'_>)) {
         let mut out = Output::default();
         let (now, executors, route) = (self.now, &self.executors, &self.route);
-        batch(&mut self.shard, &mut Context { now, txn: &mut self.disk, executors, route, out: &mut out });
+        batch(
+            &mut self.shard,
+            &mut Context {
+                now,
+                txn: &mut self.disk,
+                executors,
+                route,
+                layers: Default::default(),
+                out: &mut out,
+            },
+        );
         self.read_errors += out.read_errors.len();
         for action in out.immediate.into_iter().chain(out.held) {
             match action {
@@ -236,7 +244,6 @@ impl World {
                 }
                 self.feeds.push((to, feed));
             }
-            Message::Notice(notice) => self.notices.push(notice),
             Message::Push(push) => self.pushes.push(push),
             other => panic!("a shard does not send {other:?}"),
         }

@@ -3,17 +3,15 @@
 use tidewell_model::outbox::{Effect, Place};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::run::RunOutput;
-use tidewell_model::{EventError, EventErrorCode, Millis, Name, Seq, limits};
+use tidewell_model::{EventError, EventErrorCode, Name, Seq, limits};
 
 use crate::cache::JobId;
 use crate::context::{Context, Purpose};
 use crate::loader::{Priority, Want};
 use crate::outbox::Errand;
 use crate::space::Space;
+use crate::space::committing::gate::Output;
 use crate::space::running::job::Task;
-
-/// After this, a target that does not answer gives up its rows' memory and backs off.
-const DELIVERY_DEADLINE: Millis = 2_000;
 
 /// An upper estimate of the outbox's rows: the store's last count, and all sent since it was asked for.
 #[derive(Default)]
@@ -42,9 +40,7 @@ impl Space {
         while let Some(errand) = self.outbox.next_errand() {
             match errand {
                 Errand::Deliver { target, after, rows } => {
-                    let request = Request::Deliver { source: self.name.clone(), after, rows };
-                    let token = (self.id, Purpose::Deliver { target: target.clone() });
-                    cx.call(target, request, cx.now + DELIVERY_DEADLINE, token);
+                    self.pass_gate(cx, self.seq, Output::Delivery { target, after, rows });
                 }
                 Errand::Load(want) => self.load(want, Priority::FIRST_BLOCKING, None),
             }

@@ -1,12 +1,12 @@
 //! Clients' reads that involve derived values.
 //!
-//! An answer is the state at one committed seq. If the view holds nothing uncommitted that matters, that
+//! An answer is the state at one seq, and leaves once that has committed. If the view holds nothing beyond the feed that matters, that
 //! is the space's own seq. Otherwise the answer is taken as a wave is cut and rides with it: it is the
 //! state at the wave's seq, unless the wave is refused or a change before it touches what was read.
 
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Docs, Refusal, Response, Selection};
+use tidewell_model::request::{Docs, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::size::{MIB, Size};
 use crate::space::Space;
 use crate::space::committing::footprint::{Footprint, Touched};
+use crate::space::committing::gate::Output;
 use crate::space::running::job::{Losses, Task, Wait};
 use crate::space::running::view::View;
 
@@ -44,7 +45,7 @@ pub struct Riding {
 
 #[derive(Default)]
 pub struct Queries {
-    count: usize,
+    pub count: usize,
     /// Those for a seq that the feed has not reached.
     early: Vec<Query>,
     /// Jobs that wait for a wave to be cut.
@@ -76,7 +77,7 @@ impl Space {
         let Some(docs) = self.evaluate_query(cx, id) else { return };
         if self.journal.is_empty() && !has_uncommitted(&docs) {
             let (query, _) = self.take_query(id);
-            self.answer(cx, &query, Ok(Response::Docs(docs)));
+            self.answer(cx, &query, docs);
         } else {
             self.park_query(id);
         }
@@ -180,7 +181,7 @@ impl Space {
                 .iter_mut()
                 .flat_map(|(_, found)| found)
                 .for_each(|found| found.version = found.version.min(seq));
-            self.answer(cx, &query, Ok(Response::Docs(docs)));
+            self.answer(cx, &query, docs);
         }
     }
 
@@ -205,12 +206,12 @@ impl Space {
             _ => ErrorCode::LimitExceeded,
         };
         let (query, _) = self.take_query(id);
-        self.answer(cx, &query, Err(ApiError::new(code, error.message.clone()).into()));
+        self.refuse(cx, &query, ApiError::new(code, error.message.clone()));
     }
 
     pub(in crate::space) fn fail_early_queries(&mut self, cx: &mut Context, error: &ApiError) {
         for query in std::mem::take(&mut self.queries.early) {
-            self.answer(cx, &query, Err(error.clone().into()));
+            self.refuse(cx, &query, error.clone());
         }
     }
 
@@ -234,9 +235,13 @@ impl Space {
         (query, job.losses)
     }
 
-    fn answer(&mut self, cx: &mut Context, query: &Query, result: Result<Response, Refusal>) {
+    fn answer(&mut self, cx: &mut Context, query: &Query, docs: Docs) {
+        self.pass_gate(cx, docs.seq, Output::Answer { asker: query.asker, call: query.call, docs });
+    }
+
+    fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {
         self.queries.count -= 1;
-        cx.reply(query.asker, query.call, result);
+        cx.reply(query.asker, query.call, Err(error.into()));
     }
 }
 

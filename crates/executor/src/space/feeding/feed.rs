@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 
 use tidewell_model::feed::{Change, Feed, FeedItem};
 use tidewell_model::load::{LoadReply, Page};
-use tidewell_model::request::Request;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Millis, Seq, mark};
 
-use crate::context::{Context, Purpose};
+use crate::context::Context;
 use crate::loader::{Batch, Want};
 use crate::size::{KIB, MIB, Size};
 use crate::space::deriving::graph::Cause;
@@ -39,6 +38,7 @@ impl Space {
         if !feed.items.is_empty() {
             self.last_active = cx.now;
         }
+        self.open_gate(cx, feed.committed);
         self.expect(feed.through, cx.now);
         if self.opening.is_none() && feed.after <= self.seq {
             self.apply_feed(cx, feed.through, feed.items);
@@ -52,12 +52,6 @@ impl Space {
         if feed.after > self.seq {
             self.repair();
         }
-    }
-
-    /// Asks whether the lease still stands. The seq lets a new leader see whether commits were lost.
-    pub fn check_lease(&mut self, cx: &mut Context) {
-        let seen = self.seq.max(self.lag.store_seq);
-        self.call(cx, Request::CheckLease { epoch: self.epoch, seen }, Purpose::Report);
     }
 
     /// Notes that the store has reached `seq`, so that the feed must.

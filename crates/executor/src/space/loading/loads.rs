@@ -66,8 +66,7 @@ impl Space {
         }
         cx.stats.loads += wants.len() as u64;
         let loads = wants.iter().map(|want| self.load_of(want)).collect();
-        let is_early = self.is_lease_unconfirmed();
-        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, is_early, loads });
+        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, loads });
         let batch = Batch {
             wants,
             asked: Asked { seq: self.seq, last_job: self.last_job },
@@ -96,7 +95,7 @@ impl Space {
             Want::Events { first, limit, .. } => Load::Events { after: first - 1, limit },
             Want::OutboxSpans { after } => Load::OutboxSpans { after },
             Want::OutboxRows { target, after, limit } => Load::OutboxRows { target, after, limit },
-            Want::LikelyReads => Load::LikelyReads(self.rehearsal.program()),
+            Want::LikelyReads => Load::LikelyReads,
             // Every reply carries the count, so any small load will do.
             Want::OutboxCount => Load::Events { after: self.seq, limit: 1 },
         }

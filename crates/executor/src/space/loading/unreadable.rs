@@ -18,9 +18,6 @@ const EVENTS_NAMED: usize = 4096;
 
 impl Space {
     pub(super) fn report_unreadable(&mut self, cx: &mut Context, want: &Want) {
-        if self.is_lease_unconfirmed() {
-            return;
-        }
         cx.stats.unreadable_loads += 1;
         let records = self.describe_load(want);
         if matches!(want, Want::Programs { .. } | Want::Graph { .. }) {

@@ -58,10 +58,6 @@ pub struct Pace {
 impl Space {
     /// Takes one turn on the thread. True if there may be more to do.
     pub fn work<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> bool {
-        self.rehearse_if_due(cx, engine);
-        if self.is_lease_unconfirmed() {
-            return false;
-        }
         let mut cost = 0;
         let mut progress = Progress::Little;
         while cost < TURN_COST && progress != Progress::None && self.opening.is_none() {

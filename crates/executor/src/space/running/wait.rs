@@ -41,7 +41,7 @@ impl Space {
     }
 
     /// A handler mostly works on what its program's derived values read, and those will need it next.
-    pub(super) fn read_ahead_for_handler(&mut self, id: JobId, name: &Name) {
+    fn read_ahead_for_handler(&mut self, id: JobId, name: &Name) {
         let Some(program) = self.programs.get(name) else { return };
         let derived = program.manifest.derived.iter().take(FEW_TO_GUESS_FROM);
         let cells = derived.filter_map(|derived| self.cache.find(&DocId::derived(name, derived)));

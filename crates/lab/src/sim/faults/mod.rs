@@ -111,7 +111,7 @@ impl Injector {
             }
             Kind::Pause => self.pause(node),
             Kind::StallThread => {
-                let executor = self.victim(|machine| !machine.is_store());
+                let executor = self.victim(|machine| machine.info.role.executes());
                 self.machines[executor].conditions().thread_stalled = true;
                 self.cure_later(Cure::Unstall(executor));
             }

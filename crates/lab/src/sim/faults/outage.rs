@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::Text;
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ enum Outage {
     Paused,
     Deaf,
     Mute,
-    /// A store's disk, or one of an executor's threads.
+    /// A store's disk, or one of a node's lanes.
     Stuck,
 }
 
@@ -29,8 +30,9 @@ impl Injector {
     pub(super) async fn do_without(&mut self, node: usize) -> Result<()> {
         let Some(clients) = self.clients.clone() else { return Ok(()) };
         self.heal().await?;
-        let has_spare_executor = (0..self.machines.len())
-            .any(|other| other != node && !self.machines[other].is_store() && !self.leaving.contains(&other));
+        let has_spare_executor = (0..self.machines.len()).any(|other| {
+            other != node && self.machines[other].info.role.executes() && !self.leaving.contains(&other)
+        });
         if !self.machines[node].is_store() && !has_spare_executor {
             return Ok(());
         }
@@ -63,7 +65,7 @@ impl Injector {
                 self.world.network().cuts.extend(&links);
                 Cure::Reconnect(links)
             }
-            Outage::Stuck if machine.is_store() => {
+            Outage::Stuck if machine.is_store() && self.rng.random() => {
                 machine.conditions().disk_delay = 3_600_000;
                 Cure::FreeDisk(node)
             }

@@ -17,7 +17,7 @@ pub struct Conditions {
     pub stopping: bool,
     /// It has left the cluster for good.
     pub retired: bool,
-    /// One handler thread stands still.
+    /// One lane stands still.
     pub thread_stalled: bool,
     pub clock_error_ms: i64,
     /// Time that the monotonic clock has skipped.

@@ -4,8 +4,8 @@
 pub mod copies;
 mod disk;
 mod duty;
-mod executor;
 mod hardware;
+mod lanes;
 mod port;
 mod process;
 mod replies;
@@ -58,9 +58,10 @@ impl Machine {
             let label = if role == Role::Store { "store" } else { "executor" };
             format!("{label}-{number}").parse().expect("it is a valid name")
         };
+        let runs_as = if role == Role::Store && world.knobs.stores_execute { Role::Both } else { role };
         let (machine, address, url) = (format!("machine-{host}").into(), "".into(), "".into());
         Self {
-            info: NodeInfo { name: name(role, number), role, machine, zone: None, address, url },
+            info: NodeInfo { name: name(role, number), role: runs_as, machine, zone: None, address, url },
             hardware: Arc::default(),
             disk: Disk::default(),
             world: world.clone(),
@@ -70,7 +71,7 @@ impl Machine {
     }
 
     pub fn is_store(&self) -> bool {
-        self.info.role == Role::Store
+        self.info.role.stores()
     }
 
     pub fn conditions(&self) -> MutexGuard<'_, Conditions> {

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use rand::Rng;
 use tidewell_control::{Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, Gateway, TokenKey};
-use tidewell_model::cluster::{NodeInfo, Role};
+use tidewell_model::cluster::NodeInfo;
 use tidewell_model::wire::Label;
 use tidewell_model::{Name, NodeId, mark};
 use tidewell_node::cores::handover::Handover;
@@ -19,10 +19,8 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::disk::Disk;
 use super::duty::Duty;
-use super::executor::SimExecutor;
 use super::hardware::Hardware;
 use super::port::{Asker, Port};
-use super::store::SimStore;
 use crate::sim::world::clock::Alarm;
 use crate::sim::world::{Input, World};
 
@@ -32,14 +30,13 @@ pub fn token_key() -> TokenKey {
 
 pub struct Process {
     name: Name,
-    role: Role,
     port: Arc<Port>,
     gateway: Arc<Gateway>,
     member: Member,
     saved_map: Option<Arc<Mutex<Vec<u8>>>>,
     /// The last question to the controller, by its number.
     asked: Option<(u64, Asker)>,
-    duty: Box<dyn Duty>,
+    duty: Duty,
     handover: Option<Handover>,
 }
 
@@ -65,12 +62,9 @@ impl Process {
         world.network().wear(info.id(), member.badge());
         hardware.conditions.lock().retired |= member.is_fenced();
         seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
-        let (saved_map, duty): (_, Box<dyn Duty>) = match info.role {
-            Role::Store => (Some(disk.map.clone()), Box::new(SimStore::open(&port, info, disk))),
-            Role::Executor => (None, Box::new(SimExecutor::new(&port))),
-        };
-        let (name, role) = (info.name.clone(), info.role);
-        Self { name, role, port, gateway, member, saved_map, asked: None, duty, handover: None }
+        let (saved_map, duty) = (info.role.stores().then(|| disk.map.clone()), Duty::new(&port, info, disk));
+        let name = info.name.clone();
+        Self { name, port, gateway, member, saved_map, asked: None, duty, handover: None }
     }
 
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
@@ -113,7 +107,7 @@ impl Process {
         let now = self.port.now().mono;
         let handover = self.handover.get_or_insert_with(|| {
             self.duty.begin_stopping();
-            Handover::begin(self.role, now)
+            Handover::begin(now)
         });
         handover.is_over(now, &self.duty.activity())
     }

@@ -1,28 +1,30 @@
-//! A simulated store's threads, which wait for its disk or for the outside server.
+//! A simulated store's threads beside its lanes, which wait for its disk or for the outside server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use tidewell_control::Activity;
 use tidewell_gateway::Backend;
-use tidewell_model::cluster::{MapChange, NodeInfo};
+use tidewell_model::cluster::MapChange;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::Response;
-use tidewell_model::time::TICK;
+use tidewell_model::storage::View;
 use tidewell_model::{Message, Millis, NodeId};
+use tidewell_node::cores::delegation::{News, Report};
+use tidewell_node::cores::leaders::Load;
 use tidewell_node::cores::store_host::{Config, StoreHost};
 use tidewell_node::cores::store_work::Work;
+use tidewell_node::cores::tick::{Period, Spent};
 use tidewell_replica::memory::{MemoryEngine, MemorySnapshot};
 use tidewell_replica::{SnapshotJob, WriteError};
 use tidewell_store::{HttpBody, HttpJob, HttpResult, HttpTicket};
 
 use super::copies::Copies;
 use super::disk::Disk;
-use super::duty::Duty;
 use super::port::Port;
 use super::replies::stint;
-use crate::sim::world::Input;
 
 const READINGS_INTERVAL: Millis = 200;
 pub const RETENTION: Millis = 24 * 3_600_000;
@@ -33,11 +35,13 @@ enum Operation {
     FlushEngine {
         is_done: bool,
     },
-    Read(Arc<MemorySnapshot>, Box<ReadJob>),
+    Read(Arc<dyn View>, Box<ReadJob>),
     Snapshot(SnapshotJob),
     Send(NodeId, Box<Message>),
     Request(HttpTicket, HttpResult),
 }
+
+type LaneNews = Vec<(usize, News<MemorySnapshot>)>;
 
 pub struct SimStore {
     port: Arc<Port>,
@@ -47,16 +51,17 @@ pub struct SimStore {
     under_way: BTreeMap<(Millis, u64), Operation>,
     begun: u64,
     last_sync_at: Millis,
+    period: Period,
+    /// What its syncs are taken to have cost.
+    spent: Duration,
     /// `None` until there is a map.
     readings_at: Option<Millis>,
 }
 
 impl SimStore {
-    pub fn open(port: &Arc<Port>, info: &NodeInfo, disk: &Disk) -> Self {
+    pub fn open(port: &Arc<Port>, disk: &Disk) -> Self {
         let knobs = &port.world.knobs;
-        let keyring = tidewell_store::Keyring::new(b"secret", None);
         let config = Config {
-            machine: info.machine.clone(),
             replica: tidewell_replica::Config {
                 flush_bytes: knobs.flush_bytes,
                 chunk_bytes: knobs.chunk_bytes,
@@ -66,18 +71,28 @@ impl SimStore {
                 demote_ms: knobs.demote_after,
                 ..tidewell_replica::Config::new(port.me, port.boot, port.world.rng().random())
             },
-            shard: tidewell_store::Config {
-                wave_bytes: knobs.wave_bytes,
-                trigger_bytes: knobs.trigger_bytes,
-                space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
-                ..tidewell_store::Config::new(port.me, RETENTION, knobs.shard_cache_bytes, keyring)
-            },
+            lanes: knobs.lanes,
             placement: knobs.placement,
         };
-        let host = StoreHost::open(config, Arc::new(disk.log.clone()), disk.engine.clone(), port.now());
+        let host = StoreHost::open(
+            config,
+            Arc::new(disk.log.clone()),
+            disk.engine.clone(),
+            Duration::from_millis(port.now().mono),
+        );
         let host = host.expect("the simulated disk opens");
         let (port, disk) = (port.clone(), disk.clone());
-        Self { port, disk, host, under_way: BTreeMap::new(), begun: 0, last_sync_at: 0, readings_at: None }
+        Self {
+            port,
+            disk,
+            host,
+            under_way: BTreeMap::new(),
+            begun: 0,
+            last_sync_at: 0,
+            period: Period::new(1),
+            spent: Duration::ZERO,
+            readings_at: None,
+        }
     }
 
     fn begin(&mut self, done_at: Millis, work: Operation) {
@@ -113,7 +128,10 @@ impl SimStore {
                 {
                     stint(reply, &mut *self.port.world.rng());
                 }
-                served.read_error.into_iter().for_each(|error| self.host.on_read_error(hash, &error));
+                served
+                    .read_error
+                    .into_iter()
+                    .for_each(|error| self.host.on_report(Report::ReadError(hash, error)));
                 let send_at = self.port.world.elapsed() + served.delay;
                 self.begin(send_at, Operation::Send(served.to, served.message.into()));
             }
@@ -133,6 +151,7 @@ impl SimStore {
             self.last_sync_at = self.last_sync_at.max(1 + self.disk_time(world.knobs.max_sync_delay));
             self.begin(self.last_sync_at, Operation::SyncLog(batch.token));
             self.disk.log.write(batch);
+            self.spent += world.knobs.sync_cost;
         }
         // A real engine also flushes when nobody asks.
         let flushes_now = world.rng().random_ratio(1, if work.flush_engine { 2 } else { 2_000 });
@@ -149,13 +168,12 @@ impl SimStore {
         work.requests.into_iter().for_each(|job| self.request(job));
         for (snapshot, jobs) in work.reads {
             let snapshot = Arc::new(snapshot);
-            for job in jobs {
-                self.begin(
-                    self.disk_time(world.knobs.max_read_delay),
-                    Operation::Read(snapshot.clone(), job.into()),
-                );
-            }
+            jobs.into_iter().for_each(|job| self.read(snapshot.clone(), job));
         }
+    }
+
+    fn read(&mut self, view: Arc<dyn View>, job: ReadJob) {
+        self.begin(self.disk_time(self.port.world.knobs.max_read_delay), Operation::Read(view, job.into()));
     }
 
     /// Cuts between nodes do not hide the server, so a leader that has been replaced still reaches it.
@@ -181,52 +199,63 @@ impl SimStore {
         *hardware.copies.lock() =
             Some(Copies { node: self.port.me, groups: replicas.status(), rows: replicas.snapshot() });
     }
-}
 
-impl Duty for SimStore {
-    fn on_map(&mut self, change: &MapChange) {
+    fn set_time(&mut self) {
+        let now = Duration::from_millis(self.port.now().mono);
+        let in_all = self.spent + now.mul_f32(self.port.world.knobs.executor_busy);
+        self.host.set_time(now, self.period.at(now, Spent { on_ticks: self.spent, in_all }));
+    }
+
+    pub fn on_map(&mut self, change: &MapChange) {
         self.readings_at.get_or_insert(0);
         self.host.on_map(change);
     }
 
-    fn take_in(&mut self, input: Input) {
-        self.host.set_time(self.port.now());
-        match input {
-            Input::Message(from, message) => self.host.receive(from, message),
-            Input::LinkDown(node) if self.port.world.knobs.refuses_connections => self.host.on_absent(node),
-            Input::LinkDown(_) => {}
-        }
+    pub fn receive(&mut self, from: NodeId, message: Message) {
+        self.set_time();
+        self.host.receive(from, message);
     }
 
-    fn work(&mut self) -> Result<Millis, WriteError> {
+    pub fn on_absent(&mut self, node: NodeId) {
+        self.host.replicas().on_absent(node);
+    }
+
+    pub fn take_from_lane(&mut self, reports: Vec<Report>, loads: Vec<Load<MemorySnapshot>>) {
+        reports.into_iter().for_each(|report| self.host.on_report(report));
+        loads.into_iter().for_each(|(space, job)| self.read(Arc::new(space), job));
+    }
+
+    /// Returns when it next wants to work, at the latest, and its news for the lanes.
+    pub fn work(&mut self, has_stuck_lane: bool) -> Result<(Millis, LaneNews), WriteError> {
         let now = self.port.world.elapsed();
-        self.host.set_time(self.port.now());
+        self.set_time();
+        self.host.replicas().set_stalled(has_stuck_lane);
         self.disk.engine.clog(self.port.conditions().engine_is_clogged);
         while let Some(first) = self.under_way.first_entry().filter(|first| first.key().0 <= now) {
             let work = first.remove();
             self.finish(work)?;
         }
-        let work = self.host.flush()?;
-        let tick_at = now + self.host.end_round().max(TICK).as_millis() as Millis;
+        let mut work = self.host.flush()?;
+        self.host.check_invariants();
+        let patience = self.host.patience(Duration::from_millis(self.port.now().mono));
+        let (tick_at, news) = (now + (patience.as_millis() as Millis).max(1), std::mem::take(&mut work.news));
         self.start(work);
         if self.readings_at.is_some_and(|at| at <= now) {
             self.readings_at = Some(now + READINGS_INTERVAL);
             self.publish_readings();
         }
-        Ok(self.under_way.first_key_value().map_or(tick_at, |(&(done_at, _), _)| done_at.min(tick_at)))
+        Ok((
+            self.under_way.first_key_value().map_or(tick_at, |(&(done_at, _), _)| done_at.min(tick_at)),
+            news,
+        ))
     }
 
-    fn begin_stopping(&mut self) {
+    pub fn begin_stopping(&mut self) {
         self.host.begin_stopping();
     }
 
-    fn activity(&self) -> Activity {
-        self.port
-            .hardware
-            .readings
-            .lock()
-            .as_ref()
-            .map(|readings| readings.activity.clone())
-            .unwrap_or_default()
+    pub fn activity(&self) -> Activity {
+        let readings = self.port.hardware.readings.lock();
+        readings.as_ref().map(|readings| readings.activity.clone()).unwrap_or_default()
     }
 }

@@ -1,16 +1,17 @@
-//! Reads every message as it is sent. A store tells only what has committed, so no two messages may
-//! disagree about it, whoever sends them and whenever. That shows a lost write at once, also one that no
-//! client happens to have seen.
+//! Reads every message as it is sent. Only a feed may tell of what has yet to commit. No two other messages may
+//! disagree about what took a seq, whoever sends them and whenever. That shows a lost write, or an output that has
+//! passed its gate too early, also if no client happens to have seen it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
+use tidewell_model::event::EventId;
 use tidewell_model::feed::{Feed, FeedItem};
 use tidewell_model::outbox::{OutboxRow, Place};
-use tidewell_model::request::Request;
-use tidewell_model::{BootId, Epoch, Message, Name, NodeId, Seq};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq};
 
 use crate::check::script::SECRET_PREFIX;
 
@@ -25,7 +26,11 @@ pub struct Hotspot {
 #[derive(Default)]
 pub struct Audit {
     holders: BTreeMap<(Name, Epoch), (NodeId, BootId)>,
-    /// The event, change or wave that took each seq.
+    /// What each leadership has fed, and nothing has vouched for yet.
+    fed: BTreeMap<(Name, Leadership), BTreeMap<Seq, FeedItem>>,
+    /// A seq that must have committed before a row may be delivered.
+    causes: BTreeMap<(Name, Name, Place), Seq>,
+    /// The event, change or wave that took each committed seq.
     seqs: BTreeMap<(Name, Seq), FeedItem>,
     /// By epoch and number.
     waves: BTreeSet<(Name, Epoch, u64)>,
@@ -40,7 +45,16 @@ impl Audit {
         match message {
             Message::Feed(feed) => self.read_feed(from, to, feed),
             Message::Call { space, request: Request::Deliver { source, rows, .. }, .. } => {
-                self.read_rows(source, space, rows)
+                self.read_rows(source, space, rows);
+                for row in rows {
+                    let cause = self.causes.get(&(source.clone(), space.clone(), row.place));
+                    self.vouch(source, row.place.leadership, cause.copied().unwrap_or(0));
+                }
+            }
+            Message::Reply { result: Ok(Response::Event(status)), .. } => {
+                if let EventId::Local { space, seq, leadership } = &status.id {
+                    self.vouch(space, *leadership, *seq);
+                }
             }
             Message::Call { space, request: Request::Wave(wave), .. } => {
                 self.waves.insert((space.clone(), wave.epoch, wave.number));
@@ -58,8 +72,9 @@ impl Audit {
         let space = &feed.space;
         self.hotspot = Some(Hotspot { space: space.clone(), leader: from, holder: to });
         agree("an epoch has two holders", &mut self.holders, (space.clone(), feed.epoch), &(to, feed.holder));
+        let mut seq = 0;
         for item in &feed.items {
-            let seq = match item {
+            seq = match item {
                 FeedItem::Event(event) => event.seq,
                 FeedItem::Change(change) => change.seq,
                 FeedItem::Wave(fate) => {
@@ -72,10 +87,22 @@ impl Audit {
                 }
                 FeedItem::Outbox { target, rows } => {
                     self.read_rows(space, target, rows);
+                    self.causes
+                        .extend(rows.iter().map(|row| ((space.clone(), target.clone(), row.place), seq)));
                     continue;
                 }
             };
-            agree("a seq was given twice", &mut self.seqs, (space.clone(), seq), item);
+            let fed = self.fed.entry((space.clone(), feed.epoch.leadership)).or_default();
+            agree("a seq was fed twice", fed, seq, item);
+        }
+        self.vouch(space, feed.epoch.leadership, feed.committed);
+    }
+
+    /// A message has said or implied that all that the leadership fed up to `committed` has committed.
+    fn vouch(&mut self, space: &Name, leadership: Leadership, committed: Seq) {
+        let Some(fed) = self.fed.get_mut(&(space.clone(), leadership)) else { return };
+        for (seq, item) in fed.extract_if(..=committed, |_, _| true) {
+            agree("a seq was given twice", &mut self.seqs, (space.clone(), seq), &item);
         }
     }
 

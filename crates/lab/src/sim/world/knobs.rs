@@ -23,6 +23,8 @@ const TINY_CACHE: usize = 16 * KIB;
 #[derive(Clone, Debug)]
 pub struct Knobs {
     pub stores: usize,
+    /// Whether the stores have the role `both`. They may then do without executors.
+    pub stores_execute: bool,
     pub executors: usize,
     pub spaces: usize,
     /// Clients' requests a second.
@@ -61,7 +63,11 @@ pub struct Knobs {
     pub paused_runs: usize,
     pub preempt_percent: u32,
     pub steps_per_round: usize,
-    /// What an executor's threads report as their busy share. Only nearly idle ones get notices of events.
+    /// The chance that a lane misses a round.
+    pub late_lanes_percent: u32,
+    /// What a sync is taken to cost, by which the tick is sized.
+    pub sync_cost: Duration,
+    /// What a node's lanes report as their busy share.
     pub executor_busy: f32,
 
     pub placement: Policy,
@@ -71,9 +77,11 @@ pub struct Knobs {
 
 impl Knobs {
     pub fn draw(rng: &mut impl Rng) -> Self {
+        let stores_execute = rng.random();
         Self {
             stores: one_of(rng, [3, 3, 3, 4, 5]),
-            executors: one_of(rng, [1, 2, 2, 3]),
+            stores_execute,
+            executors: one_of(rng, if stores_execute { [0, 0, 0, 1] } else { [1, 2, 2, 3] }),
             spaces: one_of(rng, [1, 2, 4, 6]),
             rate: one_of(rng, [5, 20, 20, 50]),
             length: one_of(rng, [5_000, 10_000, 20_000]),
@@ -110,6 +118,8 @@ impl Knobs {
                 split_load: one_of(rng, [2, 1_000]),
             },
             refuses_connections: rng.random(),
+            late_lanes_percent: one_of(rng, [0, 0, 10, 50]),
+            sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
         }
     }
@@ -137,6 +147,8 @@ impl Knobs {
         let executor = tidewell_executor::Config::new(0, 0);
         Self {
             stores: 3,
+            stores_execute: false,
+            late_lanes_percent: 0,
             faults: Vec::new(),
             max_link_delay: 2,
             max_sync_delay: 10,

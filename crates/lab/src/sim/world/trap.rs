@@ -12,8 +12,8 @@ pub enum Moment {
     SentWave,
     SentEffects,
     SentFate,
-    /// An executor has been told of a lease that has yet to commit.
-    SentNotice,
+    /// An executor has been fed an event whose acceptance has yet to commit.
+    SentEvent,
     /// A post, commit or delivery has been acknowledged.
     Acknowledged,
     /// Entries, votes or chunks have gone to one copy, and perhaps not yet to the next.
@@ -34,7 +34,7 @@ impl Trap {
         use Moment::*;
         let marks = Marks(rng.random());
         let moments =
-            [SentWave, SentEffects, SentFate, SentNotice, Acknowledged, SentToCopy, marks, marks, marks];
+            [SentWave, SentEffects, SentFate, SentEvent, Acknowledged, SentToCopy, marks, marks, marks];
         let moment = *moments.choose(rng).expect("there are moments");
         Self { moment, spared: rng.random_range(0..if matches!(moment, SentToCopy) { 50 } else { 4 }) }
     }
@@ -48,7 +48,9 @@ impl Trap {
             (Moment::SentFate, Message::Feed(feed)) => {
                 feed.items.iter().any(|item| matches!(item, FeedItem::Wave(_)))
             }
-            (Moment::SentNotice, Message::Notice(notice)) => notice.is_grant,
+            (Moment::SentEvent, Message::Feed(feed)) => {
+                feed.items.iter().any(|item| matches!(item, FeedItem::Event(_)))
+            }
             (Moment::Acknowledged, Message::Reply { result, .. }) => {
                 matches!(result, Ok(Response::Event(_) | Response::Committed(_) | Response::Delivered(_)))
             }

@@ -10,6 +10,7 @@ use tidewell_model::{Millis, NodeId, mark};
 
 use super::slow_disk::DiskWatch;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT};
+use crate::command::{Reshape, RowWriter};
 use crate::context::Context;
 use crate::holds::Holds;
 use crate::layout::{Layout, MAX_MEMBERS, raft_id};
@@ -17,12 +18,13 @@ use crate::pace::Brake;
 use crate::peers::Peers;
 use crate::pending::Pending;
 use crate::wire::{Beat, RaftMessage};
-use crate::{Event, raft_codec};
+use crate::{Engine, Event, FULL_ENTRY_BYTES, raft_codec};
 
 /// With this many entries of writes in flight, further writes gather in one.
 const MAX_ENTRIES_IN_FLIGHT: usize = 4;
-/// An entry of this size takes the writes of no further handle, so that it always fits in a message.
-const FULL_ENTRY_BYTES: usize = 2 << 20;
+
+/// Back-pressure sets in above this many held items.
+const MAX_HELD: usize = 1 << 16;
 
 pub(super) struct Follower {
     pub node: NodeId,
@@ -52,6 +54,12 @@ pub(crate) struct Leadership<T> {
     /// The range that is served, if any.
     pub serving: Option<HashRange>,
     pub pending: Pending,
+    /// Other threads write the group, and may yet hand in rows.
+    pub is_delegated: bool,
+    /// What they have handed in since the last entry.
+    handed_in: Vec<Bytes>,
+    /// A split that waits for their last rows.
+    pub(super) split: Option<Reshape>,
     pub holds: Holds<T>,
     pub brake: Brake,
     pub(super) followers: Vec<Follower>,
@@ -101,6 +109,13 @@ impl<T> Leadership<T> {
         }
     }
 
+    pub fn is_congested(&self, engine: &impl Engine, max_pending_bytes: usize) -> bool {
+        self.pending.bytes() >= max_pending_bytes
+            || self.holds.len() >= MAX_HELD
+            || self.brake.holds_back()
+            || engine.is_behind()
+    }
+
     /// Whether it serves, and nothing waits for a commit.
     pub(super) fn is_done(&self) -> bool {
         self.serving.is_some() && self.holds.len() == 0 && self.pending.bytes() == 0
@@ -147,6 +162,9 @@ impl<T> Group<T> {
                 term,
                 serving: None,
                 pending: Pending::default(),
+                is_delegated: false,
+                handed_in: Vec::new(),
+                split: None,
                 holds: Holds::new(),
                 brake: Brake::default(),
                 followers: Vec::new(),
@@ -179,17 +197,42 @@ impl<T> Group<T> {
         }
     }
 
+    /// Gives the item back unless the group is delegated.
+    pub fn hand_in(&mut self, context: &mut Context<T>, rows: Option<Bytes>, item: T) -> Result<(), T> {
+        let Some(leadership) = self.leadership.as_ref().filter(|it| it.is_delegated) else {
+            return Err(item);
+        };
+        let bytes: usize = leadership.handed_in.iter().chain(&rows).map(Bytes::len).sum();
+        if bytes > FULL_ENTRY_BYTES && !leadership.handed_in.is_empty() {
+            self.propose_writes(context, true);
+        }
+        let leadership = self.leadership.as_mut().expect("proposing ends no leadership");
+        leadership.handed_in.extend(rows);
+        leadership.holds.push(item);
+        self.mark_dirty(context);
+        Ok(())
+    }
+
+    pub fn end_delegation(&mut self, context: &mut Context<T>) {
+        self.leadership.iter_mut().for_each(|leadership| leadership.is_delegated = false);
+        self.mark_dirty(context);
+    }
+
     /// Makes one entry of what was written since the last, and gates what was held.
     pub(super) fn propose_writes(&mut self, context: &mut Context<T>, must: bool) {
         let last = self.log().last().index;
-        let Some(Leadership { pending, holds, brake, round, .. }) = &mut self.leadership else { return };
-        if pending.open_bytes() > 0 {
-            if must || pending.sealed_count() < MAX_ENTRIES_IN_FLIGHT {
-                holds.gate(last, None);
-                let data = pending.seal(last + 1);
-                brake.spend(data.len());
-                self.propose(context, data);
-            }
+        let Some(Leadership { pending, handed_in, holds, brake, round, .. }) = &mut self.leadership else {
+            return;
+        };
+        if pending.open_bytes() > 0 && !must && pending.sealed_count() >= MAX_ENTRIES_IN_FLIGHT {
+            return;
+        }
+        handed_in.extend(pending.seal(last + 1));
+        if !handed_in.is_empty() {
+            holds.gate(last, None);
+            let data = joined(std::mem::take(handed_in));
+            brake.spend(data.len());
+            self.propose(context, data);
         } else if holds.has_ungated() {
             holds.gate(last, Some(*round + 1));
             self.wake(context);
@@ -217,6 +260,10 @@ impl<T> Group<T> {
         if leadership.serving.is_some() {
             self.propose_writes(context, false);
             self.settle_members(context);
+        } else if leadership.is_delegated {
+            // Its last rows are still to come.
+        } else if let Some(Reshape { layout, child }) = leadership.split.take() {
+            self.propose_layout(context, layout, child);
         } else if applied == last && leadership.holds.len() == 0 {
             match &leadership.handover {
                 Some(Handover { to, .. }) if self.raft.lead_transferee.is_none() => {
@@ -277,4 +324,13 @@ impl<T> Group<T> {
     pub(super) fn matched(&self, node: NodeId) -> u64 {
         self.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched)
     }
+}
+
+fn joined(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 {
+        return parts.remove(0);
+    }
+    let mut writer = RowWriter::with_capacity(parts.iter().map(Bytes::len).sum());
+    parts.iter().for_each(|rows| writer.append(rows));
+    writer.finish()
 }

@@ -98,7 +98,7 @@ impl Edit<'_> {
             }
             let touched = Touched::of(&change);
             self.header.change_weight += touched.weight;
-            self.put(&CHANGES, &change.seq, &change);
+            self.insert(&CHANGES, &change.seq, &change);
             if let Some(changes) = &mut self.cache.changes {
                 changes.push(touched);
             }

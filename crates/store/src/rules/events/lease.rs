@@ -37,8 +37,8 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Comes before every rule. A lease ends with its leadership, since its holder may have lost commits in its
-    /// cache. One that has work starts afresh.
+    /// Comes before every rule. A lease ends with its leadership, since its holder has run ahead of writes that may
+    /// never have committed. One that has work starts afresh.
     pub(in crate::rules) fn enter_leadership(&mut self) -> Result<()> {
         if self.header.seq > 0 {
             self.header.seq = self.header.seq.max(self.setting.seq_floor);
@@ -46,7 +46,7 @@ impl Edit<'_> {
         match self.header.lease.filter(|_| self.header.epoch.leadership != self.setting.leadership) {
             Some(lessee) if self.header.is_busy() => {
                 mark!("a new leader grants a lease anew");
-                self.grant(lessee);
+                self.grant(self.setting.executors.choose(self.setting.now.mono, None).unwrap_or(lessee));
                 Ok(())
             }
             Some(_) => self.end_lease(),

@@ -82,7 +82,7 @@ impl Edit<'_> {
             self.header.first_event = event.seq;
         }
         self.header.pending_events += 1;
-        self.put(&EVENTS, &event.seq, &event);
+        self.insert(&EVENTS, &event.seq, &event);
         self.cache.keep_event(&event, self.setting.cache_bytes);
         self.items.push(FeedItem::Event(event));
         Ok(())

@@ -5,14 +5,14 @@ mod holder;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
-use tidewell_model::{ErrorCode, Millis, Name, Seq, Text, mark};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, Post, find_event};
 use crate::serve::involves_derived_values;
-use crate::{Action, Context};
+use crate::{Action, Context, Output};
 
 /// A request being answered.
 struct Call<'a, 'b> {
@@ -31,12 +31,16 @@ fn can_outdate_a_wave(request: &Request) -> bool {
 
 impl Shard {
     pub(super) fn call(&mut self, context: &mut Context<'_>, asker: Asker, space: &Name, request: Request) {
+        let is_for_running_ahead =
+            request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
+                && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
         let answer = self.answer(&mut Call { context, asker, space }, request);
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
             self.totals.counters.overload_refusals += 1;
         }
         if let Some(result) = answer.map_err(|problem| report(context, space, problem)).transpose() {
-            context.out.held.push(asker.reply(result));
+            let Output { held, immediate, .. } = context.out;
+            if is_for_running_ahead { immediate } else { held }.push(asker.reply(result));
         }
     }
 
@@ -108,7 +112,7 @@ impl Shard {
 
             Request::Wave(wave) => self.wave(call, &wave),
             Request::Load(ref batch) => {
-                // Its epoch and `min_seq` guard it, so it need not wait for leadership to be confirmed.
+                // What the holder makes of it commits only after all that it sees, so it waits for no commit.
                 let job = self.read_job(call, batch.min_seq, request);
                 call.context.out.immediate.push(job);
                 Ok(None)
@@ -237,7 +241,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn clear_faults(&mut self, context: &mut Context<'_>, asker: Asker) {
+    pub(super) fn clear_faults(&mut self, context: &mut Context<'_>, asker: Asker, asked: SpaceHash) {
         let cleared: std::result::Result<(), Refusal> =
             self.with_faults.clone().iter().try_for_each(|space| {
                 let cleared = self.edit(context, space, |edit| {
@@ -246,6 +250,9 @@ impl Shard {
                 });
                 cleared.map_err(|problem| report(context, space, problem))
             });
-        context.out.held.push(asker.reply(cleared.map(|()| Response::FaultsCleared(self.range.last))));
+        // The asker goes on with the next hash, and so comes to each of the lanes.
+        let has_met_all_lanes = asked - self.range.first >= 2 * (self.config.lane.count as u64 - 1);
+        let last = if has_met_all_lanes { self.range.last } else { asked };
+        context.out.held.push(asker.reply(cleared.map(|()| Response::FaultsCleared(last))));
     }
 }

@@ -1,0 +1,150 @@
+//! A simulated node's lanes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewell_executor::{Config, Executor};
+use tidewell_gateway::Backend;
+use tidewell_model::Millis;
+use tidewell_model::cluster::NodeInfo;
+use tidewell_model::feed::Beat;
+use tidewell_model::wire::LaneId;
+use tidewell_node::cores::lane::{Lane, LaneInput};
+use tidewell_node::cores::leaders::{self, Leaders};
+use tidewell_node::cores::vitals::{Vitals, Watchdog};
+use tidewell_replica::memory::MemorySnapshot;
+
+use super::port::Port;
+use super::runner::SeededRunner;
+use super::store::{RETENTION, SimStore};
+
+const CHECK_INTERVAL: Millis = 50;
+
+type Input = LaneInput<MemorySnapshot>;
+
+struct Thread {
+    lane: Lane<SeededRunner, MemorySnapshot>,
+    inbox: Vec<Input>,
+    vitals: Vitals,
+    checks_at: Millis,
+}
+
+pub struct SimLanes {
+    port: Arc<Port>,
+    threads: Vec<Thread>,
+    watchdog: Watchdog,
+    pub draining: bool,
+}
+
+impl SimLanes {
+    pub fn new(port: &Arc<Port>, info: &NodeInfo) -> Self {
+        let (knobs, me) = (&port.world.knobs, port.me);
+        let executor = |lane: LaneId| {
+            let config = Config {
+                memory_budget: knobs.executor_memory,
+                loads_in_flight: knobs.loads_in_flight,
+                derived_bytes: knobs.derived_bytes,
+                idle_after: knobs.idle_after,
+                ..Config::new(port.boot, lane.index as u16)
+            };
+            Executor::new(config, SeededRunner::new(port.world.clone()))
+        };
+        let leaders = |lane| {
+            let shard = tidewell_store::Config {
+                lane,
+                wave_bytes: knobs.wave_bytes,
+                trigger_bytes: knobs.trigger_bytes,
+                space_bytes: port.conditions().space_bytes.unwrap_or(u64::MAX),
+                ..tidewell_store::Config::new(
+                    me,
+                    RETENTION,
+                    knobs.shard_cache_bytes,
+                    tidewell_store::Keyring::new(b"secret", None),
+                )
+            };
+            Leaders::new(leaders::Config {
+                machine: info.machine.clone(),
+                shard,
+                pending_bytes: knobs.pending_bytes,
+            })
+        };
+        let thread = |index| {
+            let (id, world) = (LaneId { index, count: knobs.lanes }, port.world.clone());
+            let mut lane = Lane::new(
+                me,
+                id,
+                info.role.stores().then(|| leaders(id)),
+                info.role.executes().then(|| executor(id)),
+            );
+            lane.tap = Some(Box::new(move |message| world.network().audit.read(me, me, message)));
+            Thread { lane, inbox: Vec::new(), vitals: Vitals::default(), checks_at: 0 }
+        };
+        let threads = (0..knobs.lanes).map(thread).collect();
+        Self { port: port.clone(), threads, watchdog: Watchdog::default(), draining: false }
+    }
+
+    pub fn count(&self) -> usize {
+        self.threads.len()
+    }
+
+    pub fn tell(&mut self, lane: usize, input: Input) {
+        self.threads[lane].inbox.push(input);
+    }
+
+    pub fn tell_all(&mut self, input: impl Fn() -> Input) {
+        self.threads.iter_mut().for_each(|thread| thread.inbox.push(input()));
+    }
+
+    pub fn beat(&mut self) -> Beat {
+        let vitals = self.vitals();
+        self.watchdog.beat(self.port.now().mono, self.port.boot, &vitals, self.draining)
+    }
+
+    pub fn is_stuck(&mut self) -> bool {
+        let vitals = self.vitals();
+        self.watchdog.is_stuck(self.port.now().mono, &vitals)
+    }
+
+    fn vitals(&self) -> Vec<Vitals> {
+        self.threads.iter().map(|thread| thread.vitals).collect()
+    }
+
+    pub fn leases(&self) -> u64 {
+        self.threads
+            .iter()
+            .filter_map(|thread| thread.lane.executor.as_ref())
+            .map(|it| it.stats().spaces)
+            .sum()
+    }
+
+    /// Gives each thread a round, unless it has lost its core. Returns how long the next may wait.
+    pub fn work(&mut self, mut store: Option<&mut SimStore>) -> Duration {
+        let (now, world) = (self.port.now(), &self.port.world);
+        let at = Duration::from_millis(now.mono);
+        let mut patience = Vitals::default().good_for();
+        for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
+            if world.rng().random_ratio(world.knobs.late_lanes_percent, 100) {
+                patience = Duration::ZERO;
+                continue;
+            }
+            let mut steps = 1..world.knobs.steps_per_round;
+            thread.lane.take_in(now, thread.inbox.drain(..));
+            thread.lane.work(now, |_| steps.next().is_some());
+            let work = thread.lane.end_round(at);
+            if now.mono >= thread.checks_at {
+                thread.checks_at = now.mono + CHECK_INTERVAL;
+                thread.lane.check_invariants();
+            }
+            work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
+            if let Some(store) = &mut store {
+                store.take_from_lane(work.reports, work.loads);
+            }
+            let executor = thread.lane.executor.as_ref();
+            let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
+            thread.vitals = thread.vitals.next(now.mono, world.knobs.executor_busy, queue_wait);
+            patience = patience.min(thread.lane.patience(at, thread.vitals.good_for()));
+        }
+        patience
+    }
+}

@@ -1,0 +1,107 @@
+//! What a store's Raft thread and its lanes tell each other. Both directions keep their order, and lose nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_model::message::CallId;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::ReadError;
+use tidewell_model::{Leadership, NodeId, ShardId, SpaceHash};
+use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
+
+/// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    pub group: ShardId,
+    pub leadership: Leadership,
+}
+
+/// From the Raft thread to one lane. Nothing else comes between its parts.
+#[derive(Debug)]
+pub struct News<S> {
+    /// It holds every layer that `items` call applied, and nothing of a later leader unless they end the session.
+    pub applied: Arc<S>,
+    pub items: Vec<Item>,
+}
+
+impl<S> News<S> {
+    /// Otherwise it can wait until the lane wakes for another reason.
+    pub fn is_urgent(&self) -> bool {
+        self.items.iter().any(|item| match item {
+            Item::Applied { is_awaited, .. } => *is_awaited,
+            Item::Route(_) | Item::Tick { .. } => false,
+            Item::Begin(..) | Item::End(_) | Item::Congested(..) | Item::Http(_) => true,
+        })
+    }
+}
+
+#[derive(Debug)]
+pub enum Item {
+    Begin(Session, Route),
+    /// The lane is to hand in its last proposal.
+    End(Session),
+    Route(Route),
+    /// Whether the shard should take no new work, for the sake of its disks or a new copy.
+    Congested(Session, bool),
+    Applied {
+        session: Session,
+        layer: u64,
+        is_awaited: bool,
+    },
+    /// A tick has gone.
+    Tick {
+        next_at: Duration,
+        period: Duration,
+    },
+    Http(Box<(HttpTicket, HttpResult)>),
+}
+
+/// From a lane to the Raft thread.
+#[derive(Debug)]
+pub enum Report {
+    Proposal(Proposal),
+    /// A call for a shard that the lane does not serve.
+    Stray(NodeId, CallId, SpaceHash),
+    ReadError(SpaceHash, ReadError),
+    Readings(usize, LaneReadings),
+}
+
+/// What one lane has written in one shard since its last proposal, and what must wait until that has committed.
+#[derive(Debug)]
+pub struct Proposal {
+    pub rows: Option<Bytes>,
+    pub held: Vec<Action>,
+    pub layer: Layer,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Layer {
+    pub session: Session,
+    pub lane: usize,
+    pub number: u64,
+    /// The lane takes no new work until it hears that this is applied.
+    pub is_awaited: bool,
+}
+
+/// What waits at the output gate.
+#[derive(Debug)]
+pub struct Held {
+    pub actions: Vec<Action>,
+    pub layer: Option<Layer>,
+}
+
+impl From<Action> for Held {
+    fn from(action: Action) -> Self {
+        Self { actions: vec![action], layer: None }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LaneReadings {
+    /// Of its part of each shard that it serves.
+    pub shards: Vec<(ShardId, Stats)>,
+    /// Of all that it has served.
+    pub counters: Counters,
+}

@@ -1,0 +1,186 @@
+//! One of a node's threads for spaces, and what it does in a round.
+//!
+//! Where a space's leader and its executor are on one lane, messages between them are plain calls. An event is then
+//! accepted, run and judged within a round, and all of it goes into one log entry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_executor::Executor;
+use tidewell_model::cluster::MapChange;
+use tidewell_model::run::Runner;
+use tidewell_model::storage::View;
+use tidewell_model::time::TICK;
+use tidewell_model::wire::{Label, LaneId};
+use tidewell_model::{Message, Millis, NodeId, Now};
+
+use super::delegation::{News, Report};
+use super::leaders::{Leaders, Load};
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
+pub enum LaneInput<S> {
+    Message(NodeId, Message),
+    News(News<S>),
+    Map(Arc<MapChange>),
+    Unreachable(NodeId),
+    /// No process listens at the node's address.
+    Absent(NodeId),
+}
+
+pub type Tap = Box<dyn FnMut(&Message)>;
+
+/// What a round leaves for the driver.
+pub struct LaneWork<S> {
+    pub messages: Vec<(NodeId, Message)>,
+    /// To be answered by [`tidewell_store::serve`].
+    pub loads: Vec<Load<S>>,
+    /// For the Raft thread.
+    pub reports: Vec<Report>,
+}
+
+/// A round takes in all inputs, works for a while, and ends.
+pub struct Lane<R: Runner, S> {
+    me: NodeId,
+    id: LaneId,
+    leaders: Option<Leaders<S>>,
+    pub executor: Option<Executor<R>>,
+    /// Shows the simulator each message that stays within the lane.
+    pub tap: Option<Tap>,
+    outgoing: Vec<(NodeId, Message)>,
+    /// Empty between exchanges, but it keeps its memory.
+    passing: Vec<(NodeId, Message)>,
+    tick_at: Millis,
+    has_work: bool,
+}
+
+impl<R: Runner, S: View> Lane<R, S> {
+    pub fn new(me: NodeId, id: LaneId, leaders: Option<Leaders<S>>, executor: Option<Executor<R>>) -> Self {
+        Self {
+            me,
+            id,
+            leaders,
+            executor,
+            tap: None,
+            outgoing: Vec::new(),
+            passing: Vec::new(),
+            tick_at: 0,
+            has_work: false,
+        }
+    }
+
+    pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
+        self.leaders.iter_mut().for_each(|leaders| leaders.set_time(now));
+        for input in inputs {
+            let (leaders, executor) = (self.leaders.as_mut(), self.executor.as_mut());
+            match input {
+                LaneInput::Message(from, message) => self.receive(now, from, message),
+                LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
+                LaneInput::Map(change) => {
+                    leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
+                    executor
+                        .into_iter()
+                        .for_each(|it| change.routes.iter().for_each(|route| it.learn(route)));
+                }
+                LaneInput::Unreachable(node) => {
+                    executor.into_iter().for_each(|it| it.on_unreachable(now, node))
+                }
+                LaneInput::Absent(node) => leaders.into_iter().for_each(|leaders| leaders.on_absent(node)),
+            }
+        }
+        // Timeouts are judged after the inputs, which may hold what they were waiting for.
+        if now.mono >= self.tick_at {
+            self.tick_at = now.mono + TICK.as_millis() as Millis;
+            self.leaders.iter_mut().for_each(Leaders::tick);
+            self.executor.iter_mut().for_each(|executor| executor.tick(now));
+        }
+    }
+
+    fn receive(&mut self, now: Now, from: NodeId, message: Message) {
+        match (Label::of(&message), &mut self.leaders, &mut self.executor) {
+            (Label::Leader(_) | Label::Beat, Some(leaders), _) => leaders.receive(from, message),
+            (Label::Holder(_) | Label::Reply(_), _, Some(executor)) => executor.receive(now, from, message),
+            _ => {}
+        }
+    }
+
+    /// Takes one step, and more for as long as `may_go_on`, which is told when the lane's next proposal is due.
+    pub fn work(&mut self, now: Now, mut may_go_on: impl FnMut(Option<Duration>) -> bool) {
+        self.exchange(now);
+        loop {
+            let seals_at = self.leaders.as_ref().and_then(Leaders::seals_at);
+            let Some(executor) = &mut self.executor else { return };
+            self.has_work = executor.work(now);
+            while self.has_work && may_go_on(seals_at) {
+                self.has_work = executor.work(now);
+            }
+            let was_cut_short = self.has_work;
+            self.has_work |= self.exchange(now);
+            if was_cut_short
+                || !self.has_work
+                || !may_go_on(self.leaders.as_ref().and_then(Leaders::seals_at))
+            {
+                return;
+            }
+        }
+    }
+
+    /// Passes messages from the executor to the leaders, and back. True if the executor got any.
+    fn exchange(&mut self, now: Now) -> bool {
+        let mut passing = std::mem::take(&mut self.passing);
+        self.executor.iter_mut().for_each(|executor| passing.extend(executor.flush(now)));
+        self.pass(now, &mut passing);
+        if let Some(leaders) = &mut self.leaders {
+            leaders.flush();
+            passing.append(&mut leaders.outgoing);
+        }
+        let has_news = self.pass(now, &mut passing);
+        self.passing = passing;
+        has_news
+    }
+
+    /// True if any of the messages was for this lane.
+    fn pass(&mut self, now: Now, messages: &mut Vec<(NodeId, Message)>) -> bool {
+        let mut any = false;
+        for (to, message) in messages.drain(..) {
+            if to == self.me && Label::of(&message).lane(self.id.count) == Some(self.id.index) {
+                any = true;
+                self.tap.iter_mut().for_each(|tap| tap(&message));
+                self.receive(now, to, message);
+            } else {
+                self.outgoing.push((to, message));
+            }
+        }
+        any
+    }
+
+    /// `at` is the time since the start of the process.
+    pub fn end_round(&mut self, at: Duration) -> LaneWork<S> {
+        let messages = std::mem::take(&mut self.outgoing);
+        let Some(leaders) = &mut self.leaders else {
+            return LaneWork { messages, loads: Vec::new(), reports: Vec::new() };
+        };
+        leaders.end_round(at);
+        LaneWork {
+            messages,
+            loads: std::mem::take(&mut leaders.loads),
+            reports: std::mem::take(&mut leaders.reports),
+        }
+    }
+
+    /// Between rounds. It looks at every space, so it is for the simulator.
+    pub fn check_invariants(&mut self) {
+        self.leaders.iter_mut().for_each(Leaders::check_invariants);
+        self.executor.iter().for_each(Executor::check_invariants);
+    }
+
+    /// How long the next round may wait for an input, if the thread need not be back before `longest` otherwise.
+    pub fn patience(&self, at: Duration, longest: Duration) -> Duration {
+        if self.has_work {
+            return Duration::ZERO;
+        }
+        let until = |tick: Millis| Duration::from_millis(tick).saturating_sub(at);
+        let next_tick = self.executor.as_ref().and_then(Executor::next_tick);
+        let patience = next_tick.map_or(longest, until).clamp(TICK, longest);
+        self.leaders.as_ref().map_or(patience, |leaders| leaders.patience(at, patience))
+    }
+}

@@ -1,0 +1,261 @@
+//! One lane's part of every shard that its node leads.
+//!
+//! Spaces share no row, so the lanes of a shard need no order among them. Each reads the applied state under its own
+//! pending writes, and hands these to the Raft thread at each tick.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_model::cluster::MapChange;
+use tidewell_model::message::ReadJob;
+use tidewell_model::routing::Route;
+use tidewell_model::storage::View;
+use tidewell_model::time::TICK;
+use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, Text};
+use tidewell_replica::Frozen;
+use tidewell_store::{Action, Counters, Executors, Shard};
+
+use super::bulk::Bulk;
+use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
+use super::led_shard::{LedShard, Surroundings};
+
+const READINGS_INTERVAL: Millis = 200;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub machine: Text,
+    /// Its `cache_bytes` are for all of this lane's shards together.
+    pub shard: tidewell_store::Config,
+    pub pending_bytes: usize,
+}
+
+/// A load, with its space as the leader saw it, pending writes included.
+pub type Load<S> = (Frozen<Arc<S>>, ReadJob);
+
+pub struct Leaders<S> {
+    config: tidewell_store::Config,
+    around: Surroundings<S>,
+    /// By their first hashes.
+    led: BTreeMap<SpaceHash, LedShard>,
+    bulk: Bulk,
+    seals_at: Duration,
+    period: Duration,
+    readings_at: Millis,
+    past_counters: Counters,
+    is_behind: bool,
+    pub(super) outgoing: Vec<(NodeId, Message)>,
+    pub(super) loads: Vec<Load<S>>,
+    pub(super) reports: Vec<Report>,
+}
+
+fn serving(led: &mut BTreeMap<SpaceHash, LedShard>, hash: SpaceHash) -> Option<&mut LedShard> {
+    led.range_mut(..=hash).next_back().map(|(_, led)| led).filter(|led| led.route.range.contains(hash))
+}
+
+impl<S: View> Leaders<S> {
+    pub fn new(Config { machine, shard, pending_bytes }: Config) -> Self {
+        let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
+        let (applied, now, proposals) = Default::default();
+        Self {
+            config: shard,
+            around: Surroundings { lane, applied, executors, now, pending_bytes, proposals },
+            led: BTreeMap::new(),
+            bulk: Bulk::default(),
+            seals_at: Duration::ZERO,
+            period: Duration::ZERO,
+            readings_at: 0,
+            past_counters: Counters::default(),
+            is_behind: false,
+            outgoing: Vec::new(),
+            loads: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    pub(super) fn set_time(&mut self, now: Now) {
+        self.around.now = now;
+    }
+
+    pub(super) fn on_map(&mut self, change: &MapChange) {
+        self.around.executors.on_map(change);
+    }
+
+    pub(super) fn on_absent(&mut self, node: NodeId) {
+        self.around.executors.on_absent(node);
+    }
+
+    pub(super) fn on_news(&mut self, News { applied, items }: News<S>) {
+        self.around.applied = Some(applied);
+        for item in items {
+            match item {
+                Item::Begin(session, route) => self.begin(session, route),
+                Item::End(session) => self.end(session),
+                Item::Route(route) => {
+                    let led = self.led.get_mut(&route.range.first).filter(|it| it.route.range == route.range);
+                    led.into_iter().for_each(|led| led.route = route.clone());
+                }
+                Item::Congested(session, is_congested) => {
+                    self.of(session).into_iter().for_each(|led| led.is_group_congested = is_congested);
+                }
+                Item::Applied { session, layer, .. } => {
+                    self.of(session).into_iter().for_each(|led| led.on_applied(layer));
+                }
+                Item::Tick { next_at, period } => (self.seals_at, self.period) = (next_at, period),
+                Item::Http(done) => {
+                    // If the shard has another leader by now, that one makes the request again.
+                    let (ticket, result) = *done;
+                    if let Some(led) = serving(&mut self.led, ticket.space.space_hash()) {
+                        led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
+                    }
+                }
+            }
+        }
+    }
+
+    fn of(&mut self, session: Session) -> Option<&mut LedShard> {
+        self.led.values_mut().find(|led| led.session == session)
+    }
+
+    fn begin(&mut self, session: Session, route: Route) {
+        let applied = self.around.applied.as_deref().expect("it came with this news");
+        match Shard::open(self.config, session.leadership, route.range, applied, self.around.now) {
+            Ok(rules) => {
+                let mut led = LedShard::new(session, rules, route);
+                led.run(&mut self.around, Shard::end_inherited_leases);
+                let earlier = self.led.insert(led.route.range.first, led);
+                assert!(earlier.is_none(), "a shard's session begins before its last has ended");
+            }
+            Err(error) => {
+                self.reports.push(Report::ReadError(route.range.first, error));
+                let layer = Layer { session, lane: self.around.lane, number: 0, is_awaited: false };
+                self.around.proposals.push(Proposal { rows: None, held: Vec::new(), layer, is_last: true });
+            }
+        }
+    }
+
+    fn end(&mut self, session: Session) {
+        self.pass_on_outputs();
+        let Some((_, mut led)) = self.led.extract_if(.., |_, led| led.session == session).next() else {
+            return;
+        };
+        led.rules.answer_waiters(&mut led.out);
+        led.propose(&mut self.around, true);
+        self.past_counters = self.past_counters + led.rules.stats().counters;
+        std::iter::from_fn(|| led.take_deferred()).for_each(|(from, message)| self.receive(from, message));
+        self.outgoing.extend(led.rules.close());
+    }
+
+    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Call { ref space, .. } => {
+                let hash = space.space_hash();
+                let is_congested =
+                    serving(&mut self.led, hash).is_some_and(|led| led.is_congested(&self.around));
+                if let Some(message) = self.bulk.offer(hash, from, message, is_congested) {
+                    self.pass_to_shard(hash, from, message);
+                }
+            }
+            Message::ClearFaults { hash, .. } => self.pass_to_shard(hash, from, message),
+            Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
+            Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
+            _ => {}
+        }
+    }
+
+    fn pass_to_shard(&mut self, hash: SpaceHash, from: NodeId, message: Message) {
+        match (serving(&mut self.led, hash), message) {
+            (Some(led), message) => led.handle(&mut self.around, from, message),
+            (None, Message::Call { id, .. } | Message::ClearFaults { id, .. }) => {
+                self.reports.push(Report::Stray(from, id, hash));
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        let now = self.around.now.mono;
+        self.outgoing.extend(self.around.executors.tick(now).into_iter().map(|to| (to, Message::Probe)));
+        let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
+        for led in self.led.values_mut() {
+            led.rules.set_cache_bytes(cache_bytes);
+            led.run(&mut self.around, Shard::tick);
+        }
+        if now >= self.readings_at {
+            self.readings_at = now + READINGS_INTERVAL;
+            let shards = Vec::from_iter(self.led.values().map(|led| (led.session.group, led.rules.stats())));
+            let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);
+            self.reports.push(Report::Readings(self.around.lane, LaneReadings { shards, counters }));
+        }
+    }
+
+    /// Takes in what has waited, as far as this round has room, and gathers what need not wait for a commit.
+    pub(super) fn flush(&mut self) {
+        while let Some(piece) = self
+            .bulk
+            .next(|hash| serving(&mut self.led, hash).is_some_and(|led| led.is_congested(&self.around)))
+        {
+            self.pass_to_shard(piece.hash, piece.from, piece.message);
+        }
+        self.led.values_mut().for_each(|led| led.take_in_deferred(&mut self.around));
+        self.pass_on_outputs();
+    }
+
+    fn pass_on_outputs(&mut self) {
+        for led in self.led.values_mut() {
+            for action in led.out.immediate.drain(..) {
+                match action {
+                    Action::Send(to, message) => self.outgoing.push((to, message)),
+                    Action::Read(job) => {
+                        let applied = self.around.applied.clone().expect("a session begins with news");
+                        self.loads.push((led.pending.freeze(job.space.space_hash(), applied), job));
+                    }
+                    Action::Http(_) | Action::ReportRollback(..) => {
+                        unreachable!("these wait for their commit")
+                    }
+                }
+            }
+            let first = led.route.range.first;
+            self.reports.extend(led.out.read_errors.drain(..).map(|error| Report::ReadError(first, error)));
+        }
+    }
+
+    /// When it next hands something in, if it has something.
+    pub(super) fn seals_at(&self) -> Option<Duration> {
+        self.led.values().any(|led| led.wants_tick(self.around.now.mono)).then_some(self.seals_at)
+    }
+
+    /// A round takes only so much new work, however many flushes it has.
+    pub(super) fn end_round(&mut self, at: Duration) {
+        if self.seals_at().is_some_and(|due| due <= at) {
+            self.seals_at = at + self.period;
+            let now = self.around.now.mono;
+            let ready = self.led.values_mut().filter(|led| led.wants_tick(now));
+            ready.for_each(|led| led.propose(&mut self.around, false));
+        }
+        self.reports.extend(self.around.proposals.drain(..).map(Report::Proposal));
+        self.is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
+    }
+
+    pub(super) fn check_invariants(&mut self) {
+        let ranges = Vec::from_iter(self.led.values().map(|led| led.route.range));
+        assert!(ranges.is_sorted_by(|low, high| low.last < high.first), "no space has two leaders here");
+        for led in self.led.values_mut() {
+            led.check_invariants(self.around.applied.as_deref().expect("a session begins with news"));
+        }
+    }
+
+    /// How long the next round may wait for an input, up to `longest`.
+    pub(super) fn patience(&self, at: Duration, longest: Duration) -> Duration {
+        if self.is_behind {
+            return Duration::ZERO;
+        }
+        let (now, longest) = (self.around.now, longest.min(self.around.executors.rest(self.around.now.mono)));
+        let is_free = |led: &LedShard| {
+            !led.has_unsealed() && !led.rules.has_deadline_within(now, longest.as_millis() as Millis)
+        };
+        let rest =
+            if self.bulk.is_empty() && self.led.values().all(is_free) { longest.max(TICK) } else { TICK };
+        self.seals_at().map_or(rest, |due| rest.min(due.saturating_sub(at)))
+    }
+}

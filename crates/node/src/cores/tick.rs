@@ -1,0 +1,111 @@
+//! A node's tick: when what its lanes have written goes into the log, and to the other copies.
+//!
+//! A tick makes one entry for each group, one sync and one write to each peer, and these cost the same whatever they
+//! carry. So ticks keep a period apart, which is as long as it must be for them to take a small share of the CPU time that
+//! the node's other work leaves over.
+//! The first proposal after a rest goes at once.
+
+use std::time::Duration;
+
+/// The share of a period for which a tick waits for lanes that are in the middle of a run.
+const GRACE: u32 = 8;
+
+/// Times are counted from the start of the process.
+#[derive(Debug, Default)]
+pub(super) struct Tick {
+    pub period: Duration,
+    /// When the lanes next seal what they have written.
+    pub next_at: Duration,
+}
+
+impl Tick {
+    /// When proposals that are waiting go.
+    pub fn due_at(&self, has_all_lanes: bool) -> Duration {
+        self.next_at + if has_all_lanes { Duration::ZERO } else { self.period / GRACE }
+    }
+
+    pub fn fire(&mut self, now: Duration) {
+        self.next_at = self.next_at.max(now.saturating_sub(self.period / GRACE)) + self.period;
+    }
+}
+
+/// The share of the spare CPU time that writes and syncs may take, beyond what their bytes cost.
+const SHARE: f32 = 0.08;
+const SHORTEST: Duration = Duration::from_micros(250);
+const LONGEST: Duration = Duration::from_millis(10);
+const WINDOW: Duration = Duration::from_millis(90);
+
+/// CPU time since the start of the process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spent {
+    pub on_ticks: Duration,
+    pub in_all: Duration,
+}
+
+/// Sizes the period by what ticks have lately cost.
+#[derive(Debug)]
+pub struct Period {
+    cores: u32,
+    period: Duration,
+    /// When the window began, and what had been spent by then.
+    last: (Duration, Spent),
+}
+
+impl Period {
+    pub fn new(cores: usize) -> Self {
+        Self { cores: cores as u32, period: Duration::ZERO, last: Default::default() }
+    }
+
+    pub fn at(&mut self, now: Duration, spent: Spent) -> Duration {
+        let (then, before) = self.last;
+        if now >= then + WINDOW {
+            self.last = (now, spent);
+            let on_ticks = spent.on_ticks - before.on_ticks;
+            let on_the_rest = (spent.in_all - before.in_all).saturating_sub(on_ticks);
+            let spare = (self.cores * (now - then)).saturating_sub(on_the_rest).max(SHORTEST);
+            let excess = on_ticks.div_duration_f32(spare) / SHARE;
+            // Their cost falls as the period grows. The root takes half of each step, since a window is short.
+            let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
+            self.period = if period < SHORTEST { Duration::ZERO } else { period };
+        }
+        self.period
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The period that a node of four cores settles on, if other work takes `busy` of them, each tick costs `cost`, and
+    /// proposals come `gap` apart.
+    fn settled(busy: u32, cost: Duration, gap: Duration) -> Duration {
+        let (mut sizer, mut period, mut on_ticks) = (Period::new(4), Duration::ZERO, Duration::ZERO);
+        for window in 1..100 {
+            on_ticks += cost.mul_f32(WINDOW.div_duration_f32(period.max(gap)));
+            period = sizer.at(window * WINDOW, Spent { on_ticks, in_all: on_ticks + busy * window * WINDOW });
+        }
+        period
+    }
+
+    #[test]
+    fn the_period_holds_ticks_to_their_share_of_the_spare_cores_and_is_nothing_while_they_are_rare() {
+        let (cost, often) = (Duration::from_micros(200), Duration::from_micros(10));
+        for busy in [0, 3] {
+            let wanted = cost.div_f32((4 - busy) as f32 * SHARE);
+            assert!(settled(busy, cost, often).abs_diff(wanted) < wanted / 50);
+            assert_eq!(settled(busy, cost, 2 * wanted), Duration::ZERO);
+        }
+        assert_eq!(settled(4, cost, often), LONGEST);
+    }
+
+    #[test]
+    fn the_first_proposal_after_a_rest_goes_at_once_and_the_next_a_period_later() {
+        let millis = Duration::from_millis;
+        let mut tick = Tick { period: millis(8), next_at: millis(8) };
+        assert!(tick.due_at(false) < millis(100));
+        tick.fire(millis(100));
+        assert_eq!((tick.due_at(true), tick.due_at(false)), (millis(107), millis(108)));
+        tick.fire(millis(108));
+        assert_eq!(tick.due_at(false), millis(116));
+    }
+}

@@ -1,0 +1,109 @@
+//! What the rest of a node tells its lanes, and learns from them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tidewell_executor::Stats;
+use tidewell_model::cluster::MapChange;
+use tidewell_model::feed::Beat;
+use tidewell_model::{BootId, Message, NodeId};
+use tidewell_replica::disk::DiskSnapshot;
+
+use crate::clock::Clock;
+use crate::cores::delegation::News;
+use crate::cores::lane::LaneInput;
+use crate::cores::vitals::{Vitals, Watchdog};
+use crate::mailbox::{Mailbox, Urgency};
+use crate::switchboard::Mail;
+
+#[expect(clippy::large_enum_variant, reason = "a box would be freed on another core")]
+pub(super) enum Input {
+    Mail(NodeId, Mail),
+    Other(Box<LaneInput<DiskSnapshot>>),
+    News(News<DiskSnapshot>),
+}
+
+#[derive(Default)]
+pub(super) struct Thread {
+    pub inbox: Mailbox<Input>,
+    pub readings: Mutex<(Vitals, Stats)>,
+}
+
+pub(crate) struct Lanes {
+    boot: BootId,
+    pub(super) clock: Clock,
+    pub(super) threads: Vec<Thread>,
+    watchdog: Mutex<Watchdog>,
+    stopping: AtomicBool,
+}
+
+impl Lanes {
+    pub fn new(boot: BootId, clock: Clock, count: usize) -> Arc<Self> {
+        let threads = std::iter::repeat_with(Thread::default).take(count).collect();
+        Arc::new(Self { boot, clock, threads, watchdog: Mutex::default(), stopping: false.into() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.threads.len()
+    }
+
+    pub fn deliver(&self, lane: usize, from: NodeId, mail: impl IntoIterator<Item = Mail>, bytes: usize) {
+        let inputs = mail.into_iter().map(|mail| Input::Mail(from, mail));
+        self.threads[lane].inbox.offer(inputs, bytes, Urgency::Now);
+    }
+
+    pub fn tell(&self, lane: usize, news: News<DiskSnapshot>) {
+        let urgency = Urgency::now_if(news.is_urgent());
+        self.threads[lane].inbox.put_all([Input::News(news)], urgency);
+    }
+
+    pub fn on_beat(&self, from: NodeId, beat: Beat) {
+        for thread in &self.threads {
+            thread.inbox.offer([Input::Mail(from, Mail::Open(Message::Beat(beat)))], 0, Urgency::Later);
+        }
+    }
+
+    pub fn on_map(&self, change: &Arc<MapChange>) {
+        let input = || Input::Other(LaneInput::Map(change.clone()).into());
+        self.threads.iter().for_each(|thread| thread.inbox.put(input()));
+    }
+
+    pub fn on_unreachable(&self, node: NodeId) {
+        self.offer_all(|| LaneInput::Unreachable(node));
+    }
+
+    pub fn on_absent(&self, node: NodeId) {
+        self.offer_all(|| LaneInput::Absent(node));
+    }
+
+    fn offer_all(&self, input: impl Fn() -> LaneInput<DiskSnapshot>) {
+        self.threads.iter().for_each(|it| it.inbox.offer([Input::Other(input().into())], 0, Urgency::Now));
+    }
+
+    /// The answer to a store's probe.
+    pub fn beat(&self) -> Beat {
+        self.watchdog.lock().beat(self.clock.now().mono, self.boot, &self.vitals(), self.is_stopping())
+    }
+
+    /// Asks the stores to move this node's leases.
+    pub fn begin_stopping(&self) {
+        self.stopping.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn stats(&self) -> Vec<Stats> {
+        self.threads.iter().map(|thread| thread.readings.lock().1).collect()
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.watchdog.lock().is_stuck(self.clock.now().mono, &self.vitals())
+    }
+
+    fn vitals(&self) -> Vec<Vitals> {
+        self.threads.iter().map(|thread| thread.readings.lock().0).collect()
+    }
+}

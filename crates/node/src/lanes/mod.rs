@@ -1,0 +1,105 @@
+//! The threads that lead and run spaces. Each owns the spaces that hash to it, and a sandbox runner, so they share no lock.
+
+pub mod inbox;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_executor::Executor;
+use tidewell_model::NodeId;
+use tidewell_model::run::Runner;
+use tidewell_model::wire::LaneId;
+use tidewell_replica::disk::DiskSnapshot;
+use tidewell_sandbox::Sandbox;
+
+use self::inbox::{Input, Lanes};
+use crate::cores::lane::{Lane, LaneInput};
+use crate::cores::leaders::{self, Leaders};
+use crate::cores::vitals;
+use crate::stop::Stop;
+use crate::switchboard::Switchboard;
+
+/// How long a thread runs handlers before it sends what they produced and looks at its inbox.
+const WORK_SLICE: Duration = Duration::from_micros(1_000);
+
+/// What the lanes do, with the budgets of all of them together.
+pub(crate) struct Jobs {
+    pub leading: Option<leaders::Config>,
+    pub executing: Option<(tidewell_executor::Config, Sandbox)>,
+}
+
+pub(crate) fn start(
+    me: NodeId,
+    lanes: &Arc<Lanes>,
+    switchboard: &Arc<Switchboard>,
+    stop: &Stop,
+    jobs: &Jobs,
+) -> std::io::Result<()> {
+    let count = lanes.count();
+    (0..count).try_for_each(|index| {
+        let id = LaneId { index, count };
+        let leading = jobs.leading.clone().map(|mut config| {
+            (config.shard.lane, config.shard.cache_bytes) = (id, config.shard.cache_bytes / count);
+            config
+        });
+        let executing = jobs.executing.clone().map(|(mut config, sandbox)| {
+            (config.lane, config.memory_budget) = (index as u16, config.memory_budget / count);
+            (config, sandbox)
+        });
+        let (lanes, switchboard) = (lanes.clone(), switchboard.clone());
+        stop.spawn(&format!("lane-{index}"), move || -> anyhow::Result<()> {
+            let executor = executing.map(|(config, sandbox)| Executor::new(config, sandbox.runner()));
+            drive(Lane::new(me, id, leading.map(Leaders::new), executor), index, &lanes, &switchboard)
+        })
+    })
+}
+
+fn drive(
+    mut lane: Lane<impl Runner, DiskSnapshot>,
+    index: usize,
+    lanes: &Lanes,
+    switchboard: &Switchboard,
+) -> ! {
+    let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
+    let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
+    let mut longest_sleep = vitals::INTERVAL;
+    loop {
+        thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
+        let (woke, now) = (clock.elapsed(), clock.now());
+        lane.take_in(now, batch.drain(..).filter_map(Input::open));
+        let began = clock.elapsed();
+        // A tick that is due already waits for this round's handlers, or their waves would need another.
+        let end = |seals_at: Option<Duration>| {
+            seals_at.filter(|&at| at > woke).unwrap_or(Duration::MAX).min(began + WORK_SLICE)
+        };
+        lane.work(now, |seals_at| clock.elapsed() < end(seals_at));
+        let work = lane.end_round(clock.elapsed());
+        if let Some(store) = &switchboard.parts().duty.store {
+            store.report(work.reports);
+            store.readers.load(work.loads);
+        }
+        switchboard.send_all(work.messages);
+
+        let ended = clock.elapsed();
+        busy += ended - woke;
+        longest_sleep = vitals::INTERVAL;
+        if ended - measured_since >= vitals::INTERVAL {
+            let stats = lane.executor.as_ref().map(Executor::stats).unwrap_or_default();
+            let mut readings = thread.readings.lock();
+            let share = busy.div_duration_f32(ended - measured_since);
+            let vitals = readings.0.next(clock.now().mono, share, stats.queue_wait);
+            (*readings, longest_sleep) = ((vitals, stats), vitals.good_for());
+            (measured_since, busy) = (ended, Duration::ZERO);
+        }
+    }
+}
+
+impl Input {
+    fn open(self) -> Option<LaneInput<DiskSnapshot>> {
+        Some(match self {
+            Self::Mail(from, mail) => LaneInput::Message(from, mail.open(from)?),
+            Self::News(news) => LaneInput::News(news),
+            Self::Other(input) => *input,
+        })
+    }
+}

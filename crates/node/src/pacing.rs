@@ -1,0 +1,23 @@
+//! Keeps the period of the node's tick in step with what its writes and syncs cost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::clock::Clock;
+use crate::cores::tick::{Period, Spent};
+use crate::switchboard::Switchboard;
+use crate::usage::process_cpu_time;
+
+/// Never ends.
+pub(crate) async fn keep_pace(switchboard: Arc<Switchboard>, clock: Clock, cores: usize) {
+    let parts = switchboard.parts();
+    let (mut ticks, mut period) = (parts.transport.ticks(), Period::new(cores));
+    loop {
+        ticks.tick().await;
+        let in_syncs = parts.duty.store.as_ref().map_or(Duration::ZERO, |store| store.time_in_syncs());
+        let on_ticks = in_syncs + Duration::from_nanos(parts.transport.counters().write_nanos.get());
+        parts
+            .transport
+            .set_period(period.at(clock.elapsed(), Spent { on_ticks, in_all: process_cpu_time() }));
+    }
+}
