@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use tidewell_model::message::CallId;
 use tidewell_model::outbox::{OutboxRow, Place};
 use tidewell_model::request::{Docs, Refusal, Request, Response};
-use tidewell_model::{Millis, Name, NodeId, Seq, mark};
+use tidewell_model::{ApiError, Millis, Name, NodeId, Seq, mark};
 
 use crate::context::{Context, Purpose};
 use crate::space::Space;
@@ -17,7 +17,7 @@ use crate::space::Space;
 const DELIVERY_DEADLINE: Millis = 2_000;
 
 pub enum Output {
-    Answer { asker: NodeId, call: CallId, docs: Docs },
+    Answer { asker: NodeId, call: CallId, docs: Result<Docs, ApiError> },
     Delivery { target: Name, after: Place, rows: Vec<OutboxRow> },
 }
 
@@ -92,7 +92,7 @@ impl Space {
         match output {
             Output::Answer { asker, call, docs } => {
                 self.queries.count -= 1;
-                cx.reply(asker, call, Ok(Response::Docs(docs)));
+                cx.reply(asker, call, docs.map(Response::Docs).map_err(Refusal::from));
             }
             Output::Delivery { target, after, rows } => {
                 let request = Request::Deliver { source: self.name.clone(), after, rows };

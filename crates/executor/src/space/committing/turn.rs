@@ -203,7 +203,9 @@ impl Space {
     pub(super) fn wave_takes_turn(&mut self, cx: &mut Context) -> bool {
         self.contention.recent_runs = self.contention.recent_runs / 2 + self.journal.sent.len();
         let is_busy = self.contention.recent_runs >= BUSY_RUNS || self.arrears() >= FAR_BEHIND;
-        let takes_turn = is_busy && cx.now < self.contention.takes_turns_until;
+        // A wave without runs would only be followed by another, as fast as verdicts come.
+        let takes_turn =
+            is_busy && !self.journal.sent.is_empty() && cx.now < self.contention.takes_turns_until;
         if takes_turn {
             mark!("a wave asks for the next one's turn");
             self.contention.note_asked(cx);

@@ -236,12 +236,15 @@ impl Space {
     }
 
     fn answer(&mut self, cx: &mut Context, query: &Query, docs: Docs) {
-        self.pass_gate(cx, docs.seq, Output::Answer { asker: query.asker, call: query.call, docs });
+        self.pass_gate(cx, docs.seq, Output::Answer { asker: query.asker, call: query.call, docs: Ok(docs) });
     }
 
     fn refuse(&mut self, cx: &mut Context, query: &Query, error: ApiError) {
-        self.queries.count -= 1;
-        cx.reply(query.asker, query.call, Err(error.into()));
+        self.pass_gate(
+            cx,
+            self.seq,
+            Output::Answer { asker: query.asker, call: query.call, docs: Err(error) },
+        );
     }
 }
 

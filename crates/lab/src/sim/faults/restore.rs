@@ -58,7 +58,8 @@ impl Injector {
     /// With new leases and leaders, and executors that sleep through what follows.
     async fn do_work_to_lose(&mut self) {
         for _ in 0..self.rng.random_range(0..4) {
-            let (store, executor) = (self.victim(Machine::is_store), self.victim(|it| !it.is_store()));
+            let (store, executor) =
+                (self.victim(Machine::is_store), self.victim(|it| it.info.role.executes()));
             match self.rng.random_range(0..5) {
                 0 => self.evict(),
                 1 => self.crash(store).await,

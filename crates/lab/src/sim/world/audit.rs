@@ -66,6 +66,7 @@ impl Audit {
     /// After a restore they may be given out again. Epochs and effects' places may not.
     pub fn forget_seqs(&mut self) {
         self.seqs.clear();
+        self.fed.clear();
     }
 
     fn read_feed(&mut self, from: NodeId, to: NodeId, feed: &Feed) {
