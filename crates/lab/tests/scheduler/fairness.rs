@@ -1,11 +1,12 @@
 //! Handlers, clients' reads and derived values share a space, and none of them may starve another.
 
 use tidewell_executor::Config;
-use tidewell_model::request::{LoadFault, Selection};
+use tidewell_model::Message;
+use tidewell_model::request::{LoadFault, Request, Response, Selection};
 
-use crate::language::{Op, get, id, increment};
+use crate::language::{Op, get, id, increment, name};
 use crate::user::SPACE;
-use crate::world::{Setup, World};
+use crate::world::{CLIENT, Setup, World};
 
 fn read_of(ids: &[String]) -> Selection {
     Selection::Ids(ids.iter().map(|doc| id(doc)).collect())
@@ -67,4 +68,30 @@ fn a_read_of_more_values_than_a_wave_carries_is_answered_while_they_keep_changin
     }
     assert!(world.answers[&read.unwrap()].is_ok());
     world.finish();
+}
+
+/// Askers give up and ask again, so a line that is longer than their patience would never be worked off.
+#[test]
+fn reads_that_the_thread_cannot_keep_up_with_are_refused_before_the_line_grows_long() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.fault("slow", LoadFault::Flaky(60_000));
+    world.deploy("p", vec![("late", vec![get("slow")]), ("copy", vec![get("count")])]);
+    world.run_for(100);
+    let selection = read_of(&["@p/copy".into()]);
+    let Ok(Response::AskExecutor(holder)) = world.ask(SPACE, Request::Read(selection.clone())) else {
+        panic!("a value is stale");
+    };
+    let mut reads = Vec::new();
+    for _ in 0..3_000 {
+        for _ in 0..5 {
+            let (id, space, selection) = (world.call_id(), name(SPACE), selection.clone());
+            world.history.note_read(id.number, space.clone(), selection.clone(), holder.seq);
+            world.deliver(CLIENT, holder.node, Message::Query { id, space, holder, selection });
+            reads.push(id.number);
+        }
+        world.step();
+    }
+    world.run_for(700);
+    assert!(reads.iter().all(|read| world.answers.contains_key(read)));
+    assert!(reads.iter().rev().take(5_000).any(|read| world.answers[read].is_ok()));
 }

@@ -24,7 +24,7 @@ fn split(text: &str) -> (&str, &str) {
 }
 
 impl World {
-    fn call_id(&mut self) -> CallId {
+    pub fn call_id(&mut self) -> CallId {
         self.calls += 1;
         CallId { boot: 0, lane: 0, number: self.calls }
     }

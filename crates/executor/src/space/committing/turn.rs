@@ -202,10 +202,10 @@ impl Space {
     /// Whether the wave that is being cut asks for the next one's turn.
     pub(super) fn wave_takes_turn(&mut self, cx: &mut Context) -> bool {
         self.contention.recent_runs = self.contention.recent_runs / 2 + self.journal.sent.len();
-        let is_busy = self.contention.recent_runs >= BUSY_RUNS || self.arrears() >= FAR_BEHIND;
-        // A wave without runs would only be followed by another, as fast as verdicts come.
+        // Without runs, waves that each ask for a turn would follow one another as fast as verdicts come.
+        let least_runs = if self.arrears() >= FAR_BEHIND { 1 } else { BUSY_RUNS };
         let takes_turn =
-            is_busy && !self.journal.sent.is_empty() && cx.now < self.contention.takes_turns_until;
+            self.contention.recent_runs >= least_runs && cx.now < self.contention.takes_turns_until;
         if takes_turn {
             mark!("a wave asks for the next one's turn");
             self.contention.note_asked(cx);

@@ -11,7 +11,7 @@ use tidewell_model::run::{Blocked, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
 use tidewell_model::{
-    ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, NodeId, Seq, limits, mark,
+    ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
 
 use crate::cache::{CellIx, Edge, JobId, Value};
@@ -24,6 +24,10 @@ use crate::space::running::job::{Losses, Task, Wait};
 use crate::space::running::view::View;
 
 const QUERIES_AT_ONCE: usize = 4096;
+/// New queries are refused while more jobs than this have been in line for this long without a break. An asker gives up
+/// after a while and asks again, so a longer line would soon hold only queries that nobody waits for.
+const SHORT_LINE: usize = 16;
+const STANDING_LINE: Millis = 200;
 const PAGE_BYTES: usize = 4 * MIB;
 pub const ANSWER_BYTES: usize = 32 * MIB;
 /// Stands for the seq of the wave that a query rides with.
@@ -46,6 +50,8 @@ pub struct Riding {
 #[derive(Default)]
 pub struct Queries {
     pub count: usize,
+    /// Since when every new query has found a long line.
+    crowded_since: Option<Millis>,
     /// Those for a seq that the feed has not reached.
     early: Vec<Query>,
     /// Jobs that wait for a wave to be cut.
@@ -55,7 +61,12 @@ pub struct Queries {
 
 impl Space {
     pub fn on_query(&mut self, cx: &mut Context, query: Query) {
-        if self.queries.count >= QUERIES_AT_ONCE {
+        let is_crowded = self.queries.count > SHORT_LINE && self.ready_readers.len() > SHORT_LINE;
+        let since = is_crowded.then(|| self.queries.crowded_since.unwrap_or(cx.now));
+        self.queries.crowded_since = since;
+        if self.queries.count >= QUERIES_AT_ONCE || since.is_some_and(|since| cx.now >= since + STANDING_LINE)
+        {
+            mark!("a read is refused, as too many wait");
             let error = ApiError::new(ErrorCode::Overloaded, "too many reads are waiting for derived values");
             return cx.reply(query.asker, query.call, Err(error.into()));
         }
