@@ -23,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
-pub use self::fleet::run_fleet;
+pub use self::fleet::{FleetShape, run_fleet};
 pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority};
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed, run_strained_seed};
@@ -42,9 +42,11 @@ pub struct Args {
     /// A seed that runs for longer than this is reported as hung, and the others go on
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Runs one seed on a fleet of this many machines, each with two stores and two executors
+    /// Runs one seed on a fleet of this many machines, where work takes time
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..), conflicts_with_all = ["seeds", "sum"])]
     machines: Option<u16>,
+    #[command(flatten)]
+    fleet: FleetShape,
     /// Gives every seed the tightest limits, the slowest links and disks, the most load, and outages
     #[arg(long, conflicts_with_all = ["machines", "sum"])]
     strained: bool,
@@ -81,7 +83,7 @@ fn simulate(args: &Args) -> Result<Summary> {
         .init();
     if let Some(machines) = args.machines {
         let mut summary = Summary::of_this_program();
-        summary.add(args.seed, run_fleet(args.seed, machines.into()));
+        summary.add(args.seed, run_fleet(args.seed, machines.into(), args.fleet));
         return Ok(summary);
     }
     let end = args.seed.checked_add(args.seeds.into()).context("the last seed is too large")?;

@@ -75,7 +75,8 @@ impl Duty {
 
     pub fn activity(&self) -> Activity {
         let of_store = self.store.as_ref().map(SimStore::activity);
-        Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining)
+        let strain = self.port.strain().unwrap_or(0);
+        Activity { strain, ..Activity::of_node(of_store, self.lanes.leases(), self.lanes.draining) }
     }
 
     /// Begins to hand leaderships and leases over to other nodes.

@@ -122,6 +122,7 @@ impl SimLanes {
     pub fn work(&mut self, mut store: Option<&mut SimStore>) -> Duration {
         let (now, world) = (self.port.now(), &self.port.world);
         let at = Duration::from_millis(now.mono);
+        let busy = self.port.strain().map_or(world.knobs.executor_busy, |strain| f32::from(strain) / 2e3);
         let mut patience = Vitals::default().good_for();
         for thread in self.threads.iter_mut().skip(self.port.conditions().thread_stalled.into()) {
             if world.rng().random_ratio(world.knobs.late_lanes_percent, 100) {
@@ -142,7 +143,7 @@ impl SimLanes {
             }
             let executor = thread.lane.executor.as_ref();
             let queue_wait = executor.map_or(0, |executor| executor.stats().queue_wait);
-            thread.vitals = thread.vitals.next(now.mono, world.knobs.executor_busy, queue_wait);
+            thread.vitals = thread.vitals.next(now.mono, busy, queue_wait);
             patience = patience.min(thread.lane.patience(at, thread.vitals.good_for()));
         }
         patience

@@ -120,6 +120,7 @@ impl Machine {
         self.hardware.set_paused(false);
         let Some(process) = self.process.take() else { return };
         self.world.network().inboxes.remove(&self.info.id());
+        self.world.network().hosts.iter_mut().for_each(|hosts| hosts.break_links(self.info.id()));
         process.abort();
         let _ = process.await;
         *self.hardware.listener.lock() = None;

@@ -18,6 +18,8 @@ use crate::sim::world::World;
 /// The wall clock's reading when a run begins.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
+const STRAIN_WINDOW: Millis = 2_000;
+
 pub type Asker = oneshot::Sender<Result<Answer, ApiError>>;
 
 /// A process's way to the world.
@@ -29,6 +31,8 @@ pub struct Port {
     started: Millis,
     /// The speed of the monotonic clock.
     pace_percent: u64,
+    /// When the host's work was last read, how much it was, and the strain up to then.
+    gauge: Mutex<(Millis, Millis, u16)>,
     pub names: Mutex<HashMap<NodeId, Name>>,
     pub questions: Mutex<Vec<(Question, Asker)>>,
 }
@@ -39,8 +43,20 @@ impl Port {
         let drift = world.knobs.max_drift_percent;
         let pace_percent = world.rng().random_range(100 - drift..=100 + drift);
         let (world, hardware) = (world.clone(), hardware.clone());
-        let (names, questions) = Default::default();
-        Arc::new(Self { world, hardware, me, boot, started, pace_percent, names, questions })
+        let (gauge, names, questions) = Default::default();
+        Arc::new(Self { world, hardware, me, boot, started, pace_percent, gauge, names, questions })
+    }
+
+    /// See [`tidewell_control::Activity::strain`]. `None` where work takes no time.
+    pub fn strain(&self) -> Option<u16> {
+        let (now, core) = (self.world.elapsed(), self.world.network().hosts.as_ref()?.core(self.me));
+        let (at, worked, strain) = &mut *self.gauge.lock();
+        if now >= *at + STRAIN_WINDOW {
+            let busy = 1_000 * (core.worked(now) - *worked) / (now - *at);
+            // In a queue with random arrivals, something waits for the square of the busy share.
+            (*at, *worked, *strain) = (now, core.worked(now), (busy + busy * busy / 1_000) as u16);
+        }
+        Some(*strain)
     }
 
     pub fn conditions(&self) -> Conditions {

@@ -149,6 +149,9 @@ impl SimStore {
         work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
         for batch in work.log {
             self.last_sync_at = self.last_sync_at.max(1 + self.disk_time(world.knobs.max_sync_delay));
+            if let Some(hosts) = &mut world.network().hosts {
+                self.last_sync_at = self.last_sync_at.max(hosts.sync(world.elapsed(), self.port.me));
+            }
             self.begin(self.last_sync_at, Operation::SyncLog(batch.token));
             self.disk.log.write(batch);
             self.spent += world.knobs.sync_cost;

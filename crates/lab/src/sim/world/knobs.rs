@@ -147,7 +147,8 @@ impl Knobs {
         let executor = tidewell_executor::Config::new(0, 0);
         Self {
             stores: 3,
-            stores_execute: false,
+            refuses_connections: false,
+            sync_cost: Duration::from_micros(700),
             late_lanes_percent: 0,
             faults: Vec::new(),
             max_link_delay: 2,
@@ -161,6 +162,8 @@ impl Knobs {
             quiet_after: replica.quiet_ms,
             demote_after: replica.demote_ms,
             shard_cache_bytes: 64 * MIB,
+            wave_bytes: 32 * MIB,
+            trigger_bytes: limits::TRIGGER_BYTES,
             lanes: 1,
             executor_memory: executor.memory_budget,
             loads_in_flight: executor.loads_in_flight,

@@ -4,6 +4,7 @@ mod audit;
 pub mod clock;
 pub mod fault_kinds;
 mod handshakes;
+pub mod hosts;
 pub mod knobs;
 pub mod trap;
 
@@ -24,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::audit::Audit;
 use self::clock::Alarm;
+use self::hosts::Hosts;
 use self::knobs::Knobs;
 use self::trap::Trap;
 use crate::chaos::Outside;
@@ -64,6 +66,8 @@ pub struct Network {
     /// The badges with fences that each node has been shown, and has yet to look at.
     pub shown: BTreeMap<NodeId, BTreeMap<NodeId, Arc<Badge>>>,
     pub weather: Weather,
+    /// Only in a fleet does work take time.
+    pub hosts: Option<Hosts>,
     /// By time of arrival, then in the order sent.
     under_way: BTreeMap<(Millis, u64), Packet>,
     last_arrival: BTreeMap<(NodeId, NodeId), Millis>,
@@ -148,6 +152,11 @@ impl World {
         if matches!(message, Message::Cluster(_)) {
             *network.membership_bytes.entry(from).or_default() += bytes.len() as u64;
         }
+        let hosts = network.hosts.as_mut().filter(|_| network.inboxes.contains_key(&to));
+        let carry = |hosts: &mut Hosts| hosts.carry(now, [from, to], &message, bytes.len() as u64);
+        let Some(ready_at) = hosts.map_or(Some(now), carry) else {
+            return network.deliver(from, Input::LinkDown(to));
+        };
         let weather = network.weather;
         // The real transport doubles nothing, and a request without a key relies on that.
         let may_double = !matches!(&message, Message::Call { request, .. } if !request.is_repeatable());
@@ -163,7 +172,7 @@ impl World {
         }
         for (copy, bytes) in std::iter::repeat_n(bytes, copies).enumerate() {
             let last = network.last_arrival.entry((from, to)).or_default();
-            *last = (*last).max(now + rng.random_range(1..=self.knobs.max_link_delay));
+            *last = (*last).max(ready_at + rng.random_range(1..=self.knobs.max_link_delay));
             let is_late = is_echoed && copy > 0 || rng.random_ratio(weather.late, 1_000);
             let arrival = *last + if is_late { rng.random_range(0..=weather.max_lateness) } else { 0 };
             network.sent += 1;

@@ -1,0 +1,142 @@
+//! What work costs in a fleet. Each host is one core that does it in the order of arrival, and a link needs a
+//! handshake, so a host that is asked too much answers late, loses its links and is asked even more.
+//!
+//! The costs are those of one-core virtual machines whose network is a tunnel on the same core.
+
+use tidewell_model::{HashMap, Message, Millis, NodeId};
+
+type Micros = u64;
+
+/// For each end. Messages that are sent to one peer in the same millisecond share a packet.
+const PACKET: Micros = 225;
+const HANDSHAKE: Micros = 9 * PACKET + 1_000;
+const SYNC: Micros = 250;
+const BYTES_PER_MICRO: u64 = 50;
+/// Reports and maps are taken apart, entry by entry.
+const MEMBERSHIP_BYTES_PER_MICRO: u64 = 10;
+
+// As in the real transport.
+const SILENCE_LIMIT: Millis = 1_000;
+const HANDSHAKE_TIMEOUT: Millis = 3_000;
+const IDLE_LIMIT: Millis = 120_000;
+const ACCEPT_QUEUE: u64 = 4_096;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Core {
+    free_at: Micros,
+    /// All that it has been charged.
+    spent: Micros,
+    pub handshakes: u64,
+}
+
+impl Core {
+    /// The time that it has worked by `now`.
+    pub fn worked(&self, now: Millis) -> Millis {
+        (self.spent - self.free_at.saturating_sub(now * 1_000)) / 1_000
+    }
+
+    pub fn backlog(&self, now: Millis) -> Millis {
+        (self.free_at / 1_000).saturating_sub(now)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    /// When its handshake ends, or is given up.
+    settles_at: Millis,
+    is_up: bool,
+    used_at: Millis,
+    last_sender: Option<NodeId>,
+}
+
+pub struct Hosts {
+    pub cores: Vec<Core>,
+    /// Multiplies all costs.
+    slowdown: u64,
+    host_of: HashMap<NodeId, usize>,
+    links: HashMap<[NodeId; 2], Link>,
+}
+
+fn pair(a: NodeId, b: NodeId) -> [NodeId; 2] {
+    [a.min(b), a.max(b)]
+}
+
+impl Hosts {
+    /// `nodes` gives each node's host.
+    pub fn new(nodes: impl Iterator<Item = (NodeId, usize)>, slowdown: u64) -> Self {
+        let host_of: HashMap<_, _> = nodes.collect();
+        let cores = vec![Core::default(); host_of.values().max().map_or(0, |last| last + 1)];
+        Self { cores, slowdown, host_of, links: HashMap::default() }
+    }
+
+    pub fn core(&self, node: NodeId) -> Core {
+        self.cores[self.host_of[&node]]
+    }
+
+    /// Says when the work is done.
+    fn charge(&mut self, now: Millis, node: NodeId, cost: Micros) -> Millis {
+        let (core, cost) = (&mut self.cores[self.host_of[&node]], cost * self.slowdown);
+        (core.free_at, core.spent) = (core.free_at.max(now * 1_000) + cost, core.spent + cost);
+        core.free_at / 1_000
+    }
+
+    pub fn sync(&mut self, now: Millis, node: NodeId) -> Millis {
+        self.charge(now, node, SYNC)
+    }
+
+    pub fn break_links(&mut self, node: NodeId) {
+        self.links.retain(|ends, _| !ends.contains(&node));
+    }
+
+    /// When the link is up, or when the attempt fails.
+    pub fn connect(&mut self, now: Millis, from: NodeId, to: NodeId) -> Result<Millis, Millis> {
+        let lasts = |link: &Link| now < if link.is_up { link.used_at + IDLE_LIMIT } else { link.settles_at };
+        let link = self.links.get(&pair(from, to)).copied().filter(lasts);
+        let link = link.unwrap_or_else(|| self.shake_hands(now, from, to));
+        if link.is_up { Ok(link.settles_at) } else { Err(link.settles_at) }
+    }
+
+    /// A handshake that is given up has cost as much as any.
+    fn shake_hands(&mut self, now: Millis, from: NodeId, to: NodeId) -> Link {
+        let deadline = now + HANDSHAKE_TIMEOUT;
+        let is_queued = self.core(to).backlog(now) * 1_000 < ACCEPT_QUEUE * HANDSHAKE;
+        let mut ends_at = if is_queued { now } else { deadline };
+        for node in [from, to].into_iter().filter(|_| is_queued) {
+            ends_at = ends_at.max(self.charge(now, node, HANDSHAKE));
+            self.cores[self.host_of[&node]].handshakes += 1;
+        }
+        let link = Link {
+            settles_at: ends_at.min(deadline),
+            is_up: ends_at < deadline,
+            used_at: now,
+            last_sender: None,
+        };
+        self.links.insert(pair(from, to), link);
+        link
+    }
+
+    /// When both ends have done their work on the message, unless it is lost with its link.
+    pub fn carry(
+        &mut self,
+        now: Millis,
+        [from, to]: [NodeId; 2],
+        message: &Message,
+        bytes: u64,
+    ) -> Option<Millis> {
+        let up_at = self.connect(now, from, to).ok()?;
+        let link = self.links.get_mut(&pair(from, to))?;
+        let shares_packet = (link.used_at, link.last_sender) == (now, Some(from)) || now < up_at;
+        (link.used_at, link.last_sender) = (now, Some(from));
+        // Within a host there is no tunnel.
+        let packet = if self.host_of[&from] == self.host_of[&to] { PACKET / 5 } else { PACKET };
+        let pace =
+            if matches!(message, Message::Cluster(_)) { MEMBERSHIP_BYTES_PER_MICRO } else { BYTES_PER_MICRO };
+        let cost = if shares_packet { 0 } else { packet } + bytes / pace;
+        let done_at = self.charge(now, from, cost).max(self.charge(now, to, cost)).max(up_at);
+        if done_at > now.max(up_at) + SILENCE_LIMIT {
+            self.links.remove(&pair(from, to));
+            return None;
+        }
+        Some(done_at)
+    }
+}
