@@ -28,6 +28,8 @@ const OWN_PAUSE: Millis = 400;
 const REMOTE_CANDIDATES: usize = 4;
 /// How many are probed to find those, when many are silent.
 const MAX_REMOTE_PROBES: usize = 32;
+/// How many of the silent ones are probed in a round.
+const SILENT_PROBES: usize = 2;
 
 // The cost of a candidate, in thousandths of its capacity.
 const MAX_WAIT_COST: Millis = 2_000;
@@ -174,13 +176,19 @@ impl Executors {
         }
         self.next_round = now + PROBE_EVERY;
         self.choose_candidates(now);
-        let mut probes = Vec::new();
+        let (mut probes, mut silent) = (Vec::new(), Vec::new());
         for (&id, peer) in &mut self.peers {
             *peer.grants.get_mut() /= 2;
-            let wanted = std::mem::take(peer.holds_leases.get_mut()) || self.candidates.contains(&id);
+            let holds_leases = std::mem::take(peer.holds_leases.get_mut());
+            let wanted = holds_leases || self.candidates.contains(&id);
             peer.probed_since = wanted.then(|| peer.probed_since.filter(|_| !was_paused).unwrap_or(now));
-            probes.extend(wanted.then_some(id));
+            let is_silent = peer.probed_since.is_some_and(|since| now >= since.max(peer.heard_at) + SILENCE);
+            if is_silent && !holds_leases && !peer.local { &mut silent } else { &mut probes }
+                .extend(wanted.then_some(id));
         }
+        // They take turns, since overload silences many, and probing them all would keep it up.
+        let first = (now / PROBE_EVERY) as usize * SILENT_PROBES;
+        probes.extend((0..SILENT_PROBES.min(silent.len())).map(|nth| silent[(first + nth) % silent.len()]));
         probes
     }
 
