@@ -4,12 +4,12 @@ import { between, type Interval, readSample, type Sample } from "./metrics.js";
 import { plot, SPAN_MS } from "./plot.js";
 import { Panel, polled, type View } from "./view.js";
 
-type Member = Record<"name" | "role" | "machine" | "url", string> &
+type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
   Record<"up" | "draining" | "control", boolean> &
   Record<"shards" | "leads" | "spaces", number>;
-type Cluster = { nodes: Member[]; shards: number; underReplicated: number; changing: number };
+type Cluster = { nodes: Member[] } & Record<"shards" | "underReplicated" | "unreported" | "changing", number>;
 
-function nodeRow({ name, role, machine, url, up, draining, control, shards, leads, spaces }: Member) {
+function nodeRow({ name, role, machine, url, up, liveness, draining, control, shards, leads, spaces }: Member) {
   const ofStore = (value: number) => (role === "store" ? count(value) : muted("–"));
   return row(
     url === location.origin
@@ -17,7 +17,7 @@ function nodeRow({ name, role, machine, url, up, draining, control, shards, lead
       : /^https?:/.test(url)
         ? h("a", { href: `${url}/console` }, name)
         : name,
-    up ? (draining ? badge("draining", "warn") : badge("up", "good")) : badge("down", "bad"),
+    up ? (draining ? badge("draining", "warn") : badge("up", "good")) : badge(liveness, liveness === "down" ? "bad" : "warn"),
     control ? `${role}, control` : role,
     machine,
     ofStore(shards),
@@ -26,13 +26,15 @@ function nodeRow({ name, role, machine, url, up, draining, control, shards, lead
   );
 }
 
-function drawCluster({ nodes, shards, underReplicated, changing }: Cluster) {
+function drawCluster({ nodes, shards, underReplicated, unreported, changing }: Cluster) {
+  const short = underReplicated - unreported;
   const headings = ["Node", "State", "Role", "Machine", "Shard copies", "Leads", "Spaces"];
   return group(
     figures({
       "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
       Shards: count(shards),
-      "Short of copies": underReplicated > 0 ? badge(count(underReplicated), "warn") : "0",
+      "Short of copies": short > 0 ? badge(count(short), "warn") : "0",
+      ...(unreported > 0 && { Unreported: badge(count(unreported), "warn") }),
       "Splitting or moving": count(changing),
     }),
     table(headings, nodes.map(nodeRow), "No nodes."),

@@ -396,7 +396,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, nodes, shards, underReplicated, changing]
+                required: [id, nodes, shards, underReplicated, unreported, changing]
                 properties:
                   id: { type: [string, "null"], description: Null for a moment after the founding or an upgrade }
                   nodes:
@@ -410,6 +410,7 @@ paths:
                         zone: { type: [string, "null"] }
                         url: *text
                         up: { type: boolean }
+                        liveness: { enum: [up, down, unknown] }
                         draining: { type: boolean }
                         control: { type: boolean }
                         shards: *count
@@ -417,6 +418,7 @@ paths:
                         spaces: *count
                   shards: *count
                   underReplicated: *count
+                  unreported: *count
                   changing: *count
         default: *error
 

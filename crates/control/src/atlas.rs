@@ -142,6 +142,16 @@ impl Atlas {
         self.entries.range(Key::Node(first)..Key::Shard(0)).filter_map(|(_, (_, entry))| entry.as_node())
     }
 
+    pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.entries
+            .iter()
+            .map_while(|(key, (_, entry))| match key {
+                Key::Node(node) => Some(entry.as_node().map(|_| *node)),
+                _ => None,
+            })
+            .flatten()
+    }
+
     pub(crate) fn node_count(&self) -> usize {
         self.node_count
     }

@@ -16,6 +16,7 @@ mod planner;
 mod protocol;
 mod roll;
 mod salvage;
+mod tree;
 
 pub use atlas::{Atlas, AtlasError};
 pub use badge::{Badge, Objection};

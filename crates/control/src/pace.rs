@@ -1,15 +1,15 @@
-//! How often nodes talk to the controller. Large clusters do so less often, to bound its work.
+//! How often nodes report. Whatever the size of the cluster, the controller gets some hundred packets a second at most.
 
 use tidewell_model::Millis;
 
-pub(crate) const MIN_REPORT_INTERVAL: Millis = 500;
-/// Up to this size, every node gets the map from the controller and the seeds themselves.
+/// How often a node sends to its relay or to the controller, which answers with the map's changes.
+pub(crate) const BEAT: Millis = 500;
+/// Up to this size, every node talks to the controller and the seeds themselves.
 pub(crate) const SMALL_CLUSTER: usize = 64;
 
-/// For stores. 250 reports a second, until the interval would delay repairs; 1,000 a second at most.
+/// How often a node describes itself while nothing urgent happens. The controller reads 1,000 reports a second at most.
 pub(crate) fn report_interval(nodes: usize) -> Millis {
-    let nodes = nodes as Millis;
-    (4 * nodes).clamp(MIN_REPORT_INTERVAL, 4_000).max(nodes)
+    if nodes <= SMALL_CLUSTER { BEAT } else { (nodes as Millis).max(4 * BEAT) }
 }
 
 /// Each batch of the controller's messages costs a round of heartbeats in the control group, so they gather.

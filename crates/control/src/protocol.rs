@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question};
 use tidewell_model::routing::Route;
-use tidewell_model::{ApiError, BootId, Message, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
 use crate::badge::Fence;
@@ -14,24 +14,41 @@ use crate::badge::Fence;
 pub(crate) enum ToMember {
     /// From a node without a map to its seeds. A seed with a small map answers with `News`.
     Hello,
-    /// The seed knows of no cluster.
-    NoCluster(Unmapped),
+    /// The seed knows of no cluster. With how many nodes it has told so.
+    NoCluster(Unmapped, usize),
+    /// The seed has let in enough newcomers for now. With how many it has put off.
+    Later(usize),
     /// The seed's map is too large to send to every newcomer. This node has it too.
     Referral(NodeInfo),
     Fetch {
         since: u64,
     },
     News(Option<Delta>),
-    /// The controller's answer to a report.
-    Heard {
+    /// To a relay, or in answer to a ping.
+    Beat {
+        stamp: Stamp,
+        /// The receiver is the sender's relay.
+        stays: bool,
+        tidings: Tidings,
+    },
+    /// A relay's answer to a beat.
+    Relayed {
+        news: Option<Delta>,
+        controller: Option<NodeId>,
+    },
+    /// The controller's answer to a beat.
+    Heard(Option<Delta>),
+    /// The controller's answer to a start's first report.
+    Admitted {
         /// The report's. With it, `map_version` is known to date from after the node's start.
         boot: BootId,
         map_version: u64,
-        news: Option<Delta>,
-        /// The node to fetch the map's changes from, if not the controller.
-        relay: Option<NodeInfo>,
-        report_after: Millis,
     },
+    /// For nodes further down the tree.
+    Letters(Vec<Letter>),
+    /// The controller wants a witness, for a node whose last report had this stamp.
+    Check(NodeId, Option<Stamp>),
+    Ping,
     /// The controller will not have this node.
     Denied(String),
     /// The receiver asked a node that does not lead the control group.
@@ -62,22 +79,55 @@ pub(crate) struct Unmapped {
     pub holds_copies: bool,
 }
 
+/// Orders what one start of a node has sent, which may arrive by different ways.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub boot: BootId,
+    pub beat: u64,
+}
+
+impl Stamp {
+    /// Whether the other is known to be no later.
+    pub fn covers(self, other: Self) -> bool {
+        self.boot == other.boot && self.beat >= other.beat
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub info: NodeInfo,
+    pub stamp: Stamp,
+    /// Those that have passed it on so far.
+    pub relays: Vec<NodeId>,
+    pub cluster: Option<ClusterId>,
+    /// This start has yet to learn which version is current.
+    pub is_first: bool,
+    pub map_version: u64,
+    pub activity: Activity,
+}
+
+/// What a beat takes up the tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tidings {
+    /// The sender's.
+    pub map_version: u64,
+    pub reports: Vec<NodeReport>,
+    /// Nodes that have answered no ping, each with the last that its witness knew of it.
+    pub silent: Vec<(NodeId, Option<Stamp>)>,
+}
+
+/// A message on its way down the tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    /// The addressee first, and the next hop last.
+    pub path: Vec<NodeId>,
+    pub message: Message,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToController {
-    Report {
-        info: NodeInfo,
-        boot: BootId,
-        cluster: Option<ClusterId>,
-        /// This start has yet to learn which version is current.
-        is_first: bool,
-        map_version: u64,
-        relay_is_silent: bool,
-        activity: Activity,
-    },
-    Ask {
-        number: u64,
-        question: Question,
-    },
+    Beat(Tidings),
+    Ask { number: u64, question: Question },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

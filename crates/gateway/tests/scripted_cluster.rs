@@ -8,7 +8,7 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_gateway::{Backend, Claims, CompileError, Config, Gateway, TokenKey};
-use tidewell_model::cluster::{Answer, ClusterStatus, NodeInfo, NodeStatus, Question, Role};
+use tidewell_model::cluster::{Answer, ClusterStatus, Liveness, NodeInfo, NodeStatus, Question, Role};
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::feed::Holder;
 use tidewell_model::program::Code;
@@ -68,7 +68,8 @@ impl Backend for Cluster {
 
     fn ask_cluster(&self, _: Question) -> BoxFuture<'_, Result<Answer, ApiError>> {
         let nodes = vec![member("store-1", Role::Store), member("executor-1", Role::Executor)];
-        let status = ClusterStatus { id: None, nodes, shards: 1, under_replicated: 0, changing: 0 };
+        let status =
+            ClusterStatus { id: None, nodes, shards: 1, under_replicated: 0, unreported: 0, changing: 0 };
         Box::pin(async { Ok(Answer::Status(status)) })
     }
 
@@ -84,7 +85,15 @@ impl Backend for Cluster {
 fn member(name: &str, role: Role) -> NodeStatus {
     let (name, machine, address, url) = (name.parse().unwrap(), "".into(), "".into(), "".into());
     let info = NodeInfo { name, role, machine, zone: None, address, url };
-    NodeStatus { info, up: true, draining: false, control: false, shards: 0, leads: 0, spaces: 0 }
+    NodeStatus {
+        info,
+        liveness: Liveness::Up,
+        draining: false,
+        control: false,
+        shards: 0,
+        leads: 0,
+        spaces: 0,
+    }
 }
 
 struct Rig {

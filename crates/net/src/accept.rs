@@ -1,8 +1,11 @@
 //! Incoming connections.
 //!
 //! Until its handshake is done, a connection may be an outsider's. Those are few and short-lived. When
-//! there are too many, the address with the most loses its oldest, so an outsider that holds sockets open
+//! there are too many, the stranger with the most loses its oldest, so an outsider that holds sockets open
 //! pushes out only those and does not keep members from connecting.
+//!
+//! Strangers take turns at a [`Turnstile`]. A machine that this node has dialled is none, so the founders and the
+//! members of a group reach each other through any crowd.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -10,12 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::connection;
-use crate::handshake::{Session, Side, shake_hands};
+use crate::handshake::{self, Session, Side, shake_hands};
 use crate::transport::Shared;
+use crate::{Turnstile, connection};
 
 const MAX_HANDSHAKES: usize = 256;
 const MAX_CONNECTIONS: u64 = 16_384;
@@ -36,7 +40,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener) {
             },
             accepted = listener.accept() => match accepted {
                 Ok((socket, from)) => {
-                    handshakes.start(shared.clone(), socket, from.ip());
+                    handshakes.start(shared.clone(), socket, from.ip().to_canonical());
                     // Lets handshakes advance, and evicted ones close, before more are taken on.
                     tokio::task::yield_now().await;
                 }
@@ -53,28 +57,38 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener) {
 struct Handshakes {
     tasks: JoinSet<Option<Session>>,
     oldest_first: VecDeque<(IpAddr, AbortHandle)>,
+    turnstile: Arc<Mutex<Turnstile>>,
 }
 
 impl Handshakes {
     fn start(&mut self, shared: Arc<Shared>, socket: TcpStream, from: IpAddr) {
         self.oldest_first.retain(|(_, task)| !task.is_finished());
         if self.oldest_first.len() >= MAX_HANDSHAKES {
-            self.evict();
+            self.evict(&shared);
         }
+        let turnstile = (!shared.dialled.read().contains(&from)).then(|| self.turnstile.clone());
         let task = self.tasks.spawn(async move {
+            if let Some(turnstile) = turnstile {
+                // A socket that stays silent takes no turn.
+                tokio::time::timeout(handshake::TIMEOUT, socket.readable()).await.ok()?.ok()?;
+                let wait = turnstile.lock().admit(shared.started_at.elapsed())?;
+                tokio::time::sleep(wait).await;
+            }
             let session = shake_hands(&shared, socket, Side::Accepting).await;
             session.inspect_err(|error| tracing::debug!(%from, %error, "refused a connection")).ok()
         });
         self.oldest_first.push_back((from, task));
     }
 
-    fn evict(&mut self) {
+    fn evict(&mut self, shared: &Shared) {
         let mut counts = HashMap::<IpAddr, usize>::default();
         for (from, _) in &self.oldest_first {
             *counts.entry(*from).or_default() += 1;
         }
-        let most = counts.values().max();
-        let position = self.oldest_first.iter().position(|(from, _)| counts.get(from) == most);
+        let dialled = shared.dialled.read();
+        let rank = |from: &IpAddr| (!dialled.contains(from), counts[from]);
+        let most = counts.keys().map(rank).max();
+        let position = self.oldest_first.iter().position(|(from, _)| Some(rank(from)) == most);
         if let Some((_, task)) = position.and_then(|position| self.oldest_first.remove(position)) {
             task.abort();
         }

@@ -154,7 +154,7 @@ impl Connection {
         Error::Silent
     }
 
-    fn close(&self) {
+    pub fn close(&self) {
         self.peer.release(&self.shared, self);
         self.closing.store(true, Relaxed);
         self.wake_writer();

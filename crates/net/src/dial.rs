@@ -37,8 +37,16 @@ pub async fn dial(shared: &Shared, address: &str, wanted: Option<PeerId>) -> Res
     let targets = lookup_host(address).await?;
     let mut failure = Error::Io(io::Error::other(format!("{address} is not of this node's IP version")));
     for target in targets.filter(|target| own_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4())) {
+        shared.dialled.write().insert(target.ip().to_canonical());
         match connect(own_ip, target).await {
-            Ok(socket) => return shake_hands(shared, socket, Side::Dialling { wanted }).await,
+            Ok(socket) => {
+                return shake_hands(shared, socket, Side::Dialling { wanted }).await.map_err(|error| {
+                    match error {
+                        Error::Io(_) | Error::Silent => Error::Busy(error.into()),
+                        refusal => refusal,
+                    }
+                });
+            }
             Err(error) => failure = error,
         }
     }

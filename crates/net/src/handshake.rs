@@ -14,7 +14,7 @@ use crate::socket::Socket;
 use crate::transport::Shared;
 use crate::{Admission, Error, PeerId};
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub const TIMEOUT: Duration = Duration::from_secs(3);
 const GREETING_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]

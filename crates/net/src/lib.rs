@@ -16,11 +16,13 @@ mod socket;
 mod stream;
 mod tls;
 mod transport;
+mod turnstile;
 
 use std::net::SocketAddr;
 
 pub use counters::{Counter, Counters};
 pub use transport::{Batch, Timing, Transport};
+pub use turnstile::Turnstile;
 
 pub type PeerId = u64;
 
@@ -94,8 +96,17 @@ pub enum Error {
     FrameTooLarge(usize),
     #[error("the peer does not answer")]
     Silent,
+    #[error("the peer takes connections, but finishes no handshake: {0}")]
+    Busy(Box<Error>),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether nothing listens at the address.
+    pub fn is_absence(&self) -> bool {
+        matches!(self, Error::Io(error) if error.kind() == std::io::ErrorKind::ConnectionRefused)
+    }
 }
 
 impl From<tokio::time::error::Elapsed> for Error {

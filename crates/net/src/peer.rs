@@ -4,7 +4,6 @@
 //! carrier, which alone takes from the queue; a spare one falls idle and closes. Whenever messages wait,
 //! there is a carrier or a task that dials.
 
-use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -25,6 +24,8 @@ const SHORT_QUEUE_BYTES: usize = 64 << 10;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// An attempt costs a busy peer work, and thousands may be making them.
+const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(4);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Peer {
@@ -79,6 +80,10 @@ impl Peer {
         if let Some(carrier) = self.carrier().filter(|_| is_first || timing == Timing::Now) {
             carrier.write_soon(timing);
         }
+    }
+
+    pub fn hang_up(&self) {
+        self.carrier().inspect(|carrier| carrier.close());
     }
 
     pub fn has_queued(&self) -> bool {
@@ -153,7 +158,8 @@ impl Peer {
         shared.counters.link_failures.add(1);
         shared.counters.messages_dropped.add(state.take_queue(shared).messages());
         let address = state.outage.is_none().then(|| state.address.clone().unwrap_or_default());
-        let report = state.back_off();
+        let report =
+            state.back_off(if matches!(error, Error::Busy(_)) { MAX_BUSY_BACKOFF } else { MAX_BACKOFF });
         drop(state);
         if let Some(address) = address {
             tracing::info!(peer = self.id, address, %error, "the link to a node is down");
@@ -161,7 +167,7 @@ impl Peer {
         if report {
             shared.handler.on_link_down(self.id);
         }
-        if matches!(error, Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused) {
+        if error.is_absence() {
             shared.handler.on_absent(self.id);
         }
     }
@@ -196,12 +202,12 @@ impl State {
     }
 
     /// Puts off the next attempt, and returns whether it is time to tell the handler again.
-    fn back_off(&mut self) -> bool {
+    fn back_off(&mut self, most: Duration) -> bool {
         let now = Instant::now();
         let outage =
             self.outage.get_or_insert(Outage { backoff: MIN_BACKOFF, retry_at: now, report_at: now });
-        outage.retry_at = now + outage.backoff.mul_f64(rand::random_range(0.5..1.0));
-        outage.backoff = (outage.backoff * 2).min(MAX_BACKOFF);
+        outage.retry_at = now + outage.backoff.min(most).mul_f64(rand::random());
+        outage.backoff = (outage.backoff * 4).min(most);
         let report = outage.report_at <= now;
         if report {
             outage.report_at = now + REPORT_INTERVAL;

@@ -1,11 +1,11 @@
 //! The handle that a node holds.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -33,6 +33,8 @@ pub struct Shared {
     pub tls: Tls,
     pub counters: Counters,
     pub started_at: Instant,
+    /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
+    pub dialled: RwLock<HashSet<IpAddr>>,
     period_nanos: AtomicU64,
     bound: SocketAddr,
     peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
@@ -57,6 +59,7 @@ impl Transport {
             handler,
             counters: Counters::default(),
             started_at: Instant::now(),
+            dialled: RwLock::default(),
             period_nanos: AtomicU64::new(0),
             bound,
             peers: RwLock::default(),
@@ -112,6 +115,11 @@ impl Transport {
         self.set_address(id, &session.peer.address);
         connection::start(&self.0, session);
         Ok((id, boot))
+    }
+
+    /// Closes the connection to `peer` in good order. A later message makes a new one.
+    pub fn hang_up(&self, peer: PeerId) {
+        self.0.peer(peer).hang_up();
     }
 
     pub fn local_address(&self) -> SocketAddr {

@@ -22,7 +22,7 @@ use crate::cores::handover::Handover;
 use crate::cores::{leaders, store_host};
 use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
-use crate::membership::{MembershipTask, find_seeds};
+use crate::membership::MembershipTask;
 use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
@@ -97,17 +97,11 @@ impl Node {
             options.data.as_ref().filter(|_| options.role.stores()).map(|data| data.join(MAP_FILE));
         let holds_copies = duty.store.as_ref().is_some_and(|inbox| inbox.held_copies);
         let (membership, membership_task) =
-            MembershipTask::new(self.info.clone(), self.boot, options.seeds.len(), map_file, holds_copies)?;
+            MembershipTask::new(self.info.clone(), self.boot, &options.seeds, map_file, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes())?;
-        switchboard.plug_in(Parts {
-            transport,
-            gateway: gateway.clone(),
-            membership: membership.clone(),
-            duty,
-        });
+        switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty });
 
-        find_seeds(&membership, switchboard, &self.info, &options.seeds).await;
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
         tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));

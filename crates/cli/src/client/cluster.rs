@@ -9,6 +9,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub shards: u64,
     pub under_replicated: u64,
+    pub unreported: u64,
     pub changing: u64,
 }
 
@@ -19,6 +20,7 @@ pub struct Node {
     pub machine: String,
     pub url: String,
     pub up: bool,
+    pub liveness: String,
     pub draining: bool,
     pub shards: u64,
     pub leads: u64,

@@ -52,14 +52,19 @@ impl Status {
 
 fn print_cluster(cluster: Cluster) -> Result<()> {
     let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES"].map(String::from);
-    let row = |Node { name, role, machine, up, draining, shards, leads, spaces, .. }| {
-        let state = format!("{}{}", if up { "up" } else { "down" }, if draining { ", draining" } else { "" });
+    let row = |Node { name, role, machine, liveness, draining, shards, leads, spaces, .. }| {
+        let state = format!("{liveness}{}", if draining { ", draining" } else { "" });
         [name, role, machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
     };
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
+    let short = cluster.under_replicated - cluster.unreported;
+    let unreported =
+        Some(cluster.unreported).filter(|&count| count > 0).map(|count| format!("{count} unreported, "));
     output::line(format!(
-        "\n{} shards, {} without three current copies, {} being split or moved",
-        cluster.shards, cluster.under_replicated, cluster.changing
+        "\n{} shards, {short} without three current copies, {}{} being split or moved",
+        cluster.shards,
+        unreported.unwrap_or_default(),
+        cluster.changing
     ))
 }
 

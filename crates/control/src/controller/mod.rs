@@ -1,4 +1,4 @@
-//! The leader of the control group: it hears every node's reports, keeps the map and gives orders.
+//! The leader of the control group: it reads the nodes' reports, keeps the map and gives orders.
 //!
 //! The map is replicated. Who is up and what is planned are not, and a new leader works them out from
 //! the next reports. The driver holds each message until the writes before it have committed, so no node
@@ -8,17 +8,17 @@
 mod retire;
 
 use tidewell_model::cluster::{
-    Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question, Role,
+    Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question,
 };
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
-use tidewell_model::{BootId, Message, Millis, NodeId};
+use tidewell_model::{BootId, Message, Millis, NodeId, mark};
 
-use crate::COPIES;
 use crate::atlas::{self, Atlas, Entry};
 use crate::pace::{gap_between_answers, report_interval};
 use crate::planner::{Planner, Policy};
-use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember};
+use crate::protocol::{Letter, NodeReport, ShardReport, Tidings, ToController, ToForeman, ToMember};
 use crate::roll::Roll;
+use crate::{COPIES, tree};
 
 /// A term's versions begin at the term shifted by this.
 const TERM_SHIFT: u32 = 24;
@@ -40,7 +40,7 @@ pub struct Controller {
     plan_at: Millis,
     send_at: Millis,
     confirm_at: Millis,
-    outgoing: Vec<(NodeId, Message)>,
+    outgoing: Vec<Letter>,
 }
 
 impl Controller {
@@ -62,6 +62,7 @@ impl Controller {
             let (version, entry) = row.map_err(|error| ReadError(error.to_string()))?;
             atlas.insert(version, entry);
         }
+        tracing::info!(term, nodes = atlas.node_count(), "leading the control group");
         let mut controller = Self {
             next_version: (atlas.version() + 1).max(term << TERM_SHIFT),
             roll: Roll::new(now, atlas.node_count()),
@@ -92,7 +93,7 @@ impl Controller {
         }
         self.send_at = now + gap_between_answers(self.atlas.node_count());
         self.confirm_at = now + CONFIRM_EVERY;
-        std::mem::take(&mut self.outgoing)
+        tree::forward(std::mem::take(&mut self.outgoing))
     }
 
     /// Returns the answer if it need not be held.
@@ -107,32 +108,28 @@ impl Controller {
                 };
                 ToMember::Answer { number, answer }
             }
-            ToController::Report {
-                info,
-                boot,
-                cluster,
-                is_first,
-                map_version,
-                relay_is_silent,
-                activity,
-            } => {
-                self.next_version = self.next_version.max(map_version.saturating_add(1));
-                match self.objection_to(&info) {
-                    Some(reason) => ToMember::Denied(reason),
-                    None => {
-                        self.settle_id(txn, cluster, boot);
-                        self.hear(now, txn, info, activity);
-                        let answer = self.acknowledge(now, from, boot, map_version, relay_is_silent);
-                        if !is_first && map_version == self.atlas.version() && now < self.confirm_at {
-                            return Some(answer.into());
-                        }
-                        answer
+            ToController::Beat(Tidings { map_version, reports, silent }) => {
+                reports.into_iter().for_each(|report| self.hear(now, txn, report));
+                for (node, since) in silent {
+                    if let Some(info) = self.atlas.node(node)
+                        && self.roll.hear_of_silence(now, node, since)
+                    {
+                        tracing::info!(node = %info.name, "down: it does not answer a witness");
                     }
                 }
+                let answer = ToMember::Heard(self.atlas.news_for(map_version));
+                if map_version == self.atlas.version() && now < self.confirm_at {
+                    return Some(answer.into());
+                }
+                answer
             }
         };
-        self.outgoing.push((from, answer.into()));
+        self.post(vec![from], answer);
         None
+    }
+
+    fn post(&mut self, path: Vec<NodeId>, message: impl Into<Message>) {
+        self.outgoing.push(Letter { path, message: message.into() });
     }
 
     pub fn is_due(&self, now: Millis) -> bool {
@@ -143,7 +140,10 @@ impl Controller {
         self.plan_at = now + (self.roll.interval / 8).max(200);
         self.roll.interval = report_interval(self.atlas.node_count());
         for (leader, group, order) in self.planner.plan(now, &self.atlas, &self.roll) {
-            self.outgoing.push((leader, ToForeman::Order(group, order).into()));
+            self.post(self.roll.path_to(leader), ToForeman::Order(group, order));
+        }
+        for (witness, node) in self.roll.assign_witnesses(now, &self.atlas) {
+            self.post(self.roll.path_to(witness), ToMember::Check(node, self.roll.stamp(node)));
         }
         self.retire_drained(now, txn);
     }
@@ -172,29 +172,45 @@ impl Controller {
         }
     }
 
-    fn hear(&mut self, now: Millis, txn: &mut dyn Txn, info: NodeInfo, mut activity: Activity) {
+    fn hear(&mut self, now: Millis, txn: &mut dyn Txn, report: NodeReport) {
+        let NodeReport { info, stamp, relays, cluster, is_first, map_version, mut activity } = report;
         let node = info.id();
+        let path = [vec![node], relays].concat();
+        self.next_version = self.next_version.max(map_version.saturating_add(1));
+        if let Some(reason) = self.objection_to(&info) {
+            return self.post(path, ToMember::Denied(reason));
+        }
+        self.settle_id(txn, cluster, stamp.boot);
         if self.atlas.is_retired(node) {
             return;
+        } else if self.roll.stamp(node).is_some_and(|last| last.covers(stamp)) {
+            return mark!("a report comes after a later one");
         }
         if self.atlas.node(node) != Some(&info) {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
         }
         for report in std::mem::take(&mut activity.led) {
-            self.hear_of_group(now, txn, node, report);
+            self.hear_of_group(now, txn, &path, report);
         }
-        self.roll.hear(now, node, activity);
+        if is_first {
+            self.post(
+                path.clone(),
+                ToMember::Admitted { boot: stamp.boot, map_version: self.atlas.version() },
+            );
+        }
+        self.roll.hear(now, node, stamp, path, activity);
     }
 
-    fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, leader: NodeId, report: ShardReport) {
+    fn hear_of_group(&mut self, now: Millis, txn: &mut dyn Txn, path: &[NodeId], report: ShardReport) {
         let (mut route, mapped) = (report.route.clone(), self.atlas.route(report.route.shard));
         let is_outdated = mapped.is_some_and(|it| (it.generation, it.term) > (route.generation, route.term));
         let is_news = mapped.is_none_or(|it| (it.generation, it.leader) != (route.generation, route.leader));
         if is_outdated || !self.planner.hear(now, report, mapped.is_none()) {
+            mark!("a former leader reports its group");
             return;
         }
         if let Some(order) = self.planner.order_for(route.shard) {
-            self.outgoing.push((leader, ToForeman::Order(route.shard, order.clone()).into()));
+            self.post(path.to_vec(), ToForeman::Order(route.shard, order.clone()));
         }
         // A late order may add a node just as it retires. Unless the map names it, it never gets a vote.
         route.replicas.retain(|&node| !self.atlas.is_retired(node));
@@ -204,21 +220,6 @@ impl Controller {
             self.store(txn, Entry::Control(route.replicas));
             self.store(txn, Entry::ControlGeneration(route.generation));
         }
-    }
-
-    fn acknowledge(
-        &self,
-        now: Millis,
-        node: NodeId,
-        boot: BootId,
-        map_version: u64,
-        relay_is_silent: bool,
-    ) -> ToMember {
-        let relay = self.roll.relay_for(now, node).and_then(|relay| self.atlas.node(relay)).cloned();
-        let news = (relay.is_none() || relay_is_silent).then(|| self.atlas.news_for(map_version)).flatten();
-        let role = self.atlas.node(node).map_or(Role::Store, |info| info.role);
-        let (map_version, report_after) = (self.atlas.version(), self.roll.report_after(node, role));
-        ToMember::Heard { boot, map_version, news, relay, report_after }
     }
 
     fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {
@@ -252,7 +253,7 @@ impl Controller {
             let activity = self.roll.activity(now, info.id());
             NodeStatus {
                 info: info.clone(),
-                up: activity.is_some(),
+                liveness: self.roll.liveness(now, info.id()),
                 draining,
                 control: self.atlas.control().contains(&info.id()),
                 shards: activity.map_or(0, |activity| activity.copies),
@@ -262,11 +263,18 @@ impl Controller {
         };
         let is_whole = |group| self.planner.sound_copies(now, &self.roll, group) >= COPIES;
         let groups = self.atlas.routes().map(|route| route.shard).chain([CONTROL_GROUP]);
+        let doubtful = Vec::from_iter(groups.filter(|&group| !is_whole(group)));
+        let is_short = |&&group: &&_| {
+            self.planner.is_reported_short(now, &self.roll, group)
+                || self.atlas.members(group).iter().any(|&node| self.roll.is_down(node))
+        };
+        let under_replicated = (doubtful.len() + self.atlas.seams()) as u64;
         ClusterStatus {
             id: self.atlas.cluster(),
             nodes: self.atlas.nodes().map(node_status).collect(),
             shards: self.atlas.routes().count() as u64,
-            under_replicated: (groups.filter(|&group| !is_whole(group)).count() + self.atlas.seams()) as u64,
+            under_replicated,
+            unreported: under_replicated - doubtful.iter().filter(is_short).count() as u64,
             changing: self.planner.changing() as u64,
         }
     }

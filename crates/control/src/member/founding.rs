@@ -39,7 +39,7 @@ impl Member {
         let answer = match self.unmapped_seeds() {
             _ if self.has_map() => Err(self.already_founded()),
             Some(seeds) => self.found(&seeds),
-            None if now < deadline && self.all_seeds().is_some() => return,
+            None if now < deadline && (self.all_seeds().is_some() || self.is_finding_seeds()) => return,
             None => {
                 let (heard, all) = (self.seeds_without_map.len(), self.seed_addresses);
                 let reached = if self.all_seeds().is_some() { heard } else { self.seeds.len() };

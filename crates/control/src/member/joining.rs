@@ -1,17 +1,57 @@
-//! Finding the cluster.
+//! Finding the cluster, and letting others find it.
+//!
+//! Thousands of newcomers may start at once, and all know the same few seeds. So each greets one seed at a time, with
+//! exponential backoff and full jitter. A seed that sees a crowd says how long to stay away, or refers to a node that
+//! has joined, and the newcomer hangs up.
+
+use std::collections::BTreeSet;
 
 use rand::Rng;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::cluster::NodeInfo;
+use tidewell_model::{Millis, NodeId, mark};
 
-use super::Member;
+use super::{Member, MemberAction};
+use crate::pace::{BEAT, SMALL_CLUSTER};
 use crate::protocol::{ToMember, Unmapped};
+
+/// How long a seed has to answer. One that does not may be overloaded, so the backoff is then at least twice this.
+const ANSWER_TIME: Millis = 2_000;
+const MIN_BACKOFF: Millis = 50;
+const MAX_BACKOFF: Millis = 30_000;
+/// With full jitter, a crowd of any size then comes back at 100 a second.
+const PAUSE_PER_NEWCOMER: Millis = 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Greetings {
+    next_at: Millis,
+    backoff: Millis,
+    /// The last has had no answer.
+    is_open: bool,
+    /// The seed address that was last tried.
+    turn: Option<usize>,
+    /// The seed addresses that are being dialled.
+    finding: BTreeSet<usize>,
+    /// Those that this node has put off, while it had no map or a small one.
+    crowd: BTreeSet<NodeId>,
+    /// A version of the map, and how many newcomers have been given it.
+    welcomed: (u64, usize),
+}
 
 impl Member {
     /// Tells which node listens at one of the seed addresses. It may be this one.
     pub fn seed_found(&mut self, address_index: usize, node: NodeId) {
         self.seeds.insert(address_index, node);
+        self.greetings.finding.remove(&address_index);
         if !self.has_map() {
             self.send(node, ToMember::Hello);
+        }
+    }
+
+    /// `is_absent` says that nothing listens there, so that the attempt has kept no process busy.
+    pub fn seed_missed(&mut self, now: Millis, address_index: usize, is_absent: bool) {
+        self.greetings.finding.remove(&address_index);
+        if is_absent {
+            self.put_off(now, 2 * self.greetings.backoff);
         }
     }
 
@@ -22,23 +62,136 @@ impl Member {
         }
     }
 
+    /// The seeds themselves and the nodes of a small cluster are no crowd, so they greet all seeds, and often.
+    fn is_one_of_few(&self) -> bool {
+        self.seeds.values().any(|&seed| seed == self.info.id()) || self.has_map() && self.is_small()
+    }
+
+    pub(super) fn is_finding_seeds(&self) -> bool {
+        !self.greetings.finding.is_empty()
+    }
+
+    pub(super) fn greet_if_due(&mut self, now: Millis) {
+        let is_lost = !self.has_map() || self.has_lost_the_controller();
+        // The seeds may have moved since the map was saved.
+        let is_starting = self.is_one_of_few() && self.current_version.is_none();
+        if now < self.greetings.next_at || !(is_lost || is_starting) || self.seed_addresses == 0 {
+            return;
+        }
+        if self.is_one_of_few() {
+            self.greetings.next_at = now + ANSWER_TIME;
+            return if is_lost { self.greet_seeds() } else { self.find_seeds() };
+        }
+        let Greetings { backoff, turn, is_open, next_at, .. } = &mut self.greetings;
+        if std::mem::replace(is_open, true) {
+            mark!("a seed does not answer a newcomer");
+            *backoff = MAX_BACKOFF.min(2 * ANSWER_TIME.max(*backoff));
+        }
+        *next_at = now + ANSWER_TIME + self.rng.random_range(0..=(2 * ANSWER_TIME).max(*backoff));
+        let next = turn.map_or_else(|| self.rng.random_range(0..self.seed_addresses), |last| last + 1);
+        let index = *turn.insert(next % self.seed_addresses);
+        match self.seeds.get(&index) {
+            Some(&seed) => self.send(seed, ToMember::Hello),
+            None => self.find_seed(index),
+        }
+    }
+
+    pub(super) fn reset_greetings(&mut self) {
+        (self.greetings.backoff, self.greetings.is_open) = (0, false);
+    }
+
+    /// The next greeting goes at a random time within `backoff`.
+    fn put_off(&mut self, now: Millis, backoff: Millis) {
+        let is_one_of_few = self.is_one_of_few();
+        let Greetings { backoff: kept, is_open, next_at, .. } = &mut self.greetings;
+        (*kept, *is_open) =
+            (backoff.clamp(MIN_BACKOFF, if is_one_of_few { BEAT } else { MAX_BACKOFF }), false);
+        let at = now + self.rng.random_range(0..=*kept);
+        *next_at = if is_one_of_few { at.min(*next_at) } else { at };
+    }
+
     pub(super) fn greet_seeds(&mut self) {
+        self.find_seeds();
         for seed in self.seeds.values().copied().collect::<Vec<_>>() {
             self.send(seed, ToMember::Hello);
         }
     }
 
+    fn find_seeds(&mut self) {
+        (0..self.seed_addresses).for_each(|index| self.find_seed(index));
+    }
+
+    fn find_seed(&mut self, index: usize) {
+        if !self.seeds.contains_key(&index) && self.greetings.finding.insert(index) {
+            self.actions.push(MemberAction::FindSeed(index));
+        }
+    }
+
+    /// A seed has no map to give yet, and so many nodes wait for one.
+    pub(super) fn told_to_wait(&mut self, now: Millis, seed: NodeId, crowd: usize) {
+        if self.has_map() {
+            return;
+        }
+        self.put_off(now, BEAT.max(PAUSE_PER_NEWCOMER.saturating_mul(crowd as Millis)));
+        if crowd > SMALL_CLUSTER {
+            self.leave_seed(seed);
+        }
+    }
+
+    pub(super) fn referred(&mut self, now: Millis, seed: NodeId, other: NodeInfo) {
+        self.seeds_without_map.remove(&seed);
+        self.leave_seed(seed);
+        if now >= self.fetch_at {
+            let node = other.id();
+            self.actions.push(MemberAction::Meet(other));
+            self.fetch(now, node);
+        }
+    }
+
+    fn leave_seed(&mut self, seed: NodeId) {
+        if !self.has_map() && !self.is_one_of_few() {
+            self.actions.push(MemberAction::HangUp(seed));
+        }
+    }
+
     pub(super) fn welcome(&mut self, newcomer: NodeId) {
-        let others = self.atlas.nodes_from(NodeId(self.rng.random())).chain(self.atlas.nodes());
-        let answer = match others.map(|(info, _)| info).find(|info| info.id() != newcomer) {
-            _ if !self.has_map() => ToMember::NoCluster(Unmapped {
-                info: self.info.clone(),
-                seeds: self.all_seeds(),
-                holds_copies: self.holds_copies,
-            }),
-            Some(other) if !self.is_small() => ToMember::Referral(other.clone()),
-            _ => ToMember::News(self.atlas.news_for(0)),
+        let answer = if !self.has_map() {
+            let (info, seeds) = (self.info.clone(), self.all_seeds());
+            ToMember::NoCluster(
+                Unmapped { info, seeds, holds_copies: self.holds_copies },
+                self.crowd(newcomer),
+            )
+        } else if let Some(other) = self.stand_in(newcomer) {
+            mark!("a seed refers a newcomer onward");
+            self.greetings.crowd.clear();
+            ToMember::Referral(other)
+        } else if self.atlas.node(newcomer).is_some() || self.has_room_for_a_newcomer() {
+            ToMember::News(self.atlas.news_for(0))
+        } else {
+            mark!("a seed puts a newcomer off until the map has grown");
+            ToMember::Later(self.crowd(newcomer))
         };
         self.send(newcomer, answer);
+    }
+
+    fn crowd(&mut self, newcomer: NodeId) -> usize {
+        self.greetings.crowd.insert(newcomer);
+        self.greetings.crowd.len()
+    }
+
+    /// With a small map a newcomer goes straight to the controller, which must keep up with those that have.
+    fn has_room_for_a_newcomer(&mut self) -> bool {
+        let (version, count) = self.greetings.welcomed;
+        let count = if version == self.atlas.version() { count + 1 } else { 1 };
+        self.greetings.welcomed = (self.atlas.version(), count);
+        count <= SMALL_CLUSTER
+    }
+
+    /// A random node to give a large map in the seed's place.
+    fn stand_in(&mut self, newcomer: NodeId) -> Option<NodeInfo> {
+        let first = NodeId(self.rng.random());
+        let mut others = self.atlas.nodes_from(first).chain(self.atlas.nodes()).map(|(info, _)| info);
+        let is_fit = |info: &&NodeInfo| info.id() != newcomer && !self.atlas.control().contains(&info.id());
+        others.find(is_fit).filter(|_| !self.is_small()).cloned()
     }
 }

@@ -3,7 +3,7 @@
 //! A store may have come back with an old map or none, and any node may hand it an old one. So it takes its
 //! map for current only once that has reached the version which the controller named in answer to this start.
 
-use tidewell_model::cluster::{MapChange, NodeInfo, Role};
+use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::{Millis, NodeId};
 
 use super::{Member, MemberAction};
@@ -17,16 +17,7 @@ const SAVE_INTERVAL: Millis = 10_000;
 impl Member {
     pub(super) fn fetch(&mut self, now: Millis, from: NodeId) {
         self.fetch_at = now + FETCH_INTERVAL;
-        self.unanswered_fetches = self.unanswered_fetches.saturating_add(1);
         self.send(from, ToMember::Fetch { since: self.atlas.version() });
-    }
-
-    pub(super) fn set_relay(&mut self, relay: Option<NodeInfo>) {
-        let node = relay.as_ref().map(NodeInfo::id);
-        if std::mem::replace(&mut self.relay, node) != node {
-            self.unanswered_fetches = 0;
-            self.actions.extend(relay.map(MemberAction::Meet));
-        }
     }
 
     pub(super) fn learn(&mut self, news: Option<Delta>) {
@@ -41,9 +32,6 @@ impl Member {
         let badge = self.badge();
         self.atlas.fences.retain(|fence| badge.is_within(fence));
         self.show_badge();
-        if known == 0 {
-            (self.unanswered, self.send_at) = (0, 0);
-        }
         // A founder must never forget that it has founded a cluster.
         if known <= GENESIS_VERSION || self.is_small() {
             self.save();
@@ -95,6 +83,7 @@ impl Member {
 #[cfg(test)]
 mod tests {
     use tidewell_model::BootId;
+    use tidewell_model::cluster::NodeInfo;
 
     use super::*;
     use crate::atlas::{Atlas, Entry};
@@ -126,13 +115,7 @@ mod tests {
                 entries: vec![(version, Entry::Control(vec![NodeId(1)]))],
             }))
         };
-        let heard = |boot, map_version| ToMember::Heard {
-            boot,
-            map_version,
-            news: None,
-            relay: None,
-            report_after: 500,
-        };
+        let heard = |boot, map_version| ToMember::Admitted { boot, map_version };
 
         assert_eq!(take_in(&mut member, &news(5)), (true, false));
         assert_eq!(take_in(&mut member, &heard(BOOT - 1, 5)), (false, false));

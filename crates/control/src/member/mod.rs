@@ -1,40 +1,42 @@
 //! A node's side of membership: finding or founding the cluster, reporting, and keeping the map.
 //!
-//! In a large cluster no node sends the map to many others. A seed refers each newcomer to a random
-//! node, and the controller gives each node a relay to fetch changes from.
+//! In a large cluster no node talks to many others. A seed refers each newcomer to a random node, and reports and
+//! the map pass through the [`tree`].
 
 mod fencing;
 mod founding;
 mod joining;
 mod map;
+mod relaying;
+mod reporting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, ShardId};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId};
 
 use self::founding::Canvass;
+use self::joining::Greetings;
+use self::relaying::Watch;
+use self::reporting::Uplink;
 use crate::atlas::Atlas;
 use crate::badge::Badge;
-use crate::pace::{SMALL_CLUSTER, report_interval};
-use crate::protocol::{Activity, ShardReport, ToController, ToForeman, ToMember, Unmapped};
+use crate::pace::SMALL_CLUSTER;
+use crate::protocol::{Activity, ToController, ToForeman, ToMember, Unmapped};
 use crate::salvage::{Heir, Salvage};
-
-/// After this many fetches without an answer, the controller is asked for the changes.
-const SILENT_FETCHES: u32 = 6;
-/// Waits for an answer double this many times.
-const MAX_DOUBLINGS: u32 = 3;
-const TRIES_AT_ONE_NODE: u32 = 2;
-/// After this many reports without an answer, the control group may be on nodes that the map lacks.
-const REPORTS_BEFORE_SEEDS: u32 = 8;
+use crate::tree;
 
 #[derive(Debug)]
 pub enum MemberAction {
     Send(NodeId, Message),
     /// Messages are about to go to this node, which the map may lack.
     Meet(NodeInfo),
+    /// The driver dials the seed address with this index once, and calls `seed_found` or `seed_missed`.
+    FindSeed(usize),
+    /// The link to this node is no longer needed.
+    HangUp(NodeId),
     /// A store saves the atlas before it goes on to the next action.
     Save,
     /// Links are checked against this from now on, also those that are open.
@@ -54,14 +56,6 @@ pub enum MemberAction {
     Stop(String),
 }
 
-/// What of a group the controller should hear without waiting for the next report.
-type Gist = (ShardId, u64, u64, usize, usize);
-
-fn gist(report: &ShardReport) -> Gist {
-    let route = &report.route;
-    (route.shard, route.generation, route.term, report.caught_up.len(), report.lost.len())
-}
-
 #[derive(Debug)]
 pub struct Member {
     info: NodeInfo,
@@ -79,16 +73,10 @@ pub struct Member {
     harmless: BTreeSet<(NodeId, u64)>,
     seek_at: Millis,
     controller: Option<NodeId>,
-    /// Reports sent since `controller` was chosen or last answered.
-    tries: u32,
-    /// Greetings or reports sent since the last answer.
-    unanswered: u32,
-    send_at: Millis,
-    /// From then on, a change in the led groups is reported at once.
-    early_at: Millis,
-    reported: Vec<Gist>,
-    relay: Option<NodeId>,
-    unanswered_fetches: u32,
+    greetings: Greetings,
+    uplink: Uplink,
+    /// The nodes that beat to this one, and those that the controller has asked about.
+    watched: BTreeMap<NodeId, Watch>,
     fetch_at: Millis,
     /// Tells the answers to this start's reports from late ones.
     boot: BootId,
@@ -127,13 +115,9 @@ impl Member {
             harmless: BTreeSet::new(),
             seek_at: 0,
             controller: None,
-            tries: 0,
-            unanswered: 0,
-            send_at: 0,
-            early_at: 0,
-            reported: Vec::new(),
-            relay: None,
-            unanswered_fetches: 0,
+            greetings: Greetings::default(),
+            uplink: Uplink::default(),
+            watched: BTreeMap::new(),
             fetch_at: 0,
             save_at: 0,
             salvage: None,
@@ -148,11 +132,6 @@ impl Member {
 
     pub fn atlas(&self) -> &Atlas {
         &self.atlas
-    }
-
-    /// Whether the controller answers. If not, the seeds may be needed.
-    pub fn is_in_touch(&self) -> bool {
-        self.has_map() && self.unanswered < REPORTS_BEFORE_SEEDS / 2
     }
 
     pub fn take_actions(&mut self) -> Vec<MemberAction> {
@@ -209,22 +188,10 @@ impl Member {
         self.conclude_canvass(now);
         self.conclude_salvage(now);
         self.seek_the_fenced(now);
-        if let Some(relay) = self.relay.filter(|_| now >= self.fetch_at) {
-            self.fetch(now, relay);
-        }
-        if !self.has_map() {
-            if now >= self.send_at {
-                self.greet_seeds();
-                self.await_answer(now);
-            }
-        } else if now >= self.send_at {
-            self.report(now, activity());
-        } else if now >= self.early_at && self.unanswered == 0 {
-            self.early_at = now + self.patience();
-            let activity = activity();
-            if activity.led.iter().any(|led| self.is_urgent(led) && !self.reported.contains(&gist(led))) {
-                self.report(now, activity);
-            }
+        self.greet_if_due(now);
+        if self.has_map() {
+            self.ping_the_overdue(now);
+            self.report_if_due(now, activity);
         }
     }
 
@@ -232,38 +199,39 @@ impl Member {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
         match message {
             ToMember::Hello => self.welcome(from),
-            ToMember::NoCluster(seed) => {
+            ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);
                 self.redraw_lost_map();
+                self.told_to_wait(now, from, crowd);
             }
-            ToMember::Referral(info) => {
-                self.seeds_without_map.remove(&from);
-                if now >= self.fetch_at {
-                    let node = info.id();
-                    self.actions.push(MemberAction::Meet(info));
-                    self.fetch(now, node);
-                }
-            }
+            ToMember::Later(crowd) => self.told_to_wait(now, from, crowd),
+            ToMember::Referral(other) => self.referred(now, from, other),
             ToMember::Fetch { since } => self.send(from, ToMember::News(self.atlas.news_for(since))),
-            ToMember::News(news) => {
-                self.unanswered_fetches = 0;
+            ToMember::News(news) => self.learn(news),
+            ToMember::Beat { .. } | ToMember::Ping if !self.has_map() => self.contacted_by(now, from),
+            ToMember::Beat { stamp, stays, tidings } => {
+                self.uplink.shunned.remove(&from);
+                self.relay(now, from, stamp, stays, tidings);
+            }
+            ToMember::Relayed { news, controller } => {
+                self.uplink.shunned.remove(&from);
+                self.answered(now, Some(from), controller);
                 self.learn(news);
             }
-            ToMember::Heard { boot, .. } if boot != self.boot => {}
-            ToMember::Heard { map_version, news, relay, report_after, .. } => {
-                self.current_version.get_or_insert(map_version);
-                (self.controller, self.tries, self.unanswered) = (Some(from), 0, 0);
-                self.send_at = now + self.rng.random_range(report_after * 3 / 4..=report_after);
+            ToMember::Heard(news) => {
+                self.answered(now, None, Some(from));
                 self.learn(news);
-                self.set_relay(relay);
             }
+            ToMember::Admitted { boot, map_version } => {
+                self.current_version = self.current_version.or((boot == self.boot).then_some(map_version));
+            }
+            ToMember::Letters(letters) => {
+                tree::forward(letters).into_iter().for_each(|(to, message)| self.send(to, message));
+            }
+            ToMember::Check(node, since) => self.check_on(now, node, since),
+            ToMember::Ping => drop(self.uplink.pinged_by.insert(from)),
             ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
-            ToMember::AskInstead(leader) if self.controller == Some(from) => {
-                (self.controller, self.tries) = (leader.or_else(|| self.next_controller()), 0);
-                if leader.is_some() {
-                    self.send_at = self.send_at.min(now + self.rng.random_range(0..self.patience()));
-                }
-            }
+            ToMember::AskInstead(leader) if self.controller == Some(from) => self.redirected(now, leader),
             ToMember::AskInstead(_) => {}
             ToMember::Fences(fences) => self.hear_of_fences(&fences),
             ToMember::TakeOver { fences, group, generation, survivors } => {
@@ -280,49 +248,6 @@ impl Member {
 
     fn is_small(&self) -> bool {
         self.atlas.node_count() <= SMALL_CLUSTER
-    }
-
-    /// The steps of an order are not, but a new member waits for the map to name it.
-    fn is_urgent(&self, led: &ShardReport) -> bool {
-        !led.has_order || led.learners.iter().any(|node| !self.atlas.members(led.route.shard).contains(node))
-    }
-
-    /// How long a first answer may take.
-    fn patience(&self) -> Millis {
-        report_interval(self.atlas.node_count()) / 4
-    }
-
-    fn await_answer(&mut self, now: Millis) {
-        let wait = self.patience() << self.unanswered.min(MAX_DOUBLINGS);
-        self.send_at = now + self.rng.random_range(wait..=wait * 3 / 2);
-        self.unanswered = self.unanswered.saturating_add(1);
-    }
-
-    fn report(&mut self, now: Millis, activity: Activity) {
-        if self.controller.is_none() || self.tries >= TRIES_AT_ONE_NODE {
-            (self.controller, self.tries) = (self.next_controller(), 0);
-        }
-        self.tries += 1;
-        if self.unanswered > 0 && self.unanswered.is_multiple_of(REPORTS_BEFORE_SEEDS) {
-            self.greet_seeds();
-        }
-        self.await_answer(now);
-        self.early_at = now + self.patience();
-        self.reported = activity.led.iter().filter(|led| self.is_urgent(led)).map(gist).collect();
-        let Some(controller) = self.controller else { return };
-        let (info, boot, map_version) = (self.info.clone(), self.boot, self.atlas.version());
-        let relay_is_silent = self.unanswered_fetches >= SILENT_FETCHES;
-        let (cluster, is_first) = (self.atlas.cluster(), self.current_version.is_none());
-        self.send(
-            controller,
-            ToController::Report { info, boot, cluster, is_first, map_version, relay_is_silent, activity },
-        );
-    }
-
-    fn next_controller(&self) -> Option<NodeId> {
-        let members = self.atlas.control();
-        let next = members.iter().position(|&member| Some(member) == self.controller).map_or(0, |at| at + 1);
-        members.iter().cycle().nth(next).copied()
     }
 
     fn send(&mut self, to: NodeId, message: impl Into<Message>) {

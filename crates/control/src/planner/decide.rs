@@ -100,7 +100,7 @@ impl<'a> Subject<'a> {
     /// The leader sends each newcomer its copy.
     fn spend(&self, fleet: &mut Fleet, newcomers: &[NodeId]) {
         newcomers.iter().for_each(|&node| fleet.spend(node, self.cost()));
-        let copies = if self.is_light() { 1 } else { newcomers.len().max(1) as u64 };
+        let copies = newcomers.len().max(1) as u64;
         self.route.leader.into_iter().for_each(|leader| fleet.spend(leader, copies * self.cost()));
     }
 
@@ -152,8 +152,8 @@ impl<'a> Subject<'a> {
     pub fn repair(&self, fleet: &Fleet, waits_for_lost: bool) -> Option<Order> {
         let (members, wanted) = (&self.route.replicas, self.wanted_copies(fleet));
         let mut ranked = members.clone();
-        ranked
-            .retain(|&node| !fleet.is_leaving(node) && (waits_for_lost || !self.report.lost.contains(&node)));
+        let leaves = if self.id() == CONTROL_GROUP { Fleet::is_draining } else { Fleet::is_leaving };
+        ranked.retain(|&node| !leaves(fleet, node) && (waits_for_lost || !self.report.lost.contains(&node)));
         ranked
             .sort_by_key(|node| (!self.report.caught_up.contains(node), fleet.burden(Scale::Copies, *node)));
         let mut kept = Vec::new();
@@ -170,7 +170,7 @@ impl<'a> Subject<'a> {
         // Members stay, whatever their state, until others can take their places.
         let gains = kept.iter().any(|node| !members.contains(node));
         let is_enough = kept.len() >= COPIES.min(members.len()) && (gains || kept.len() < members.len());
-        let can_finish = kept.iter().all(|&node| fleet.is_open(node));
+        let can_finish = kept.iter().all(|&node| fleet.is_staying(node));
         if !is_enough || !can_finish || !self.leader_has_budget(fleet) {
             return None;
         }
@@ -179,7 +179,7 @@ impl<'a> Subject<'a> {
 
     /// What would spread a healthy shard better.
     pub fn improvement(&self, fleet: &Fleet, teams: &Teams, policy: &Policy) -> Option<Order> {
-        let is_sound = |node: &NodeId| self.report.caught_up.contains(node) && fleet.is_open(*node);
+        let is_sound = |node: &NodeId| self.report.caught_up.contains(node) && fleet.is_staying(*node);
         let lead = || self.better_leader(fleet, &self.report.caught_up).map(Order::Lead);
         if !self.route.replicas.iter().all(is_sound) {
             return lead().filter(|_| self.id() != CONTROL_GROUP);
@@ -323,6 +323,6 @@ fn lightest_leader(fleet: &Fleet, among: &[NodeId]) -> Option<NodeId> {
     among
         .iter()
         .copied()
-        .filter(|&node| fleet.is_open(node))
+        .filter(|&node| fleet.is_staying(node))
         .min_by_key(|&node| fleet.burden(Scale::Leads, node))
 }

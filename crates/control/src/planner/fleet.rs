@@ -17,6 +17,9 @@ const BUDGET: u64 = 32;
 /// An outage is this many machines, and a fifth of all, without a running store.
 const OUTAGE_MACHINES: usize = 3;
 
+/// From here on the control group's machines hold no shards. They are then a fortieth of all at most.
+const DEDICATED_FROM_MACHINES: usize = 200;
+
 /// The two things that are spread evenly.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Scale {
@@ -34,6 +37,10 @@ struct Store {
     zone: usize,
     up: bool,
     draining: bool,
+    /// It is up, and is neither draining nor stopping.
+    staying: bool,
+    /// Its machine is kept for the control group.
+    dedicated: bool,
     /// It may be given more.
     open: bool,
     strain: u64,
@@ -46,11 +53,10 @@ struct Store {
 }
 
 impl Store {
-    /// With so much more on it. Leaderships are cheap to move, so a handicap counts for copies only once
-    /// it has driven those off.
+    /// With so much more on it. A handicap moves no copy: a group commits without its slowest follower.
     fn weight(&self, scale: Scale, more: u64) -> u64 {
         let handicap = match scale {
-            Scale::Copies => NO_HANDICAP.max(self.handicap / 3),
+            Scale::Copies => NO_HANDICAP,
             Scale::Leads => self.handicap,
         };
         (self.weights[scale as usize] + more) * handicap / NO_HANDICAP
@@ -91,6 +97,8 @@ impl Fleet {
                 zone,
                 up,
                 draining,
+                staying: open,
+                dedicated: false,
                 open,
                 strain: activity.map_or(0, |it| it.strain.into()),
                 handicap: NO_HANDICAP,
@@ -102,8 +110,15 @@ impl Fleet {
             fleet.index.insert(id, at);
             fleet.machines.resize(machines.len(), Vec::new());
             fleet.machines[machine].push(at);
-            fleet.open += u64::from(open);
         }
+        if machines.len() >= DEDICATED_FROM_MACHINES {
+            let members = atlas.control().iter().filter_map(|node| fleet.index.get(node));
+            let hosts = Vec::from_iter(members.map(|&at| fleet.stores[at].machine));
+            for store in fleet.stores.iter_mut().filter(|store| hosts.contains(&store.machine)) {
+                (store.dedicated, store.open) = (true, false);
+            }
+        }
+        fleet.open = fleet.open().count() as u64;
         fleet.takers.resize(zones.len(), BTreeSet::new());
         fleet.open_zones = BTreeSet::from_iter(fleet.open().map(|store| store.zone)).len();
         fleet
@@ -162,8 +177,17 @@ impl Fleet {
         self.store(node).is_some_and(|store| store.open)
     }
 
-    pub fn is_leaving(&self, node: NodeId) -> bool {
+    pub fn is_staying(&self, node: NodeId) -> bool {
+        self.store(node).is_some_and(|store| store.staying)
+    }
+
+    pub fn is_draining(&self, node: NodeId) -> bool {
         self.store(node).is_none_or(|store| store.draining)
+    }
+
+    /// Whether it is to give up its shards.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.store(node).is_none_or(|store| store.draining || store.dedicated)
     }
 
     /// Whether it has less than half its share of copies.
@@ -287,7 +311,10 @@ impl Fleet {
     pub fn close_tally(&mut self) {
         // A store that restarts keeps its copies, and must not shift the mean.
         let mean = |scale| {
-            let counted = self.stores.iter().filter(|it| it.open || !it.draining && it.weight(scale, 0) > 0);
+            let counted = self
+                .stores
+                .iter()
+                .filter(|it| it.open || !it.draining && !it.dedicated && it.weight(scale, 0) > 0);
             let (sum, count) =
                 counted.fold((0, 0), |(sum, count), it| (sum + it.weight(scale, 0), count + 1));
             sum / count.max(1)

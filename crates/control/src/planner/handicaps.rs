@@ -5,7 +5,7 @@
 //! falls only once the machine is clearly better off than they are, and unless by far, slowly, so that the work
 //! does not come straight back. Machines that are all equally strained, as on one host, keep the handicaps they have.
 
-use tidewell_model::{HashMap, Millis, NodeId};
+use tidewell_model::{HashMap, Millis, NodeId, mark};
 
 use super::fleet::{Fleet, NO_HANDICAP};
 
@@ -17,7 +17,7 @@ const SATURATED: u64 = 1_700;
 const FULL: u64 = 2_000;
 /// How far from the mean a machine's strain must be to change anything.
 const MARGIN: u64 = 150;
-/// Enough for a store to lead nothing, and to hold half the copies that others do.
+/// Enough for a store to lead nothing.
 const MAX_HANDICAP: u64 = 6_000;
 /// A move costs cold caches, so a burst is sat out. Each move begins this wait anew.
 const PATIENCE: Millis = 20_000;
@@ -88,6 +88,7 @@ impl Handicaps {
             };
             // One store of a machine sheds at a time, since that may be enough.
             let handicap = if strained_for > PATIENCE && fleet.leads_most_on_machine(node) {
+                mark!("a strained store gets a handicap");
                 MAX_HANDICAP.min(case.handicap + RISE_PER_S)
             } else if strain + AMPLE_MARGIN < mean {
                 NO_HANDICAP.max(case.handicap - AMPLE_FALL_PER_S)

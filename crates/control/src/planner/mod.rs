@@ -14,14 +14,16 @@ mod teams;
 use std::collections::BTreeMap;
 
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use self::decide::Subject;
 use self::fleet::Fleet;
 use self::handicaps::Handicaps;
 pub use self::policy::Policy;
 use self::teams::{Census, Teams};
+use crate::COPIES;
 use crate::atlas::Atlas;
+use crate::pace::{BEAT, SMALL_CLUSTER};
 use crate::protocol::{Order, ShardReport};
 use crate::roll::Roll;
 
@@ -122,6 +124,12 @@ impl Planner {
         report.route.replicas.iter().filter(is_sound).filter(|&&node| roll.is_up(now, node)).count()
     }
 
+    /// Whether the group's leader has lately said that it lacks a copy.
+    pub fn is_reported_short(&self, now: Millis, roll: &Roll, group: ShardId) -> bool {
+        let group = self.groups.get(&group).filter(|it| roll.is_recent(now, it.heard_at));
+        group.is_some_and(|group| group.report.caught_up.len() < COPIES)
+    }
+
     /// Whether all of so many groups are known to have no order, so that none is about to add a member.
     pub fn is_at_rest(&self, now: Millis, roll: &Roll, groups: usize) -> bool {
         let rests =
@@ -142,6 +150,9 @@ impl Planner {
         self.drop_hopeless_plans(now, &fleet);
         self.outage_since = fleet.has_outage().then(|| self.outage_since.unwrap_or(now));
         let sits_out = self.outage_since.is_some_and(|since| now < since + self.policy.outage_grace);
+        if sits_out {
+            mark!("the planner sits out an outage");
+        }
         let (subjects, census) = tally(&self.groups, now, atlas, roll, &mut fleet);
         self.handicaps.apply(now, &mut fleet);
         fleet.close_tally();
@@ -150,6 +161,7 @@ impl Planner {
         let (mut orders, mut waiting) = (BTreeMap::new(), 0);
         for subject in &subjects {
             if let Some(order) = subject.repair(&fleet, sits_out) {
+                mark!("a group is repaired");
                 subject.book(&mut fleet, &mut teams, &order);
                 orders.insert(subject.id(), order);
             }
@@ -176,7 +188,7 @@ impl Planner {
 
     fn drop_hopeless_plans(&mut self, now: Millis, fleet: &Fleet) {
         for Group { plan, report, .. } in self.groups.values_mut() {
-            plan.take_if(|plan| {
+            let hopeless = plan.take_if(|plan| {
                 let needed = match &plan.order {
                     Order::Split(_) => &[][..],
                     Order::Lead(leader) => std::slice::from_ref(leader),
@@ -184,6 +196,7 @@ impl Planner {
                 };
                 now >= plan.deadline || needed.iter().any(|it| report.lost.contains(it) || !fleet.is_up(*it))
             });
+            hopeless.inspect(|_| mark!("a plan is given up"));
         }
     }
 
@@ -215,9 +228,9 @@ fn tally<'a>(
     let (mut free, mut census) = (Vec::new(), Census::default());
     for group in groups.values() {
         let is_control = group.report.route.shard == CONTROL_GROUP;
-        let reports = atlas.node_count() as u64 * 1_000 / roll.interval;
-        // Reports come one by one, and cost more than requests that share a batch.
-        let load = if is_control { 4 * reports } else { group.load as u64 };
+        let beats = atlas.node_count().min(SMALL_CLUSTER) as u64 * 1_000 / BEAT;
+        // Beats come one by one, and cost more than requests that share a batch.
+        let load = if is_control { 4 * beats } else { group.load as u64 };
         let subject = Subject::new(&group.report, load, group.rests_until, fleet);
         subject.weigh_in(fleet, &mut census, group.plan.as_ref());
         if group.plan.is_none() && roll.is_recent(now, group.heard_at) {

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_control::{Atlas, Member};
-use tidewell_model::cluster::NodeInfo;
+use tidewell_model::cluster::{Liveness, NodeInfo};
 
 use crate::model::{Cluster, info};
 
@@ -113,7 +113,11 @@ fn a_new_controller_still_knows_a_node_that_has_joined() {
     cluster.kill(cluster.controller().unwrap());
     cluster.run(5_000);
     let status = cluster.status();
-    let down = status.nodes.iter().filter(|node| !node.up).map(|node| node.info.name.as_str());
+    let down = status
+        .nodes
+        .iter()
+        .filter(|node| node.liveness == Liveness::Down)
+        .map(|node| node.info.name.as_str());
     assert_eq!(BTreeSet::from_iter(down), ["executor-1", "store-0"].into());
     assert_eq!(status.under_replicated, status.shards + 1);
 }

@@ -3,5 +3,6 @@
 mod balance;
 mod founding;
 mod fuzz;
+mod liveness;
 mod model;
 mod placement;

@@ -61,6 +61,10 @@ pub struct Cluster {
     transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
     pub sent: BTreeMap<NodeId, usize>,
+    /// How many messages each node has got.
+    pub received: BTreeMap<NodeId, usize>,
+    /// Nothing from other nodes reaches the controller.
+    pub loses_reports: bool,
     seeds: Vec<NodeInfo>,
     foremen: BTreeMap<NodeId, Foreman>,
     draining: BTreeSet<NodeId>,
@@ -263,13 +267,22 @@ impl Cluster {
             MemberAction::Answer { answer, .. } => self.answer = Some(answer),
             MemberAction::Drain => drop(self.draining.insert(node)),
             MemberAction::Retired | MemberAction::Fenced => self.kill(node),
-            MemberAction::Map(_) | MemberAction::Badge(_) | MemberAction::Meet(_) | MemberAction::Save => {}
+            MemberAction::FindSeed(index) => {
+                self.members.get_mut(&node).unwrap().seed_found(index, self.seeds[index].id());
+            }
+            MemberAction::Map(_)
+            | MemberAction::Badge(_)
+            | MemberAction::HangUp(_)
+            | MemberAction::Meet(_)
+            | MemberAction::Save => {}
         }
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let (Message::Cluster(message), Some(member)) = (message, self.members.get_mut(&to)) else { return };
+        *self.received.entry(to).or_default() += 1;
         match message {
+            ClusterMessage::ToController(_) if self.loses_reports && from != to => {}
             ClusterMessage::ToMember(bytes) => {
                 *self.sent.entry(from).or_default() += bytes.len();
                 member.receive(self.now, from, &bytes);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, NodeStatus, Question, Stranded};
+use tidewell_model::cluster::{self, CONTROL_GROUP, ClusterStatus, Liveness, NodeStatus, Question, Stranded};
 use tidewell_model::{ApiError, Name};
 
 use super::{Answer, ok};
@@ -40,14 +40,15 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let mut status = ask_status(gateway).await?;
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
-    let show = |NodeStatus { info, up, draining, control, shards, leads, spaces }: &NodeStatus| {
+    let show = |NodeStatus { info, liveness, draining, control, shards, leads, spaces }: &NodeStatus| {
         json!({
             "name": info.name,
             "role": info.role,
             "machine": info.machine,
             "zone": info.zone,
             "url": info.url,
-            "up": up,
+            "up": *liveness == Liveness::Up,
+            "liveness": liveness,
             "draining": draining,
             "control": control,
             "shards": shards,
@@ -60,6 +61,7 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
         "nodes": status.nodes.iter().map(show).collect::<Vec<_>>(),
         "shards": status.shards,
         "underReplicated": status.under_replicated,
+        "unreported": status.unreported,
         "changing": status.changing,
     })))
 }

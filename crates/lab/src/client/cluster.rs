@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Deserialize;
-use tidewell_model::cluster::Role;
+use tidewell_model::cluster::{Liveness, Role};
 
 use super::{Client, Method, Request};
 
@@ -26,6 +26,8 @@ pub struct NodeView {
     pub role: Role,
     pub machine: String,
     pub up: bool,
+    /// `None` from a version that does not tell.
+    pub liveness: Option<Liveness>,
     pub shards: u64,
     pub leads: u64,
     pub spaces: u64,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::seq::SliceRandom;
-use tidewell_model::cluster::{CONTROL_GROUP, Role};
+use tidewell_model::cluster::{CONTROL_GROUP, Liveness, Role};
 use tidewell_model::{Millis, NodeId};
 use tokio::time::{sleep, timeout};
 
@@ -140,9 +140,10 @@ impl Fleet {
                 continue;
             };
             let up = view.nodes.iter().filter(|node| node.up).count();
+            let down = view.nodes.iter().filter(|node| node.liveness == Some(Liveness::Down)).count();
             let ClusterView { shards, under_replicated, changing, .. } = view;
             eprintln!(
-                "{:>5} s: {up} nodes up, {shards} shards, {under_replicated} under-replicated, {changing} changing; {work}",
+                "{:>5} s: {up} nodes up, {down} down, {shards} shards, {under_replicated} under-replicated, {changing} changing; {work}",
                 waited / 1_000
             );
             if up == nodes && view.is_settled() {

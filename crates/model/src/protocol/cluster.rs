@@ -109,16 +109,28 @@ pub struct ClusterStatus {
     pub id: Option<ClusterId>,
     pub nodes: Vec<NodeStatus>,
     pub shards: u64,
-    /// Groups without three caught-up copies: shards, and the control group.
+    /// Groups that are not known to have three caught-up copies: shards, and the control group.
     pub under_replicated: u64,
+    /// Those among them that are not known to lack one either.
+    pub unreported: u64,
     /// Groups that are being split or moved, or are about to be.
     pub changing: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Liveness {
+    Up,
+    /// Another node has pinged it in vain.
+    Down,
+    /// The controller has no recent word of it, either way.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub info: NodeInfo,
-    pub up: bool,
+    pub liveness: Liveness,
     /// It is being emptied, and will then be retired.
     pub draining: bool,
     /// It is a member of the control group.

@@ -24,7 +24,7 @@ pub(super) enum Input {
     Message(NodeId, Bytes),
     Contact(NodeId),
     Shown(NodeId, Badge),
-    SeedFound(usize, NodeId),
+    Seed(usize, Result<NodeId, tidewell_net::Error>),
     Ask(Question, Asker),
 }
 
@@ -37,15 +37,14 @@ pub(crate) struct Membership {
     is_fenced: AtomicBool,
     /// Why each node was last refused, which is logged once.
     refusals: Mutex<HashMap<NodeId, String>>,
-    pub(super) is_in_touch: AtomicBool,
 }
 
 impl Membership {
     pub(super) fn new(badge: Badge) -> (Arc<Self>, mpsc::Receiver<Input>) {
         let (inbox, inputs) = mpsc::channel(INBOX_SLOTS);
-        let (directory, has_map, is_fenced, refusals, is_in_touch) = Default::default();
+        let (directory, has_map, is_fenced, refusals) = Default::default();
         let badge = RwLock::new(badge);
-        (Arc::new(Self { inbox, directory, has_map, badge, is_fenced, refusals, is_in_touch }), inputs)
+        (Arc::new(Self { inbox, directory, has_map, badge, is_fenced, refusals }), inputs)
     }
 
     pub(super) fn on_map(&self, change: &MapChange) {
@@ -121,7 +120,7 @@ impl Membership {
         Err(ApiError::new(ErrorCode::Unavailable, "the control group does not answer"))
     }
 
-    pub(super) async fn seed_found(&self, index: usize, node: NodeId) {
-        let _ = self.inbox.send(Input::SeedFound(index, node)).await;
+    pub(super) async fn tell(&self, input: Input) {
+        let _ = self.inbox.send(input).await;
     }
 }

@@ -8,7 +8,6 @@ use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use atomic_write_file::AtomicWriteFile;
@@ -18,7 +17,7 @@ use tidewell_model::{BootId, Millis, NodeId};
 use tokio::sync::mpsc;
 
 use self::inbox::{Asker, Input, Membership};
-pub(crate) use self::seeds::find_seeds;
+use self::seeds::Seeds;
 use crate::clock::Clock;
 use crate::strain::Strain;
 use crate::switchboard::Switchboard;
@@ -33,6 +32,7 @@ pub(crate) struct MembershipTask {
     info: NodeInfo,
     boot: BootId,
     member: Member,
+    seeds: Seeds,
     /// Where a store keeps the map, so that it can start while the control group is down.
     map_file: Option<PathBuf>,
     questions: BTreeMap<u64, Asker>,
@@ -43,7 +43,7 @@ impl MembershipTask {
     pub fn new(
         info: NodeInfo,
         boot: BootId,
-        seeds: usize,
+        seeds: &[String],
         map_file: Option<PathBuf>,
         holds_copies: bool,
     ) -> anyhow::Result<(Arc<Membership>, Self)> {
@@ -54,12 +54,19 @@ impl MembershipTask {
                 Atlas::default()
             })
         });
-        let member = Member::new(info.clone(), seeds, saved.unwrap_or_default(), holds_copies, boot);
+        let mut member =
+            Member::new(info.clone(), seeds.len(), saved.unwrap_or_default(), holds_copies, boot);
         anyhow::ensure!(!member.is_fenced(), FENCED);
+        let own = seeds.iter().enumerate().filter(|(_, address)| **address == info.address);
+        own.for_each(|(index, _)| member.seed_found(index, info.id()));
+        let seeds = Seeds::new(seeds);
         let (shared, inbox) = Membership::new(member.badge());
         // Numbered from the boot id, so that no answer to an earlier start can match.
         let (questions, next_question) = (BTreeMap::new(), boot / 2);
-        Ok((shared.clone(), Self { shared, inbox, info, boot, member, map_file, questions, next_question }))
+        Ok((
+            shared.clone(),
+            Self { shared, inbox, info, boot, member, seeds, map_file, questions, next_question },
+        ))
     }
 
     /// Ends when the node has been retired, or must stop.
@@ -79,7 +86,11 @@ impl MembershipTask {
             let now = clock.now().mono;
             match input {
                 Some(Input::Message(from, bytes)) => self.member.receive(now, from, &bytes),
-                Some(Input::SeedFound(index, node)) => self.member.seed_found(index, node),
+                Some(Input::Seed(index, Ok(node))) => self.member.seed_found(index, node),
+                Some(Input::Seed(index, Err(error))) => {
+                    self.seeds.note_failure(now, index, &error);
+                    self.member.seed_missed(now, index, error.is_absence());
+                }
                 Some(Input::Contact(node)) => self.member.contacted_by(now, node),
                 Some(Input::Shown(node, badge)) => self.member.shown(node, &badge),
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
@@ -87,7 +98,6 @@ impl MembershipTask {
             }
             self.member
                 .tick(now, || Activity { strain: strain.at(now), ..switchboard.parts().duty.activity() });
-            self.shared.is_in_touch.store(self.member.is_in_touch(), Ordering::Relaxed);
         }
     }
 
@@ -99,12 +109,14 @@ impl MembershipTask {
 
     async fn act(
         &mut self,
-        switchboard: &Switchboard,
+        switchboard: &Arc<Switchboard>,
         action: MemberAction,
     ) -> anyhow::Result<ControlFlow<()>> {
         match action {
             MemberAction::Send(to, message) => switchboard.send(to, message),
             MemberAction::Meet(info) => switchboard.parts().transport.set_address(info.id().0, &info.address),
+            MemberAction::FindSeed(index) => self.seeds.find(switchboard, index),
+            MemberAction::HangUp(node) => switchboard.parts().transport.hang_up(node.0),
             MemberAction::Save => {
                 if let Some(file) = self.map_file.clone() {
                     let bytes = self.member.atlas().to_bytes();

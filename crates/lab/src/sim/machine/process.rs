@@ -11,7 +11,7 @@ use tidewell_control::{Atlas, Member, MemberAction};
 use tidewell_gateway::{Backend, Gateway, TokenKey};
 use tidewell_model::cluster::NodeInfo;
 use tidewell_model::wire::Label;
-use tidewell_model::{Name, NodeId, mark};
+use tidewell_model::{Millis, Name, NodeId, mark};
 use tidewell_node::cores::handover::Handover;
 use tidewell_node::cores::routing::{is_for_duty, route};
 use tokio::io::DuplexStream;
@@ -22,7 +22,7 @@ use super::duty::Duty;
 use super::hardware::Hardware;
 use super::port::{Asker, Port};
 use crate::sim::world::clock::Alarm;
-use crate::sim::world::{Input, World};
+use crate::sim::world::{Dialled, Input, World};
 
 pub fn token_key() -> TokenKey {
     TokenKey::from_cluster_secret(b"the secret of a simulated cluster")
@@ -33,6 +33,9 @@ pub struct Process {
     port: Arc<Port>,
     gateway: Arc<Gateway>,
     member: Member,
+    seeds: Vec<NodeId>,
+    /// The seeds that are being dialled: when that ends, the seed's index, and how.
+    dialling: Vec<(Millis, usize, Dialled)>,
     saved_map: Option<Arc<Mutex<Vec<u8>>>>,
     /// The last question to the controller, by its number.
     asked: Option<(u64, Asker)>,
@@ -61,10 +64,24 @@ impl Process {
         let mut member = Member::new(info.clone(), seeds.len(), saved, false, boot);
         world.network().wear(info.id(), member.badge());
         hardware.conditions.lock().retired |= member.is_fenced();
-        seeds.iter().enumerate().for_each(|(index, &seed)| member.seed_found(index, seed));
+        seeds
+            .iter()
+            .position(|&seed| seed == info.id())
+            .inspect(|&index| member.seed_found(index, info.id()));
         let (saved_map, duty) = (info.role.stores().then(|| disk.map.clone()), Duty::new(&port, info, disk));
         let name = info.name.clone();
-        Self { name, port, gateway, member, saved_map, asked: None, duty, handover: None }
+        Self {
+            name,
+            port,
+            gateway,
+            member,
+            seeds: seeds.into(),
+            dialling: Vec::new(),
+            saved_map,
+            asked: None,
+            duty,
+            handover: None,
+        }
     }
 
     pub async fn run(self, inputs: UnboundedReceiver<Input>, mut streams: UnboundedReceiver<DuplexStream>) {
@@ -84,6 +101,7 @@ impl Process {
             shown.into_iter().flatten().for_each(|(node, badge)| self.member.shown(node, &badge));
             batch.drain(..).for_each(|input| self.take_in(input));
             self.pass_on_questions();
+            self.end_dialling();
             self.member.tick(self.port.now().mono, || self.duty.activity());
             self.member.take_actions().into_iter().for_each(|action| self.act(action));
             if self.port.conditions().retired {
@@ -96,6 +114,7 @@ impl Process {
             self.note_marks();
             let Ok(wake_at) = worked else { return tracing::info!("a write failed") };
             drop(span);
+            let wake_at = self.dialling.iter().map(|(at, ..)| *at).fold(wake_at, Millis::min);
             alarm.wait(wake_at, |context| inputs.poll_recv_many(context, &mut batch, usize::MAX)).await;
             if self.port.conditions().paused {
                 tokio::task::yield_now().await;
@@ -110,6 +129,16 @@ impl Process {
             Handover::begin(now)
         });
         handover.is_over(now, &self.duty.activity())
+    }
+
+    fn end_dialling(&mut self) {
+        let (elapsed, now) = (self.port.world.elapsed(), self.port.now().mono);
+        for (_, index, outcome) in self.dialling.extract_if(.., |(at, ..)| *at <= elapsed) {
+            match outcome {
+                Dialled::Linked => self.member.seed_found(index, self.seeds[index]),
+                _ => self.member.seed_missed(now, index, outcome == Dialled::Absent),
+            }
+        }
     }
 
     fn pass_on_questions(&mut self) {
@@ -168,6 +197,18 @@ impl Process {
             }
             MemberAction::Badge(badge) => self.port.world.network().wear(self.port.me, badge),
             MemberAction::Meet(_) => {}
+            MemberAction::FindSeed(index) => {
+                let (at, outcome) = self.port.world.dial(self.port.me, self.seeds[index]);
+                self.dialling.push((at, index, outcome));
+            }
+            MemberAction::HangUp(node) => {
+                self.port
+                    .world
+                    .network()
+                    .hosts
+                    .iter_mut()
+                    .for_each(|hosts| hosts.hang_up(self.port.me, node));
+            }
             MemberAction::Drain => self.duty.begin_stopping(),
             MemberAction::Retired | MemberAction::Fenced => {
                 self.port.hardware.conditions.lock().retired = true

@@ -3,13 +3,17 @@
 //!
 //! The costs are those of one-core virtual machines whose network is a tunnel on the same core.
 
-use tidewell_model::{HashMap, Message, Millis, NodeId};
+use std::time::Duration;
+
+use tidewell_model::{HashMap, HashSet, Message, Millis, NodeId};
+use tidewell_net::Turnstile;
 
 type Micros = u64;
 
 /// For each end. Messages that are sent to one peer in the same millisecond share a packet.
 const PACKET: Micros = 225;
 const HANDSHAKE: Micros = 9 * PACKET + 1_000;
+const REFUSAL: Micros = 4 * PACKET;
 const SYNC: Micros = 250;
 const BYTES_PER_MICRO: u64 = 50;
 /// Reports and maps are taken apart, entry by entry.
@@ -17,7 +21,7 @@ const MEMBERSHIP_BYTES_PER_MICRO: u64 = 10;
 
 // As in the real transport.
 const SILENCE_LIMIT: Millis = 1_000;
-const HANDSHAKE_TIMEOUT: Millis = 3_000;
+pub const HANDSHAKE_TIMEOUT: Millis = 3_000;
 const IDLE_LIMIT: Millis = 120_000;
 const ACCEPT_QUEUE: u64 = 4_096;
 
@@ -55,6 +59,9 @@ pub struct Hosts {
     slowdown: u64,
     host_of: HashMap<NodeId, usize>,
     links: HashMap<[NodeId; 2], Link>,
+    turnstiles: HashMap<NodeId, Turnstile>,
+    /// Each node, with the hosts that it has dialled.
+    dialled: HashSet<(NodeId, usize)>,
 }
 
 fn pair(a: NodeId, b: NodeId) -> [NodeId; 2] {
@@ -66,7 +73,8 @@ impl Hosts {
     pub fn new(nodes: impl Iterator<Item = (NodeId, usize)>, slowdown: u64) -> Self {
         let host_of: HashMap<_, _> = nodes.collect();
         let cores = vec![Core::default(); host_of.values().max().map_or(0, |last| last + 1)];
-        Self { cores, slowdown, host_of, links: HashMap::default() }
+        let (links, turnstiles, dialled) = Default::default();
+        Self { cores, slowdown, host_of, links, turnstiles, dialled }
     }
 
     pub fn core(&self, node: NodeId) -> Core {
@@ -86,6 +94,11 @@ impl Hosts {
 
     pub fn break_links(&mut self, node: NodeId) {
         self.links.retain(|ends, _| !ends.contains(&node));
+        self.dialled.retain(|&(dialler, _)| dialler != node);
+    }
+
+    pub fn hang_up(&mut self, from: NodeId, to: NodeId) {
+        self.links.remove(&pair(from, to));
     }
 
     /// When the link is up, or when the attempt fails.
@@ -100,9 +113,15 @@ impl Hosts {
     fn shake_hands(&mut self, now: Millis, from: NodeId, to: NodeId) -> Link {
         let deadline = now + HANDSHAKE_TIMEOUT;
         let is_queued = self.core(to).backlog(now) * 1_000 < ACCEPT_QUEUE * HANDSHAKE;
-        let mut ends_at = if is_queued { now } else { deadline };
+        self.dialled.insert((from, self.host_of[&to]));
+        let turn = match self.dialled.contains(&(to, self.host_of[&from])) {
+            true => Some(Duration::ZERO),
+            false => self.turnstiles.entry(to).or_default().admit(Duration::from_millis(now)),
+        };
+        let mut ends_at =
+            turn.filter(|_| is_queued).map_or(deadline, |wait| now + wait.as_millis() as Millis);
         for node in [from, to].into_iter().filter(|_| is_queued) {
-            ends_at = ends_at.max(self.charge(now, node, HANDSHAKE));
+            ends_at = ends_at.max(self.charge(now, node, if turn.is_some() { HANDSHAKE } else { REFUSAL }));
             self.cores[self.host_of[&node]].handshakes += 1;
         }
         let link = Link {

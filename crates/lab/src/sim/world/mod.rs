@@ -36,6 +36,13 @@ pub enum Input {
     LinkDown(NodeId),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Dialled {
+    Linked,
+    Absent,
+    Silent,
+}
+
 /// How badly the network behaves, in thousandths of the messages.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
@@ -134,6 +141,19 @@ impl World {
         network.trapped.push(node);
         self.trap_sprung.notify_one();
         true
+    }
+
+    /// When and how an attempt to connect ends.
+    pub fn dial(&self, from: NodeId, to: NodeId) -> (Millis, Dialled) {
+        let (now, mut network) = (self.elapsed(), self.network());
+        if network.cuts.contains(&(from, to)) || network.cuts.contains(&(to, from)) {
+            (now + hosts::HANDSHAKE_TIMEOUT, Dialled::Silent)
+        } else if !network.inboxes.contains_key(&to) {
+            (now + 1, Dialled::Absent)
+        } else {
+            let linked = network.hosts.as_mut().map_or(Ok(now + 1), |hosts| hosts.connect(now, from, to));
+            linked.map_or_else(|at| (at, Dialled::Silent), |at| (at, Dialled::Linked))
+        }
     }
 
     pub fn send(&self, from: NodeId, to: NodeId, message: Message) {

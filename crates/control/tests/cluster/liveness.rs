@@ -1,0 +1,89 @@
+//! Large clusters: who talks to whom, and what the status says.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::NodeId;
+use tidewell_model::cluster::{CONTROL_GROUP, Liveness};
+
+use crate::model::{Cluster, info};
+use crate::placement::{assert_whole, grown_to};
+
+fn with_executors(count: usize) -> Cluster {
+    let mut cluster = grown_to(5);
+    (0..count).for_each(|number| cluster.start(&info(&format!("executor-{number}"), "machine-0")));
+    cluster.run(60_000);
+    assert_eq!(those(&mut cluster, Liveness::Up).len(), count + 5);
+    cluster
+}
+
+fn those(cluster: &mut Cluster, liveness: Liveness) -> BTreeSet<NodeId> {
+    cluster
+        .status()
+        .nodes
+        .iter()
+        .filter(|node| node.liveness == liveness)
+        .map(|node| node.info.id())
+        .collect()
+}
+
+#[test]
+fn no_node_gets_much_more_to_do_in_a_cluster_of_ten_times_the_size() {
+    let [small, large] = [100, 1_000].map(|executors| {
+        let mut cluster = with_executors(executors);
+        cluster.received.clear();
+        cluster.run(10_000);
+        cluster.received.into_values().max().unwrap()
+    });
+    assert!(large < 2 * small, "the busiest got {small} messages, and then {large}");
+}
+
+#[test]
+fn exactly_the_dead_are_down_though_they_were_the_relays_of_the_rest() {
+    let mut cluster = with_executors(300);
+    let executors = cluster.infos.values().filter(|info| !info.role.stores()).map(|info| info.id());
+    // The lowest ids are the relays, so one branch loses all of its own.
+    let dead: BTreeSet<_> =
+        executors.enumerate().filter(|(n, _)| *n < 20 || n % 2 == 0).map(|it| it.1).collect();
+    dead.iter().for_each(|&node| cluster.kill(node));
+    for _ in 0..50 {
+        cluster.run(1_000);
+        assert!(those(&mut cluster, Liveness::Down).is_subset(&dead));
+    }
+    assert_eq!(those(&mut cluster, Liveness::Down), dead);
+    assert_eq!(those(&mut cluster, Liveness::Unknown), [].into());
+
+    dead.iter().for_each(|node| cluster.start(&cluster.infos[node].clone()));
+    cluster.run(15_000);
+    assert_eq!(those(&mut cluster, Liveness::Up).len(), 305);
+}
+
+#[test]
+fn a_controller_that_gets_no_reports_calls_nobody_down_and_no_copy_missing() {
+    for executors in [3, 300] {
+        let mut cluster = with_executors(executors);
+        cluster.loses_reports = true;
+        cluster.run(60_000);
+        let status = cluster.status();
+        assert!(status.under_replicated > 0 && status.unreported == status.under_replicated);
+        assert_eq!(those(&mut cluster, Liveness::Down), [].into());
+        assert!(those(&mut cluster, Liveness::Unknown).len() > executors / 2);
+
+        cluster.loses_reports = false;
+        cluster.run(30_000);
+        assert_eq!(those(&mut cluster, Liveness::Up).len(), executors + 5);
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn the_control_groups_machines_hold_no_shard_in_a_large_fleet() {
+    let mut cluster = grown_to(210);
+    for _ in 0..2 {
+        assert_whole(&mut cluster);
+        let members = &cluster.groups[&CONTROL_GROUP].route.replicas;
+        assert_eq!(members.len(), 5);
+        assert!(cluster.shards().all(|route| route.replicas.iter().all(|node| !members.contains(node))));
+        cluster.kill(cluster.controller().unwrap());
+        cluster.settle();
+    }
+}
