@@ -37,7 +37,7 @@ pub struct Clients {
     pub spaces: Vec<Text>,
     /// Where programs may send HTTP requests.
     pub outside: Option<Text>,
-    last_tag: AtomicU32,
+    pub(super) last_tag: AtomicU32,
     answers: AtomicU64,
     pub(super) restores: AtomicU32,
     pub(super) overtime: AtomicBool,
@@ -137,12 +137,12 @@ impl Clients {
     ) -> Option<Accepted> {
         let request = keyed(Request::event(space, program, "run"), script.tag, effort);
         let request = request.json(&json!(script)).wait(wait);
-        let sent = self.recorder.now();
+        let entry = |answer| Entry::Post { program: program.into(), script: script.clone(), answer };
+        let sent = self.recorder.begin(space, || entry(None));
         let response = self.exchange(&request, effort).await;
         self.note_refusal((space, sent), script.tag, effort, &response);
         let answer = self.understand((space, sent, &request), response, accepted);
-        let entry = Entry::Post { program: program.into(), script: script.clone(), answer: answer.clone() };
-        self.recorder.record(space, sent, entry);
+        self.recorder.record(space, sent, entry(answer.clone()));
         answer
     }
 
@@ -154,7 +154,8 @@ impl Clients {
             commit.writes.iter().filter(|(_, cell)| cell.is_none()).map(|(id, _)| id).collect();
         let request = keyed(Request::in_space(Method::POST, space, "commit"), commit.tag, effort)
             .json(&json!({ "expect": commit.expect, "set": set, "delete": delete }));
-        let sent = self.recorder.now();
+        let unanswered = || Entry::Commit { commit: commit.clone(), answer: CommitAnswer::Unknown };
+        let sent = self.recorder.begin(space, unanswered);
         let response = self.exchange(&request, effort).await;
         self.note_refusal((space, sent), commit.tag, effort, &response);
         let answer = self.understand((space, sent, &request), response, |it| commit_answer(it, 412));
@@ -193,8 +194,10 @@ impl Clients {
 
     pub async fn upgrade(&self, space: &str, upgrade: Upgrade) {
         let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body());
-        let entry =
-            |answer: Option<_>| Entry::Upgrade { upgrade, answer: answer.unwrap_or(CommitAnswer::Unknown) };
+        let entry = |answer: Option<_>| Entry::Upgrade {
+            upgrade: upgrade.clone(),
+            answer: answer.unwrap_or(CommitAnswer::Unknown),
+        };
         self.send_once(space, &request, |it| commit_answer(it, 404), entry).await;
     }
 
@@ -203,7 +206,9 @@ impl Clients {
         let value = secret_value(self.new_tag());
         let request =
             Request::in_space(Method::PUT, space, format_args!("secrets/{SECRET}")).json(&json!(value));
-        self.send_once(space, &request, seq_in, |seq| Entry::Secret { value, seq }).await.is_some()
+        self.send_once(space, &request, seq_in, |seq| Entry::Secret { value: value.clone(), seq })
+            .await
+            .is_some()
     }
 
     /// With all of the client's patience, since what has no answer is hard to check. What a full space refuses
@@ -213,9 +218,9 @@ impl Clients {
         space: &str,
         request: &Request,
         parse: impl FnOnce(&Response) -> Option<T>,
-        entry: impl FnOnce(Option<T>) -> Entry,
+        entry: impl Fn(Option<T>) -> Entry,
     ) -> Option<T> {
-        let sent = self.recorder.now();
+        let sent = self.recorder.begin(space, || entry(None));
         let response = self.client.send(self.client.next_node(), request).await.ok();
         let is_refused = says_full(&response);
         let answer = self.understand((space, sent, request), response.filter(|it| !it.is_retryable()), parse);

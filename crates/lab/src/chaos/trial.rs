@@ -27,6 +27,12 @@ pub struct Load {
     pub rate: u32,
 }
 
+impl Load {
+    fn space_names(self) -> Vec<Text> {
+        (0..self.spaces).map(|index| format!("chaos-{}-{index}", self.seed).into()).collect()
+    }
+}
+
 pub struct Trial {
     pub clients: Arc<Clients>,
     workload: Workload,
@@ -46,10 +52,18 @@ impl Trial {
         recorder: Recorder,
         outside: Option<Text>,
     ) -> Result<Self> {
-        let spaces = (0..load.spaces).map(|index| format!("chaos-{}-{index}", load.seed).into()).collect();
-        let clients = Arc::new(Clients::new(client, spaces, recorder, outside));
+        let clients = Arc::new(Clients::new(client, load.space_names(), recorder, outside));
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
         Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })
+    }
+
+    /// Finishes a trial whose process has ended, and returns the whole history.
+    pub async fn resume(client: Client, load: Load, recorder: Recorder) -> Result<Vec<Record>> {
+        let mut clients = Clients::new(client, load.space_names(), recorder, None);
+        // Above all that the trial has used.
+        *clients.last_tag.get_mut() = 1 << 30;
+        read_out(&clients, Deadline::Fixed).await?;
+        clients.recorder.history()
     }
 
     /// Stops the clients, demands that everything drains, and returns the whole history.

@@ -47,17 +47,17 @@ impl FromStr for Host {
 /// The nodes on each machine.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Crew {
-    /// Store nodes on each machine
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
-    pub stores: u16,
+    /// Store nodes on each machine [default: one node that is both store and executor]
+    #[arg(long, requires = "executors", value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
+    stores: Option<u16>,
     /// Executor nodes on each machine
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
-    pub executors: u16,
+    #[arg(long, requires = "stores", value_parser = clap::value_parser!(u16).range(1..=MOST_OF_A_ROLE.into()))]
+    executors: Option<u16>,
 }
 
 impl Crew {
     pub fn size(self) -> u16 {
-        self.stores + self.executors
+        self.stores.zip(self.executors).map_or(1, |(stores, executors)| stores + executors)
     }
 
     pub fn ports(self) -> u16 {
@@ -115,9 +115,10 @@ impl Layout {
     pub fn seats(&self, machine: usize) -> impl Iterator<Item = Seat<'_>> {
         let (host, stores) = (&self.hosts[machine], self.crew.stores);
         (0..self.crew.size()).map(move |slot| {
-            let (role, name) = match slot.checked_sub(stores) {
-                None => (Role::Store, format!("store-{}", slot + 1)),
-                Some(number) => (Role::Executor, format!("executor-{}", number + 1)),
+            let (role, name) = match stores.map(|stores| slot.checked_sub(stores)) {
+                None => (Role::Both, "node".into()),
+                Some(None) => (Role::Store, format!("store-{}", slot + 1)),
+                Some(Some(number)) => (Role::Executor, format!("executor-{}", number + 1)),
             };
             let name = format!("{}-{name}", machine_name(machine));
             Seat { name, role, host: &host.name, http_port: host.first_port + slot * PORTS_PER_NODE }
@@ -134,7 +135,7 @@ impl Layout {
         Ok((0..SEEDS).flat_map(|machine| self.seats(machine).next()).collect())
     }
 
-    /// An executor on each of a few machines from this one on, as places in [`Self::all_seats`].
+    /// The last node on each of a few machines from this one on, as places in [`Self::all_seats`].
     pub fn entries(&self, machine: usize) -> Vec<usize> {
         let (size, count) = (usize::from(self.crew.size()), self.machines());
         (machine..machine + ENTRIES.min(count)).map(|machine| machine % count * size + size - 1).collect()

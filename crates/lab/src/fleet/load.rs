@@ -20,6 +20,7 @@ use super::{UnixMs, millis, parse_time, time_until};
 use crate::bench::workload::{Shape, Tidewell, positive};
 use crate::bench::{Plan, Run, Workload};
 use crate::chaos::{self, Recorder, Trial};
+use crate::check::history::Record;
 use crate::check::{Verdict, check};
 use crate::client::{Client, Homes};
 
@@ -92,6 +93,9 @@ pub struct Load {
     /// For this generator's result
     #[arg(long)]
     pub out: PathBuf,
+    /// For the recorded clients' history. If the generator is cut short, the same command then checks it
+    #[arg(long)]
+    pub dir: PathBuf,
 }
 
 /// A client that goes to each space's leader, and failing that to its other copies.
@@ -196,11 +200,14 @@ impl Load {
         let Generator { layout, index, of, .. } = &self.generator;
         let schedule = self.conduct.schedule.clone();
         let end = schedule.end(self.start);
-        ensure!(!time_until(end).is_zero(), "a run with that --start would be over by now");
         ensure!(time_until(self.start) < LATEST_START, "--start is more than an hour away");
         let give_up = end + millis(AFTERMATH);
         let terms = Terms { start: self.start, schedule, machines: layout.machines(), generators: *of };
         let mut share = Share { terms, index: *index, ..Share::default() };
+        if self.history().exists() {
+            return self.resume(Share::read(&share.path(&self.out)).unwrap_or(share)).await;
+        }
+        ensure!(!time_until(end).is_zero(), "a run with that --start would be over by now");
 
         let observer = (*index == 0).then(|| Observer::new(layout)).transpose()?;
         let statuses = observer.map(|it| tokio::spawn(async move { it.record(end, give_up).await }));
@@ -217,12 +224,32 @@ impl Load {
         Ok(share)
     }
 
+    fn seed(&self) -> u64 {
+        self.start * u64::from(self.generator.of) + u64::from(self.generator.index)
+    }
+
+    fn history(&self) -> PathBuf {
+        self.dir.join(format!("history-{}-{}.jsonl", self.start / 1_000, self.generator.index))
+    }
+
+    /// Checks the history that an earlier start has left, unless that one did.
+    async fn resume(&self, mut share: Share) -> Result<Share> {
+        if !share.finished {
+            let client = self.generator.layout.entry_client(self.generator.entry())?;
+            let history =
+                async { Trial::resume(client, self.trial_load(), Recorder::reopen(&self.history())?).await };
+            share.add_verdict(judge(history).await);
+            (share.finished, share.is_resumed) = (true, true);
+            share.write(&self.out)?;
+        }
+        Ok(share)
+    }
+
     async fn work(&self, share: &mut Share) -> Result<()> {
-        let seed = self.start * u64::from(self.generator.of) + u64::from(self.generator.index);
-        let Prepared { workload, run, _following } = self.generator.prepared(seed).await?;
+        let Prepared { workload, run, _following } = self.generator.prepared(self.seed()).await?;
         let size = workload.size();
         (share.spaces, share.programs, share.documents) = (size.spaces, size.programs, size.documents);
-        let trial = self.start_trial(seed).await.context("starting the recorded clients")?;
+        let trial = self.start_trial().await.context("starting the recorded clients")?;
 
         let offered = self.offer(&run, share).await;
         share.uncached = workload.uncached_share();
@@ -232,31 +259,31 @@ impl Load {
                 offered?;
                 run.check().await
             },
-            judge(trial)
-        );
-        match verdict {
-            Ok(verdict) => {
-                share.checked =
-                    verdict.checked.iter().map(|(what, count)| ((*what).into(), *count)).collect();
-                verdict.into_result().err().iter().for_each(|error| share.add_problem(error));
+            async {
+                let Some(trial) = trial else { return Ok(Verdict::default()) };
+                judge(trial.finish()).await
             }
-            Err(error) => share.add_problem(&error.context("reading out the recorded clients' spaces")),
-        }
+        );
+        share.add_verdict(verdict);
         answers
     }
 
-    async fn start_trial(&self, seed: u64) -> Result<Option<Trial>> {
+    fn trial_load(&self) -> chaos::Load {
+        let weight = self.generator.weight();
+        chaos::Load {
+            seed: self.seed(),
+            spaces: (TRIAL_SPACES_PER_MACHINE * weight).ceil() as u16,
+            rate: (f64::from(self.conduct.trial_rate) * weight).ceil() as u32,
+        }
+    }
+
+    async fn start_trial(&self) -> Result<Option<Trial>> {
         if self.conduct.trial_rate == 0 {
             return Ok(None);
         }
-        let generator = &self.generator;
-        let load = chaos::Load {
-            seed,
-            spaces: (TRIAL_SPACES_PER_MACHINE * generator.weight()).ceil() as u16,
-            rate: (f64::from(self.conduct.trial_rate) * generator.weight()).ceil() as u32,
-        };
-        let client = generator.layout.entry_client(generator.entry())?;
-        Trial::start(client, load, Recorder::in_memory()).await.map(Some)
+        std::fs::create_dir_all(&self.dir).with_context(|| format!("creating {}", self.dir.display()))?;
+        let client = self.generator.layout.entry_client(self.generator.entry())?;
+        Trial::start(client, self.trial_load(), Recorder::write_ahead(&self.history())?).await.map(Some)
     }
 
     /// No stage waits for the last answers of the one before it, or one slow machine would pause the load of all.
@@ -284,13 +311,13 @@ impl Load {
         let mut stages = FuturesOrdered::from_iter(schedule.rates.iter().enumerate().map(stage));
         while let Some(stage) = stages.try_next().await? {
             share.add_stage(stage);
+            share.write(&self.out)?;
         }
         Ok(())
     }
 }
 
-async fn judge(trial: Option<Trial>) -> Result<Verdict> {
-    let Some(trial) = trial else { return Ok(Verdict::default()) };
-    let history = trial.finish().await?;
+async fn judge(history: impl Future<Output = Result<Vec<Record>>>) -> Result<Verdict> {
+    let history = history.await?;
     Ok(tokio::task::spawn_blocking(move || check(&history)).await?)
 }

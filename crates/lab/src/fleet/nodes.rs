@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::Role;
 
 use super::layout::{Layout, Seat, machine_name};
 use super::logbook::{Logbook, NodeUsage, Note, Usage};
@@ -23,14 +22,15 @@ const STALL: Duration = Duration::from_millis(1_500);
 /// Only the first few endings are noted with their log, so that the logbook stays small.
 const LOGS_NOTED: u32 = 8;
 const LOG_CHARACTERS: usize = 400;
+const MACHINE_MIB: u16 = 2_800;
 const ROSTER: &str = "roster.json";
 
 /// How each machine runs its nodes.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Settings {
-    /// Each node's budget for caches and buffers
-    #[arg(long, value_name = "SIZE", default_value = "700MiB")]
-    pub memory: String,
+    /// Each node's budget for caches and buffers [default: its part of 2800MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<String>,
     /// The cores that a machine counts as, and its nodes plan threads for
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub cores: u16,
@@ -128,7 +128,7 @@ impl Machine {
     fn command(&self, seat: &Seat) -> Result<Vec<String>> {
         let (settings, [http, listen]) = (&self.settings, seat.listeners());
         let mut flags = vec![
-            ("--role", if seat.role == Role::Store { "store" } else { "executor" }.to_owned()),
+            ("--role", seat.role.name().to_owned()),
             ("--name", seat.name.clone()),
             ("--machine", machine_name(self.index)),
             ("--http", http),
@@ -137,9 +137,12 @@ impl Machine {
             ("--seed", Vec::from_iter(self.layout.seeds()?.iter().map(Seat::address)).join(",")),
             ("--secret-file", self.layout.secret_file.display().to_string()),
             ("--threads", settings.cores.to_string()),
-            ("--memory", settings.memory.clone()),
+            (
+                "--memory",
+                settings.memory.clone().unwrap_or(format!("{}MiB", MACHINE_MIB / self.layout.crew.size())),
+            ),
         ];
-        if seat.role == Role::Store {
+        if seat.role.stores() {
             flags.push(("--data", self.dir.join(&seat.name).display().to_string()));
         }
         let mut words = vec![find_binary(settings.binary.clone())?.display().to_string(), "node".into()];

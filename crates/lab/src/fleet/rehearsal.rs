@@ -99,7 +99,13 @@ impl Rehearsal {
         let start = now() + millis(LEAD + began.elapsed() / 2);
         let schedule = &self.conduct.schedule;
         let (from, to) = schedule.window(start, schedule.rates.len() - 1);
-        let load = |generator| Load { generator, start, conduct: self.conduct.clone(), out: out.into() };
+        let load = |generator| Load {
+            generator,
+            start,
+            conduct: self.conduct.clone(),
+            out: out.into(),
+            dir: out.with_file_name("histories"),
+        };
         thread::scope(|scope| {
             let faults = machines.iter().filter_map(|(machine, _)| self.faults(machine, from));
             let faults = faults.map(|faults| scope.spawn(move || faults.run())).collect();

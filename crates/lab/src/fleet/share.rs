@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufReader, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::status::Status;
 use super::{UnixMs, millis};
 use crate::bench::Stage;
+use crate::check::Verdict;
 
 pub const PREFIX: &str = "share-";
 /// Between two rates, for the last answers.
@@ -73,6 +74,8 @@ pub struct Share {
     pub problems: Vec<String>,
     /// False until its checks have ended.
     pub finished: bool,
+    /// It was cut short, and a later start checked its record. The answers to its measured load went with it.
+    pub is_resumed: bool,
     /// Only the first generator keeps these.
     pub statuses: Vec<(UnixMs, Status)>,
 }
@@ -91,9 +94,23 @@ impl Share {
         self.problems.push(format!("{error:#}").chars().take(PROBLEM_CHARACTERS).collect());
     }
 
+    pub fn add_verdict(&mut self, verdict: Result<Verdict>) {
+        match verdict {
+            Ok(verdict) => {
+                self.checked = verdict.checked.iter().map(|(what, count)| ((*what).into(), *count)).collect();
+                verdict.into_result().err().iter().for_each(|error| self.add_problem(error));
+            }
+            Err(error) => self.add_problem(&error.context("reading out the recorded clients' spaces")),
+        }
+    }
+
+    pub fn path(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{PREFIX}{}-{}.json.gz", self.terms.start / 1_000, self.index))
+    }
+
     /// Replaces what it wrote before.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        let path = folder.join(format!("{PREFIX}{}-{}.json.gz", self.terms.start / 1_000, self.index));
+        let path = self.path(folder);
         let write = || {
             fs::create_dir_all(folder)?;
             let mut draft = GzEncoder::new(tempfile::NamedTempFile::new_in(folder)?, Compression::best());

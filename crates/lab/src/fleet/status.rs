@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::Role;
+use tidewell_model::cluster::{Liveness, Role};
 use tokio::time::{sleep, timeout};
 
 use super::layout::{Layout, Seat};
@@ -27,6 +27,8 @@ struct Answer {
     nodes: Vec<Node>,
     shards: u64,
     under_replicated: u64,
+    #[serde(default)]
+    unreported: u64,
     changing: u64,
 }
 
@@ -35,6 +37,8 @@ struct Node {
     role: Role,
     machine: String,
     up: bool,
+    liveness: Option<Liveness>,
+    control: bool,
     shards: u64,
 }
 
@@ -42,20 +46,25 @@ struct Node {
 #[serde(rename_all = "camelCase")]
 pub struct Status {
     pub up: usize,
+    pub unknown: usize,
     /// Stores that are up and hold no copy.
     pub empty_stores: usize,
     pub shards: u64,
     pub under_replicated: u64,
+    pub unreported: u64,
     pub changing: u64,
     /// The first few machines with a node that is down.
     pub down: Vec<String>,
+    /// The control group's machines.
+    pub control: BTreeSet<String>,
 }
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { up, empty_stores, shards, under_replicated, changing, down } = self;
-        write!(f, "{up} nodes up, {empty_stores} stores empty, {shards} shards, ")?;
-        write!(f, "{under_replicated} under-replicated, {changing} changing")?;
+        let Self { up, unknown, empty_stores, shards, under_replicated, unreported, changing, down, .. } =
+            self;
+        write!(f, "{up} nodes up, {unknown} unknown, {empty_stores} stores empty, {shards} shards, ")?;
+        write!(f, "{under_replicated} under-replicated ({unreported} unreported), {changing} changing")?;
         if down.is_empty() { Ok(()) } else { write!(f, ", down: {}", down.join(" ")) }
     }
 }
@@ -65,17 +74,31 @@ pub struct Observer(Client);
 impl Observer {
     pub fn new(layout: &Layout) -> Result<Self> {
         let limits = Limits { attempt_timeout: PATIENCE, retry_for: PATIENCE, ..Limits::default() };
-        Ok(Self(layout.entry_client(0)?.limited(limits)))
+        // Far from the seeds, which have enough to do while a fleet forms.
+        Ok(Self(layout.entry_client(layout.machines() / 2)?.limited(limits)))
     }
 
     async fn ask(&self) -> Result<Status> {
-        let Answer { nodes, shards, under_replicated, changing } =
+        let Answer { nodes, shards, under_replicated, unreported, changing } =
             self.0.call(&Request::get("/v1/cluster")).await?;
+        let control = nodes.iter().filter(|node| node.control).map(|node| node.machine.clone()).collect();
         let (up, down): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| node.up);
-        let empty_stores = up.iter().filter(|node| node.role == Role::Store && node.shards == 0).count();
+        let empty_stores = up.iter().filter(|node| node.role.stores() && node.shards == 0).count();
+        let (unknown, down): (Vec<_>, Vec<_>) =
+            down.into_iter().partition(|node| node.liveness == Some(Liveness::Unknown));
         let down: BTreeSet<_> = down.into_iter().map(|node| node.machine).collect();
         let down = down.into_iter().take(MACHINES_NAMED).collect();
-        Ok(Status { up: up.len(), empty_stores, shards, under_replicated, changing, down })
+        Ok(Status {
+            up: up.len(),
+            unknown: unknown.len(),
+            empty_stores,
+            shards,
+            under_replicated,
+            unreported,
+            changing,
+            down,
+            control,
+        })
     }
 
     /// Each change of the status until `end`, and then until all copies are back or `give_up` has come.
@@ -118,6 +141,7 @@ impl Wait {
         let seeds =
             Client::new(&Vec::from_iter(self.layout.seeds()?.iter().map(Seat::url)), &self.layout.token()?)?;
         timeout(self.timeout, seeds.found()).await.context("the seeds have founded no cluster")?;
+        println!("{:>4} s: the control group answers", began.elapsed().as_secs());
         loop {
             let status = observer.ask().await;
             settled_polls = if status.as_ref().is_ok_and(is_settled) { settled_polls + 1 } else { 0 };

@@ -162,8 +162,11 @@ impl Report {
         write_latencies(f, stage)?;
         let (cores, lag) = (stage.generator_cores, stage.lag.quantile(0.99).unwrap_or(0.0));
         row(f, "generators", format_args!("{cores:.2} cores, p99 {lag:.1} ms late"))?;
-        let usage = FleetUsage::within(&self.logbooks, schedule.window(*start, number));
-        usage.map_or(Ok(()), |usage| usage.write(f, self.terms.machines, stage.throughput()))
+        let (from, to) = schedule.window(*start, number);
+        let Some(usage) = FleetUsage::within(&self.logbooks, (from, to)) else { return Ok(()) };
+        usage.write(f, self.terms.machines, stage.throughput())?;
+        let status = self.statuses().iter().rfind(|(time, _)| *time <= to);
+        status.map_or(Ok(()), |(_, status)| usage.write_control(f, &status.control))
     }
 
     fn write_verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -171,8 +174,14 @@ impl Report {
         if !checked.is_empty() {
             writeln!(f, "\nthe recorded clients' checks covered {}", checked.join(", "))?;
         }
+        let resumed = list(self.shares.values().filter(|share| share.is_resumed).map(|share| share.index));
+        if let Some(list) = &resumed {
+            writeln!(f, "generators that were cut short, and checked only their recorded clients: {list}")?;
+        }
         let problems = self.problems();
-        if problems.is_empty() {
+        if problems.is_empty() && resumed.is_some() {
+            return writeln!(f, "\nevery answer that was checked was right, and no promise was broken");
+        } else if problems.is_empty() {
             return writeln!(f, "\nevery answer was right, and no promise was broken");
         }
         writeln!(f, "\nPROBLEMS: {}", problems.len())?;

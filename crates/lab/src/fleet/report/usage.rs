@@ -1,5 +1,6 @@
 //! What the machines used within a span of time.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Formatter};
 
 use super::Logbooks;
@@ -68,6 +69,17 @@ impl FleetUsage {
     fn spread(&self, of: fn(&MachineUsage) -> f64) -> String {
         let (mean, (most, name)) = (self.mean(of), self.most(of));
         format!("mean {mean:.3} cores, busiest {most:.3} ({name}), {:.2} times the mean", most / mean)
+    }
+
+    /// Of the machines with these names.
+    pub fn write_control(&self, f: &mut Formatter<'_>, names: &BTreeSet<String>) -> fmt::Result {
+        let members = self.0.iter().filter(|it| names.contains(&machine_name(it.index)));
+        let Some(most) = members.map(|it| it.whole).reduce(f64::max) else { return Ok(()) };
+        row(
+            f,
+            "control group",
+            format_args!("busiest {most:.3} cores, {:.2} times the mean", most / self.mean(|it| it.whole)),
+        )
     }
 
     /// Machines without samples are taken to be like the others.
