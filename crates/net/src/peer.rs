@@ -39,6 +39,8 @@ struct State {
     queue: Frames,
     carrier: Option<Carrier>,
     dialling: bool,
+    /// One attempt to connect is wanted, though no message waits yet.
+    is_expected: bool,
     outage: Option<Outage>,
 }
 
@@ -80,6 +82,12 @@ impl Peer {
         if let Some(carrier) = self.carrier().filter(|_| is_first || timing == Timing::Now) {
             carrier.write_soon(timing);
         }
+    }
+
+    pub fn expect(self: &Arc<Self>, shared: &Arc<Shared>) {
+        let mut state = self.state.lock();
+        state.is_expected = state.carrier.is_none();
+        self.dial_if_needed(shared, &mut state);
     }
 
     pub fn hang_up(&self) {
@@ -176,6 +184,7 @@ impl Peer {
     pub fn next_attempt(&self) -> Option<Instant> {
         let mut state = self.state.lock();
         state.dialling = state.is_stranded();
+        state.is_expected = false;
         state.dialling.then(|| state.outage.as_ref().map_or_else(Instant::now, |outage| outage.retry_at))
     }
 
@@ -193,7 +202,7 @@ impl State {
     }
 
     fn is_stranded(&self) -> bool {
-        self.carrier.is_none() && !self.queue.is_empty()
+        self.carrier.is_none() && (self.is_expected || !self.queue.is_empty())
     }
 
     fn take_queue(&mut self, shared: &Shared) -> Frames {

@@ -117,6 +117,11 @@ impl Transport {
         Ok((id, boot))
     }
 
+    /// Connects if need be, since messages for `peer` will soon follow.
+    pub fn expect(&self, peer: PeerId) {
+        self.0.peer(peer).expect(&self.0);
+    }
+
     /// Closes the connection to `peer` in good order. A later message makes a new one.
     pub fn hang_up(&self, peer: PeerId) {
         self.0.peer(peer).hang_up();

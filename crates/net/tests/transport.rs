@@ -323,6 +323,21 @@ async fn an_idle_connection_closes_unreported_and_reopens_on_demand() {
 }
 
 #[tokio::test]
+async fn a_link_is_made_ahead_of_its_messages_and_hanging_up_is_no_failure() {
+    let (one, two) = pair();
+    let open = || [&one, &two].map(|node| node.net.counters().open_connections.get());
+    one.net.expect(2);
+    until(|| open() == [1, 1]).await;
+    one.reach(&two, 1).await;
+    assert_eq!(one.net.counters().connections_made.get(), 1);
+
+    one.net.hang_up(2);
+    until(|| open() == [0, 0]).await;
+    one.reach(&two, 2).await;
+    assert!(!one.saw_down(2) && !two.saw_down(1));
+}
+
+#[tokio::test]
 async fn an_address_that_changed_hands_is_refused() {
     let (one, two) = pair();
     one.net.set_address(3, &two.address());

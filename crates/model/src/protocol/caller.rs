@@ -123,6 +123,10 @@ impl<T> Caller<T> {
         }
     }
 
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
+
     pub fn in_flight(&self) -> usize {
         self.pending.len()
     }

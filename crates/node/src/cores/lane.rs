@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use tidewell_executor::Executor;
 use tidewell_model::cluster::MapChange;
+use tidewell_model::outbox::Effect;
+use tidewell_model::request::Request;
 use tidewell_model::run::Runner;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::wire::{Label, LaneId};
-use tidewell_model::{Message, Millis, NodeId, Now};
+use tidewell_model::{Message, Millis, Name, NodeId, Now};
 
 use super::delegation::{News, Report};
 use super::leaders::{Leaders, Load};
@@ -34,6 +36,8 @@ pub struct LaneWork<S> {
     pub messages: Vec<(NodeId, Message)>,
     /// To be answered by [`tidewell_store::serve`].
     pub loads: Vec<Load<S>>,
+    /// The nodes that effects will go to once their waves commit. A handshake can be made meanwhile.
+    pub addressees: Vec<NodeId>,
     /// For the Raft thread.
     pub reports: Vec<Report>,
 }
@@ -47,6 +51,7 @@ pub struct Lane<R: Runner, S> {
     /// Shows the simulator each message that stays within the lane.
     pub tap: Option<Tap>,
     outgoing: Vec<(NodeId, Message)>,
+    addressees: Vec<NodeId>,
     /// Empty between exchanges, but it keeps its memory.
     passing: Vec<(NodeId, Message)>,
     tick_at: Millis,
@@ -62,6 +67,7 @@ impl<R: Runner, S: View> Lane<R, S> {
             executor,
             tap: None,
             outgoing: Vec::new(),
+            addressees: Vec::new(),
             passing: Vec::new(),
             tick_at: 0,
             has_work: false,
@@ -127,7 +133,12 @@ impl<R: Runner, S: View> Lane<R, S> {
     /// Passes messages from the executor to the leaders, and back. True if the executor got any.
     fn exchange(&mut self, now: Now) -> bool {
         let mut passing = std::mem::take(&mut self.passing);
-        self.executor.iter_mut().for_each(|executor| passing.extend(executor.flush(now)));
+        if let Some(executor) = &mut self.executor {
+            passing.extend(executor.flush(now));
+            let targets = passing.iter().flat_map(|(_, message)| targets_of_effects(message));
+            self.addressees
+                .extend(targets.filter_map(|space| executor.leader_of(space)).filter(|&it| it != self.me));
+        }
         self.pass(now, &mut passing);
         if let Some(leaders) = &mut self.leaders {
             leaders.flush();
@@ -155,13 +166,15 @@ impl<R: Runner, S: View> Lane<R, S> {
 
     /// `at` is the time since the start of the process.
     pub fn end_round(&mut self, at: Duration) -> LaneWork<S> {
-        let messages = std::mem::take(&mut self.outgoing);
+        let (messages, addressees) =
+            (std::mem::take(&mut self.outgoing), std::mem::take(&mut self.addressees));
         let Some(leaders) = &mut self.leaders else {
-            return LaneWork { messages, loads: Vec::new(), reports: Vec::new() };
+            return LaneWork { messages, addressees, loads: Vec::new(), reports: Vec::new() };
         };
         leaders.end_round(at);
         LaneWork {
             messages,
+            addressees,
             loads: std::mem::take(&mut leaders.loads),
             reports: std::mem::take(&mut leaders.reports),
         }
@@ -183,4 +196,16 @@ impl<R: Runner, S: View> Lane<R, S> {
         let patience = next_tick.map_or(longest, until).clamp(TICK, longest);
         self.leaders.as_ref().map_or(patience, |leaders| leaders.patience(at, patience))
     }
+}
+
+fn targets_of_effects(message: &Message) -> impl Iterator<Item = &Name> {
+    let handled = if let Message::Call { request: Request::Wave(wave), .. } = message {
+        &wave.handled[..]
+    } else {
+        &[]
+    };
+    handled.iter().flat_map(|run| &run.effects).filter_map(|effect| match effect {
+        Effect::Send { target, delay_ms: 0, .. } => Some(target),
+        _ => None,
+    })
 }

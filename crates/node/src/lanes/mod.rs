@@ -79,6 +79,7 @@ fn drive(
             store.readers.load(work.loads);
         }
         switchboard.send_all(work.messages);
+        work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));
 
         let ended = clock.elapsed();
         busy += ended - woke;

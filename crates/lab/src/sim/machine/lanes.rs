@@ -138,6 +138,9 @@ impl SimLanes {
                 thread.lane.check_invariants();
             }
             work.messages.into_iter().for_each(|(to, message)| self.port.send(to, message));
+            for node in work.addressees {
+                world.dial(self.port.me, node);
+            }
             if let Some(store) = &mut store {
                 store.take_from_lane(work.reports, work.loads);
             }
