@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use tidewell_lab::sim::{
-    Batch, Passed, Summary, run_copies_behind_the_map, run_lost_majority, run_seed, run_strained_seed,
+    Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority, run_seed,
+    run_strained_seed,
 };
 
 #[global_allocator]
@@ -29,6 +30,12 @@ fn run_all(seeds: impl Iterator<Item = u64>, run: fn(u64) -> anyhow::Result<Pass
 fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
     let summary = run_all(0..120, run_seed);
     assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
+}
+
+/// Just large enough for relays.
+#[test]
+fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
+    run_fleet(0, 20, FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 4 }).unwrap();
 }
 
 #[test]

@@ -47,8 +47,11 @@ impl Port {
         Arc::new(Self { world, hardware, me, boot, started, pace_percent, gauge, names, questions })
     }
 
-    /// See [`tidewell_control::Activity::strain`]. `None` where work takes no time.
+    /// See [`tidewell_control::Activity::strain`]. `None` where it is not simulated.
     pub fn strain(&self) -> Option<u16> {
+        if self.world.knobs.has_weak_machines {
+            return Some(if self.boot.is_multiple_of(3) { 1_900 } else { 200 });
+        }
         let (now, core) = (self.world.elapsed(), self.world.network().hosts.as_ref()?.core(self.me));
         let (at, worked, strain) = &mut *self.gauge.lock();
         if now >= *at + STRAIN_WINDOW {

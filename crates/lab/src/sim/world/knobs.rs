@@ -69,6 +69,8 @@ pub struct Knobs {
     pub sync_cost: Duration,
     /// What a node's lanes report as their busy share.
     pub executor_busy: f32,
+    /// In place of that, a third of all starts report a saturated machine, and the rest a calm one.
+    pub has_weak_machines: bool,
 
     pub placement: Policy,
     /// A broken link is reported as a refused connection, whether or not the process has ended.
@@ -121,6 +123,7 @@ impl Knobs {
             late_lanes_percent: one_of(rng, [0, 0, 10, 50]),
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
+            has_weak_machines: rng.random_ratio(1, 4),
         }
     }
 
@@ -148,6 +151,7 @@ impl Knobs {
         Self {
             stores: 3,
             refuses_connections: false,
+            has_weak_machines: false,
             sync_cost: Duration::from_micros(700),
             late_lanes_percent: 0,
             faults: Vec::new(),
