@@ -32,7 +32,7 @@ fn gist(report: &ShardReport) -> Gist {
 #[derive(Debug, Default)]
 pub(super) struct Uplink {
     /// `None` while it reports to the controller itself.
-    relay: Option<NodeId>,
+    pub relay: Option<NodeId>,
     /// Relays that fell silent, until they are heard again.
     pub shunned: BTreeSet<NodeId>,
     ping_shunned_at: Millis,
