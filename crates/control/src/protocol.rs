@@ -49,7 +49,6 @@ pub(crate) enum ToMember {
     /// The controller wants a witness, for a node whose last report had this stamp.
     Check(NodeId, Option<Stamp>),
     Ping,
-    Gossip(Vec<u8>),
     /// The controller will not have this node.
     Denied(String),
     /// The receiver asked a node that does not lead the control group.

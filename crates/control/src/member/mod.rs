@@ -5,7 +5,6 @@
 
 mod fencing;
 mod founding;
-mod gossip;
 mod joining;
 mod map;
 mod relaying;
@@ -76,7 +75,6 @@ pub struct Member {
     controller: Option<NodeId>,
     greetings: Greetings,
     uplink: Uplink,
-    gossip: Option<gossip::Gossip>,
     /// The nodes that beat to this one, and those that the controller has asked about.
     watched: BTreeMap<NodeId, Watch>,
     fetch_at: Millis,
@@ -119,7 +117,6 @@ impl Member {
             controller: None,
             greetings: Greetings::default(),
             uplink: Uplink::default(),
-            gossip: None,
             watched: BTreeMap::new(),
             fetch_at: 0,
             save_at: 0,
@@ -194,7 +191,6 @@ impl Member {
         self.greet_if_due(now);
         if self.has_map() {
             self.ping_the_overdue(now);
-            self.gossip(now);
             self.report_if_due(now, activity);
         }
     }
@@ -234,7 +230,6 @@ impl Member {
             }
             ToMember::Check(node, since) => self.check_on(now, node, since),
             ToMember::Ping => drop(self.uplink.pinged_by.insert(from)),
-            ToMember::Gossip(bytes) => self.hear_gossip(&bytes),
             ToMember::Denied(reason) => self.actions.push(MemberAction::Stop(reason)),
             ToMember::AskInstead(leader) if self.controller == Some(from) => self.redirected(now, leader),
             ToMember::AskInstead(_) => {}

@@ -48,7 +48,7 @@ impl Member {
                 return true;
             } else if watch.pings == PINGS {
                 mark!("a witness gets no answer to its pings");
-                tracing::debug!(?node, since = ?watch.since, "silent; gossip decides whether it is down");
+                self.uplink.silent.insert(node, watch.since);
                 return false;
             }
             (watch.pings, watch.ping_at) = (watch.pings + 1, ping_at);

@@ -32,7 +32,7 @@ fn gist(report: &ShardReport) -> Gist {
 #[derive(Debug, Default)]
 pub(super) struct Uplink {
     /// `None` while it reports to the controller itself.
-    pub relay: Option<NodeId>,
+    relay: Option<NodeId>,
     /// Relays that fell silent, until they are heard again.
     pub shunned: BTreeSet<NodeId>,
     ping_shunned_at: Millis,
