@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 
 use tidewell_model::{Seq, UnixMs};
 
+use super::clocks::Clocks;
 use super::events::Failures;
 use super::index::{Index, Plan, Run};
-use super::script::{Cause, Send, Tag, room_of, run_digest};
+use super::script::{Cause, Receipt, Send, Tag, room_of, run_digest};
 use super::verdict::{Verdict, Violation};
-
-/// A delay is measured between two nodes' clocks, which may differ by this much.
-const CLOCK_SKEW_MS: u64 = 250;
 
 /// An effect of a committed run.
 #[derive(Clone, Copy, Debug)]
@@ -28,10 +26,14 @@ impl Sent<'_> {
         self.by.receipt.accepted_at + self.send.delay_ms
     }
 
+    fn may_be_due_before(&self, event: &Receipt, clocks: &Clocks) -> bool {
+        clocks.may_have_shown(self.due(), (self.by.receipt.accepted_at, event.accepted_at))
+    }
+
     /// A later cancellation may count too, since a timer falls due only once a leader sees that it is.
-    fn is_cancelled_in_time(&self) -> bool {
+    fn is_cancelled_in_time(&self, clocks: &Clocks) -> bool {
         self.cancelled_by.is_some_and(|run| {
-            run.committed == self.by.committed || run.receipt.accepted_at + CLOCK_SKEW_MS < self.due()
+            run.committed == self.by.committed || !self.may_be_due_before(run.receipt, clocks)
         })
     }
 }
@@ -68,7 +70,7 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
             !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag);
         match by_tag.get(&tag) {
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
-            Some(sent) if sent.is_cancelled_in_time() => {
+            Some(sent) if sent.is_cancelled_in_time(&index.clocks) => {
                 verdict.flag(Violation::CancelIgnored, sent.by.space, format_args!("{sent:?} was sent"));
             }
             Some(sent) => {
@@ -100,7 +102,7 @@ fn check_arrival(index: &Index, plan: &Plan, sent: &Sent, failures: &Failures, v
         verdict.flag(Violation::PhantomEffect, plan.space, format_args!("{receipt:?} is not {sent:?}"));
     }
     let due = sent.due();
-    if sent.send.delay_ms > 0 && receipt.accepted_at + CLOCK_SKEW_MS < due {
+    if sent.send.delay_ms > 0 && !sent.may_be_due_before(receipt, &index.clocks) {
         verdict.flag(Violation::EffectEarly, plan.space, format_args!("{receipt:?} was due at {due}"));
     }
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewell_model::{Seq, Text};
 
+use super::clocks::WallClock;
 use super::script::{Cell, Range, Receipt, Script, Tag, Upgrade};
 
 /// On the recorder's own monotonic clock. No node's clock orders anything.
@@ -89,6 +90,8 @@ pub enum Entry {
     TriggersLimited,
     /// Stores came back from snapshots. It was sent before the first was taken, and answered once they had stopped.
     Restored,
+    /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
+    WallClock(WallClock),
     /// Any fault, for people to read.
     Fault(String),
     /// The bytes of a node's `memory`, and of each of its folders.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::{Seq, Text};
 
+use super::clocks::Clocks;
 use super::history::{Entry, Micros, Record, SPACE_FULL};
 use super::script::{Cause, Receipt, Script, Send, Step, Tag};
 
@@ -31,6 +32,7 @@ pub struct Plan<'a> {
 pub struct Index<'a> {
     pub spaces: BTreeMap<&'a str, Vec<&'a Record>>,
     pub plans: BTreeMap<Tag, Plan<'a>>,
+    pub clocks: Clocks,
     runs: BTreeMap<Tag, Vec<Run<'a>>>,
     replies: BTreeMap<Tag, Vec<Run<'a>>>,
     /// The spans in which each space's loads were made to fail.
@@ -65,6 +67,7 @@ impl<'a> Index<'a> {
                     index.load_faults.entry(&record.space).or_default().push((record.sent, record.answered));
                 }
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
+                Entry::WallClock(clock) => index.clocks.add(*clock),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),
                 _ => {}

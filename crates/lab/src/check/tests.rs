@@ -270,6 +270,25 @@ fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
     }
 }
 
+/// The send is due at 900, and a clock that was right accepted its cancellation at 100.
+#[test]
+fn only_a_clock_that_was_far_enough_ahead_in_between_excuses_an_ignored_cancellation() {
+    let violations = |error_ms, from, until| {
+        let mut story = Story::sound();
+        let cancellation = script(20, vec![Step::Cancel("k".into())], End::Return);
+        story.set("second post", post(cancellation, 8, Outcome::Pending));
+        story.receipt("second run").accepted_at = 100;
+        for (error_ms, from, until) in [(0, 0, 9_000), (error_ms, from, until)] {
+            story.add("clock", "", Entry::WallClock(super::clocks::WallClock { error_ms, from, until }));
+        }
+        story.violations()
+    };
+    assert_eq!(violations(4_000, 40, 50), []);
+    for (error_ms, from, until) in [(500, 40, 50), (-4_000, 40, 50), (4_000, 400, 500)] {
+        assert_eq!(violations(error_ms, from, until), [Violation::CancelIgnored]);
+    }
+}
+
 #[test]
 fn an_effect_that_succeeds_after_its_sender_heard_of_an_error_is_found() {
     finds(Violation::WrongReply, |story| {

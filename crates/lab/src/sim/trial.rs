@@ -20,8 +20,8 @@ use super::world::fault_kinds::Kind;
 use super::world::knobs::Knobs;
 use super::world::{World, clock};
 use crate::chaos::{Load, Outside, Recorder, Trial};
-use crate::check::history::Entry;
-use crate::check::{Violation, check};
+use crate::check::check;
+use crate::check::history::{Entry, Record};
 use crate::client::Client;
 
 /// Longer than any clock is wrong by.
@@ -140,16 +140,10 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
         injector.outrun_wrong_clocks();
     }
 
-    let mut verdict = check(&trial.finish_by(world.knobs.deadline()).await?);
-    if world.knobs.has(Kind::ClockJump) {
-        // A delay is measured on wall clocks, and is only as exact as they are.
-        verdict.violations.remove(&Violation::EffectEarly);
-    }
-    if injector.done.contains_key("ClockJump") {
-        // A clock that was set back stamps a late cancellation as early.
-        verdict.violations.remove(&Violation::CancelIgnored);
-    }
-    let checked = verdict.into_result()?.checked;
+    let mut history = trial.finish_by(world.knobs.deadline()).await?;
+    let record = |clock| Record { space: "".into(), sent: 0, answered: 0, entry: Entry::WallClock(clock) };
+    history.extend(injector.wall_clocks().into_iter().map(record));
+    let checked = check(&history).into_result()?.checked;
     injector.demand_equal_copies().await?;
     injector.demand_expiry().await?;
     let mut counts = injector.done;

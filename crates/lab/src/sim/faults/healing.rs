@@ -56,7 +56,7 @@ impl Injector {
                     self.calm_at = self.world.elapsed() + MAX_LATENESS;
                 }
             }
-            Cure::SetClock(node) => self.machines[node].conditions().clock_error_ms = 0,
+            Cure::SetClock(node) => self.set_clock(node, 0),
             Cure::SpeedUpDisk(node) => {
                 self.machines[node].conditions().disk_delay = 0;
                 self.machines[node].conditions().engine_is_clogged = false;

@@ -1,6 +1,7 @@
 //! Faults that begin and end at random and overlap, within the fault model: any number of nodes may be
 //! down or cut off, but only one store at a time has a disk that is damaged. Only `restore` goes beyond that.
 
+mod clocks;
 mod disks;
 mod healing;
 mod links;
@@ -22,14 +23,11 @@ use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 
 use self::healing::Cure;
-use super::machine::{Disk, Machine, RETENTION};
+use super::machine::{Disk, Machine};
 use super::world::World;
 use super::world::fault_kinds::Kind;
 use super::world::trap::Trap;
 use crate::chaos::Clients;
-
-/// Further than the retention, so that a wrong clock could make keys expire.
-const MAX_CLOCK_ERROR_MS: i64 = 2 * RETENTION as i64;
 
 pub struct Injector {
     world: Arc<World>,
@@ -46,6 +44,8 @@ pub struct Injector {
     leaving: BTreeSet<usize>,
     /// No packet that is still under way was held back.
     calm_at: Millis,
+    /// Each setting of a wall clock: its machine, when, and its error.
+    clock_settings: Vec<(usize, Millis, i64)>,
     /// Requests that the injector has made.
     errands: JoinSet<()>,
     /// How many of each kind were done.
@@ -66,6 +66,7 @@ impl Injector {
             damaged,
             leaving,
             calm_at,
+            clock_settings: Vec::new(),
             errands,
             done,
         }
@@ -88,11 +89,6 @@ impl Injector {
         self.heal().await?;
         while self.errands.join_next().await.is_some() {}
         Ok(())
-    }
-
-    /// Sets all wall clocks far ahead, so that the delays which a fast one has started come to an end.
-    pub fn outrun_wrong_clocks(&self) {
-        self.machines.iter().for_each(|machine| machine.conditions().clock_error_ms = MAX_CLOCK_ERROR_MS);
     }
 
     fn count(&mut self, fault: String) {
@@ -120,11 +116,7 @@ impl Injector {
             Kind::Cut if self.rng.random() => self.isolate(node),
             Kind::Cut => self.cut_some_links(),
             Kind::Weather => self.spoil_weather(),
-            Kind::ClockJump => {
-                let most = *[4_000, MAX_CLOCK_ERROR_MS].choose(&mut self.rng).expect("there are choices");
-                self.machines[node].conditions().clock_error_ms = self.rng.random_range(-most..=most);
-                self.cure_later(Cure::SetClock(node));
-            }
+            Kind::ClockJump => self.jump_clock(node),
             Kind::SlowDisk => self.slow_disk(store),
             Kind::FullDisk => self.fill_disk(store),
             Kind::LimitSizes => self.limit_sizes().await,
