@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use tidewell_model::cluster::MapChange;
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Commit, Refusal, Request, Response};
+use tidewell_model::program::{Code, Manifest};
+use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::watch::Target;
 use tidewell_model::wire::LaneId;
-use tidewell_model::{DocId, Json, Message, Name, NodeId, Now};
+use tidewell_model::{CodeHash, DocId, Json, Message, Name, NodeId, Now};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::store_host::{Config, StoreHost};
@@ -133,6 +134,39 @@ fn what_the_lanes_write_in_one_tick_shares_one_write_of_the_log_and_is_confirmed
     assert_eq!((store.run().len(), store.unsynced.len()), (0, 1));
     store.has_stuck_disk = false;
     assert_eq!(store.run().iter().filter(|reply| reply.is_ok()).count(), spaces.len());
+}
+
+#[test]
+fn a_split_answers_those_who_wait_and_each_space_is_then_served_and_counted_once() {
+    let mut store = Store::found();
+    let mut spaces = Vec::from_iter((0..20).map(|number| Name::new(&format!("s{number}")).unwrap()));
+    spaces.sort_by_key(Name::space_hash);
+    let manifest = Manifest { streams: vec![Name::new("add").unwrap()], ..Manifest::default() };
+    let (source, javascript, source_map) = Default::default();
+    let code = Arc::new(Code { hash: CodeHash::of(""), source, javascript, source_map, manifest });
+    for space in &spaces {
+        let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
+        let code = Some(CodeRef::New(code.clone()));
+        let deploy = Request::Deploy {
+            program: program.clone(),
+            code,
+            config: None,
+            accept_from: None,
+            annotation: None,
+        };
+        store.call(space, deploy).unwrap();
+        let (payload, user) = (Json::NULL, "user".into());
+        store.send(space, Request::Post { program, stream, payload, user, key: None, wait: 90_000 });
+    }
+    assert_eq!(store.run(), []);
+
+    store.host.replicas().split(SHARD, spaces[12].space_hash(), 2).unwrap();
+    let is_accepted = |reply: &_| matches!(reply, Ok(Response::Event(status)) if status.finished.is_none());
+    assert_eq!(store.run().into_iter().filter(is_accepted).count(), spaces.len());
+    (0..5).for_each(|_| drop(store.run()));
+    let shards = store.host.readings().shards;
+    assert_eq!(Vec::from_iter(shards.iter().map(|it| (it.spaces, it.pending_events))), [(12, 12), (8, 8)]);
+    assert!(spaces.iter().all(|space| store.call(space, write()).is_ok()));
 }
 
 #[test]

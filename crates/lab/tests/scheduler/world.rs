@@ -88,8 +88,6 @@ pub struct World {
     pub answers: BTreeMap<u64, Result<Response, Refusal>>,
     pub calls: u64,
     pub tables: MemoryTables,
-    /// What readers see in their place, while the last writes are taken not to have committed.
-    pub committed: Option<MemoryTables>,
     generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
@@ -156,7 +154,6 @@ impl World {
             answers: BTreeMap::new(),
             calls: 0,
             tables,
-            committed: None,
             generation: route().generation,
             term: 1,
             rollbacks: Vec::new(),
@@ -278,8 +275,7 @@ impl World {
             match entry.remove() {
                 Arrival::Message { from, to, message } => self.deliver(from, to, message),
                 Arrival::Read(job) => {
-                    let mut served =
-                        serve(*job, self.committed.as_ref().unwrap_or(&self.tables), clock(self.now));
+                    let mut served = serve(*job, &self.tables, clock(self.now));
                     self.shorten_pages(&mut served.message);
                     self.send(STORE, served.to, served.message, served.delay);
                 }

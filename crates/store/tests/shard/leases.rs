@@ -200,6 +200,25 @@ fn a_new_leader_grants_the_lease_anew_to_its_holder() {
     assert_eq!(world.ok("a", Request::TakeTurn { epoch: epoch(2) }), Response::Superseded);
 }
 
+/// The holder may have gone down with the old leader's machine, and this store has never probed it.
+#[test]
+fn a_new_leader_does_not_wait_for_a_holder_on_another_machine() {
+    let world = &mut World::new(Mode::Warm);
+    let own = world.beats.remove(&executor(0)).unwrap();
+    world.pass(2_000);
+    world.install("a");
+    world.post("a");
+    let holder = lease(world).0.unwrap();
+    assert_ne!(holder, executor(0));
+    world.beats.insert(executor(0), own);
+    world.answers_nudges = false;
+    world.pass(240);
+    world.beats.remove(&holder);
+    assert_eq!(lease(world).0, Some(holder));
+    world.change_leader();
+    assert_eq!(lease(world).0, Some(executor(0)));
+}
+
 #[test]
 fn work_that_found_no_executor_gets_the_first_that_answers() {
     in_every_mode(|world| {

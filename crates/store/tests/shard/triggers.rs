@@ -82,6 +82,7 @@ fn too_many_triggers_refuse_a_client_and_a_run_whole() {
     wave.writes.push(write("x", &large));
     assert_eq!(world.judge("a", wave), Verdict::TooLarge);
     assert_eq!((world.status("a").pending_events, world.failures("a").len()), (40, 0));
+    assert_eq!(world.get("a", "x").as_deref(), Some("0"));
 }
 
 #[test]
