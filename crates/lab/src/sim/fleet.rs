@@ -57,7 +57,7 @@ pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed
         fleet.start(shape.start_over.as_millis() as Millis).await?;
         sleep(REST).await;
         eprintln!("At rest, {}.", fleet.describe_work());
-        let load = Load { seed, spaces: 100, rate: 200 };
+        let load = Load { seed, spaces: machines.min(100) as u16, rate: 2 * machines.min(100) as u32 };
         let trial = Trial::start(fleet.client.clone(), load, Recorder::in_memory()).await?;
         fleet.destroy_the_controller().await?;
         fleet.lose_half_for_a_while().await?;
