@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 pub const TICK: Duration = Duration::from_millis(100);
 /// Longer than an idle cluster's pauses between messages, so that those serve as the answers.
 const TICKS_TO_ANSWER: u8 = 3;
+/// A handshake that a partition or a pause held up says nothing of the distance, so answers correct it after this many.
+const TICKS_TO_LEARN: u8 = 10;
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
@@ -67,6 +69,7 @@ impl Pulse {
     /// Runs until the connection should end. `round_trip` makes allowance for a distant peer. Ticks are
     /// counted from `origin`, so that all connections of a node wake its threads together.
     pub async fn watch(&self, round_trip: Duration, origin: Instant) -> Verdict {
+        let (mut ticks_heard, mut slowest_answer) = (0, Duration::ZERO);
         while timeout(IDLE_LIMIT, self.wake_watchdog.notified()).await.is_ok() {
             let mut silence = Duration::ZERO;
             loop {
@@ -78,16 +81,60 @@ impl Pulse {
                     self.wake_writer.notify_one();
                 }
                 let heard = self.heard_this_tick.swap(false, Relaxed);
+                if heard {
+                    ticks_heard = TICKS_TO_LEARN.min(ticks_heard + 1);
+                    slowest_answer = slowest_answer.max(silence);
+                }
                 let is_waiting = self.awaits_answer.load(Relaxed) || self.writing.load(Relaxed);
                 if !is_waiting && !owes_answer {
                     break;
                 }
                 silence = if heard || !is_waiting { Duration::ZERO } else { silence + TICK };
-                if silence >= SILENCE_LIMIT + round_trip {
+                let distance = match ticks_heard {
+                    TICKS_TO_LEARN => slowest_answer.saturating_sub(TICK * TICKS_TO_ANSWER.into()),
+                    _ => round_trip,
+                };
+                if silence >= SILENCE_LIMIT + distance.min(round_trip) {
                     return Verdict::Silent;
                 }
             }
         }
         Verdict::Idle
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// How long a silence ends a connection whose first 20 messages were answered after `delay`.
+    async fn fatal_silence(handshake: Duration, delay: Duration) -> Duration {
+        let (pulse, origin) = (Pulse::default(), Instant::now());
+        let write = || {
+            pulse.began_writing();
+            pulse.wrote_messages(false);
+        };
+        let converse = async {
+            for _ in 0..20 {
+                write();
+                sleep(delay).await;
+                pulse.heard_anything();
+                sleep(TICK).await;
+            }
+            write();
+            Instant::now()
+        };
+        tokio::join!(converse, pulse.watch(handshake, origin)).0.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_earns_lasting_patience_only_if_answers_are_slow_too() {
+        let handshake = Duration::from_millis(2_500);
+        let near = fatal_silence(handshake, Duration::from_millis(10)).await;
+        assert!((SILENCE_LIMIT - TICK..=SILENCE_LIMIT + TICK).contains(&near), "{near:?}");
+        let distant = fatal_silence(handshake, Duration::from_millis(1_210)).await;
+        assert!(distant > Duration::from_millis(1_600), "{distant:?}");
     }
 }
