@@ -71,9 +71,10 @@ outcome left open, and renewal needs no protocol: the next request opens another
 |---|---|
 | `fetch` | 1,990 µs |
 | Shared, with a plain object in place of two `AbortController`s | 68–84 µs |
-| That, with fewer layers of promises, and `JSON.parse` where no number has 16 digits | 60 µs |
+| That, with fewer layers of promises, and `JSON.parse` where no number has 16 digits | 50–64 µs |
 
-A quarter of what is left is garbage collection.
+A quarter of what is left is garbage collection. The same runs made 520 calls a second with `fetch`, and 7,500 to 13,100 shared. In those that were profiled
+the process waited for the starved cluster for 40 to 50% of the time, so they do not show its limit.
 
 **The retry budget** is a window, like TCP's: ten retries in each 100 ms, one more for each answer, and half as many after a failure.
 The usual bucket, which earns a tenth of a retry for each success, was rejected by arithmetic. When a node dies, all 4,000
