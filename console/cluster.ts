@@ -9,7 +9,19 @@ type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
   Record<"shards" | "leads" | "spaces", number>;
 type Cluster = { nodes: Member[] } & Record<"shards" | "underReplicated" | "unreported" | "changing", number>;
 
-function nodeRow({ name, role, machine, url, up, liveness, draining, control, shards, leads, spaces }: Member) {
+function nodeRow({
+  name,
+  role,
+  machine,
+  url,
+  up,
+  liveness,
+  draining,
+  control,
+  shards,
+  leads,
+  spaces,
+}: Member) {
   const ofStore = (value: number) => (role === "store" ? count(value) : muted("–"));
   return row(
     url === location.origin
@@ -17,7 +29,11 @@ function nodeRow({ name, role, machine, url, up, liveness, draining, control, sh
       : /^https?:/.test(url)
         ? h("a", { href: `${url}/console` }, name)
         : name,
-    up ? (draining ? badge("draining", "warn") : badge("up", "good")) : badge(liveness, liveness === "down" ? "bad" : "warn"),
+    up
+      ? draining
+        ? badge("draining", "warn")
+        : badge("up", "good")
+      : badge(liveness, liveness === "down" ? "bad" : "warn"),
     control ? `${role}, control` : role,
     machine,
     ofStore(shards),
