@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 
 use crate::abi::{self, Call, Tag};
-use crate::patches;
+use crate::{patches, short_cuts};
 
 const TOOLS: &str = "the sandbox is built with clang and wasi-libc; on Debian or Ubuntu run: \
     apt-get install clang-19 lld-19 wasi-libc libclang-rt-19-dev-wasm32";
@@ -32,6 +32,8 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
     let engine = engine_sources(out)?;
     fs::write(out.join("abi.h"), header()?)?;
     fs::write(out.join("patched_quickjs.c"), patches::apply(fs::read_to_string(engine.join("quickjs.c"))?)?)?;
+    let regexp = patches::replace(fs::read_to_string(engine.join("libregexp.c"))?, short_cuts::REGEXP)?;
+    fs::write(out.join("patched_libregexp.c"), regexp)?;
 
     let compile = |source: PathBuf, flags: &[&str]| {
         let object = out.join(source.with_extension("o").file_name().context("a source has no name")?);
@@ -43,7 +45,7 @@ pub fn build_guest(out: &Path) -> Result<Vec<u8>> {
         let jobs = [
             scope.spawn(|| compile("guest/glue.c".into(), &[])),
             scope.spawn(|| compile("guest/memory.c".into(), &["-fno-builtin"])),
-            scope.spawn(|| compile(engine.join("libregexp.c"), &[])),
+            scope.spawn(|| compile(out.join("patched_libregexp.c"), &["-Iguest"])),
             scope.spawn(|| compile(engine.join("libunicode.c"), &[])),
             scope.spawn(|| compile(engine.join("dtoa.c"), &[])),
         ];

@@ -6,6 +6,7 @@ mod abi;
 mod barrier;
 mod clang;
 mod patches;
+mod short_cuts;
 
 use std::path::PathBuf;
 use std::{env, fs};

@@ -1,6 +1,8 @@
-//! The changes to the engine's source: corrections, short cuts, and the hooks of `guest/names.h`.
+//! The changes to the engine's source: corrections, those of `short_cuts.rs`, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, ensure};
+
+use crate::short_cuts;
 
 /// Text of the engine's and what replaces it, each where `tests/differential` found it to differ from Node.js.
 const CORRECTIONS: &[(&str, &str)] = &[
@@ -28,17 +30,6 @@ const CORRECTIONS: &[(&str, &str)] = &[
     ),
 ];
 
-/// As `CORRECTIONS`, for speed alone.
-const SHORT_CUTS: &[(&str, &str)] = &[
-    // Local time is UTC. The C library took 0.4 ms of each run to find that out.
-    (
-        "static int getTimezoneOffset(int64_t time) {",
-        "static int getTimezoneOffset(int64_t time) { return 0;",
-    ),
-    // The host interrupts by epochs, so the engine need not count its calls and jumps.
-    ("if (unlikely(--ctx->interrupt_counter <= 0)) {", "if (0) {"),
-];
-
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -60,11 +51,16 @@ const SEARCHES: &[(&str, &str)] = &[
 /// A search that does not follow within this many bytes is not the one that was meant.
 const NEARBY: usize = 300;
 
-pub fn apply(mut source: String) -> Result<String> {
-    for (wrong, right) in CORRECTIONS.iter().chain(SHORT_CUTS) {
-        let at = only_place(&source, wrong)?;
-        source.replace_range(at..at + wrong.len(), right);
+pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
+    for (old, new) in changes {
+        let at = only_place(&source, old)?;
+        source.replace_range(at..at + old.len(), &new.replace("$0", old));
     }
+    Ok(source)
+}
+
+pub fn apply(source: String) -> Result<String> {
+    let mut source = replace(replace(source, CORRECTIONS)?, short_cuts::ENGINE)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

@@ -18,7 +18,7 @@ static JSValue copy_properties(JSContext *realm, JSValueConst this, int count, J
             JS_FreeValue(ctx, member);
             member = cloned;
         }
-        status = JS_IsException(member) ? -1 : JS_DefinePropertyValue(ctx, arguments[1], keys[i].atom, member, JS_PROP_C_W_E);
+        status = JS_IsException(member) ? -1 : define_field(ctx, arguments[1], keys[i].atom, member, JS_PROP_C_W_E);
     }
     js_free_prop_enum(ctx, keys, key_count);
     return status < 0 ? JS_EXCEPTION : js_dup(arguments[1]);

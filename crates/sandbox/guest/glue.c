@@ -34,9 +34,11 @@ static JSContext *ctx;
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
 
+#include "short_cuts.h"
 #include "clone.h"
 #include "tape_in.h"
 #include "tape_out.h"
+#include "json.h"
 
 #define EXPORT(name) __attribute__((export_name(#name))) void name(void)
 
@@ -221,6 +223,7 @@ EXPORT(initialize) {
     JS_AddIntrinsicPromise(ctx);
     JS_AddIntrinsicWeakRef(ctx);
     JS_AddIntrinsicAToB(ctx);
+    make_characters();
 
     JSValue natives[] = {JS_NewCFunction(ctx, bind_call, "host", 1), JS_NewCFunction(ctx, encode_utf8, "utf8", 1),
                          JS_NewCFunction(ctx, copy_properties, "copyProperties", 4)};
@@ -268,6 +271,7 @@ EXPORT(load) {
     // Or a module that ends near the threshold would have every run search all of it.
     size_t held = rt->malloc_state.malloc_size;
     JS_SetGCThreshold(rt, held + max_uint32(held / 2, UNCOLLECTED_BYTES));
+    start_keeping_shapes();
     void *heap_end = sbrk(0);
     exchange(CallLoaded, &heap_end, sizeof heap_end);
 }

@@ -62,17 +62,22 @@ static int put_elements(JSValueConst array, const Parent *self) {
     return Written;
 }
 
-// An unopened view can go back as its text, unless a toJSON would apply to something in it.
-static bool put_view(JSProperty *property) {
-    uintptr_t number = (uintptr_t)property->u.init.opaque;
-    if (js_autoinit_get_id(property) != JS_AUTOINIT_ID_BYTECODE || !(number & VIEW_BIT)) return false;
+static bool may_inherit_to_json(void) {
     JSObject *base = JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_OBJECT]);
     static const JSClassID classes[] = {JS_CLASS_OBJECT, JS_CLASS_ARRAY, JS_CLASS_BIG_INT};
     for (size_t i = 0; i < countof(classes); i++) {
         JSObject *prototype = JS_VALUE_GET_OBJ(ctx->class_proto[classes[i]]);
-        if (find_own_property1(prototype, JS_ATOM_toJSON)) return false;
-        if (prototype != base && prototype->shape->proto != base) return false;
+        if (find_own_property1(prototype, JS_ATOM_toJSON)) return true;
+        if (prototype != base && prototype->shape->proto != base) return true;
     }
+    return false;
+}
+
+// An unopened view can go back as its text, unless a toJSON would apply to something in it.
+static bool put_view(JSProperty *property) {
+    uintptr_t number = (uintptr_t)property->u.init.opaque;
+    if (js_autoinit_get_id(property) != JS_AUTOINIT_ID_BYTECODE || !(number & VIEW_BIT)) return false;
+    if (may_inherit_to_json()) return false;
     *(Word *)put(TagView, 4) = number & ~VIEW_BIT;
     return true;
 }

@@ -18,6 +18,7 @@ import * as Y from "yjs";
 import { z } from "zod";
 import { outcome } from "./outcome.js";
 import { Random } from "./random.js";
+import { textProbes } from "./texts.js";
 
 enablePatches();
 
@@ -51,6 +52,7 @@ function probes(random: Random): Record<string, () => unknown> {
     at: z.coerce.date(),
   });
   return {
+    ...textProbes(random),
     "lodash, collections": () => [_.groupBy(rows(), "tags.length"), _.orderBy(rows(), ["name", "amount"])],
     "lodash, objects": () => [_.merge(row(), row()), _.cloneDeep(new Map([[row(), rows()]]))],
     "lodash, text": () => [_.kebabCase(text()), _.deburr(text()), _.template("<%- a %>")({ a: text() })],

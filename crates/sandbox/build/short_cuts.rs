@@ -1,0 +1,66 @@
+//! The changes to the engine's source that are for speed alone, each as its text and what replaces it.
+//! `$0` stands for the text itself. journal/computing.md has what they gain.
+
+pub const ENGINE: &[(&str, &str)] = &[
+    // WebAssembly has no computed goto, and the compiler's stand-in for one takes a second table.
+    ("#define DIRECT_DISPATCH  1", "#define DIRECT_DISPATCH  0"),
+    // Local time is UTC. The C library took 0.4 ms of each run to find that out.
+    ("static int getTimezoneOffset(int64_t time) {", "$0 return 0;"),
+    // The host interrupts by epochs, so the engine need not count its calls and jumps.
+    ("if (unlikely(--ctx->interrupt_counter <= 0)) {", "if (0) {"),
+    // A call to a built-in need not set up the interpreter's frame.
+    (
+        "ret_val = JS_CallInternal(ctx, call_argv[-1], call_argv[-2],\n",
+        "if (JS_IsObject(call_argv[-1]) && JS_VALUE_GET_OBJ(call_argv[-1])->class_id == JS_CLASS_C_FUNCTION)
+            ret_val = js_call_c_function(ctx, call_argv[-1], call_argv[-2], call_argc, vc(call_argv), 0);
+        else $0",
+    ),
+    (
+        "} else {\n                get_length_slow_path:",
+        "} else if (JS_VALUE_GET_TAG(obj) == JS_TAG_STRING) { val = js_int32(JS_VALUE_GET_STRING(obj)->len); $0",
+    ),
+    (
+        "CASE(OP_get_array_el):\n",
+        "$0 if (JS_VALUE_GET_TAG(sp[-2]) == JS_TAG_STRING && JS_VALUE_GET_TAG(sp[-1]) == JS_TAG_INT
+            && (uint32_t)JS_VALUE_GET_INT(sp[-1]) < JS_VALUE_GET_STRING(sp[-2])->len) {
+            JSValue unit = js_new_string_char(ctx, string_get(JS_VALUE_GET_STRING(sp[-2]), JS_VALUE_GET_INT(sp[-1])));
+            JS_FreeValue(ctx, sp[-2]);
+            sp[-2] = unit;
+            sp--;
+            BREAK;
+        }",
+    ),
+    // The rest call guest/short_cuts.h and guest/json.h.
+    (
+        "static JSValue js_new_string_char(JSContext *ctx, uint16_t c)\n{",
+        "static void keep_shape(JSShape *);
+        static int define_field(JSContext *, JSValueConst, JSAtom, JSValue, int);
+        static JSValue character(JSContext *, uint8_t), iso_date(JSContext *, const int *);
+        static JSValue stringify_plainly(JSValueConst), parse_plainly(const char *, size_t);
+        $0 if (c < 0x100) return character(ctx, c);",
+    ),
+    ("    return &p->prop[p->shape->prop_count - 1];", "keep_shape(p->shape); $0"),
+    (
+        "JS_DefinePropertyValue(ctx, sp[-2], atom, sp[-1],\n                                             JS_PROP_C_W_E | JS_PROP_THROW);",
+        "define_field(ctx, sp[-2], atom, sp[-1], JS_PROP_C_W_E | JS_PROP_THROW);",
+    ),
+    (
+        "if (part & 1) { /* date part */",
+        "if (fmt == 2 && y >= 0 && y <= 9999) return iso_date(ctx, (int[]){y, mon + 1, d, h, m, s, ms}); $0",
+    ),
+    (
+        "// stringify(val, replacer, space)",
+        "JSValue plain = JS_IsUndefined(argv[1]) && JS_IsUndefined(argv[2]) ? stringify_plainly(argv[0]) : JS_UNDEFINED;
+        if (!JS_IsUndefined(plain)) return plain;",
+    ),
+    (
+        "if (argc > 1 && JS_IsFunction(ctx, argv[1])) {\n        JSONParseRecord",
+        "if (argc == 1 && !JS_IsUndefined(obj = parse_plainly(str, len))) return JS_FreeCString(ctx, str), obj; $0",
+    ),
+];
+
+pub const REGEXP: &[(&str, &str)] = &[
+    ("if (unlikely(--s->interrupt_counter <= 0)) {", "if (0) {"),
+    ("static intptr_t lre_exec_backtrack(", "#include \"regexp.h\"\n$0"),
+    ("pc = pc + (int)val;\n                }", "$0 SPLIT_SHORT_CUTS"),
+];
