@@ -65,6 +65,9 @@ pub struct Options {
     /// The budget for caches and buffers
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory: ByteSize,
+    /// An executor's budget for compiled programs, on top of their eighth of --memory
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    pub code_memory: ByteSize,
     /// The most that one space may store [default: a fifth of the store's disk]
     #[arg(long, value_name = "SIZE")]
     pub space_size: Option<ByteSize>,

@@ -150,7 +150,7 @@ impl Node {
         Sandbox::new(tidewell_sandbox::Config {
             secret,
             threads,
-            code_cache_bytes: eighth,
+            code_cache_bytes: eighth + self.options.code_memory.as_u64() as usize,
             paused_bytes: 3 * eighth,
         })
     }
@@ -181,11 +181,14 @@ impl Node {
         }
         lanes::start(self.info.id(), &lanes, &self.switchboard, stop, &jobs)?;
         // The rest of an executor's is for paused runs, which come with a backlog.
-        let (caches, sandbox) = (for_store + for_executor / 2 + for_executor / 8, sandbox.clone());
-        Allowance::new(for_store + for_executor, caches, self.options.cores()).enforce(move || {
-            drop_spare_buffers.iter().for_each(|drop_them| drop_them());
-            sandbox.drop_spare_machines();
-        })?;
+        let for_code = self.options.code_memory.as_u64() as usize;
+        let (caches, sandbox) = (for_store + for_executor / 2 + for_executor / 8 + for_code, sandbox.clone());
+        Allowance::new(for_store + for_executor + for_code, caches, self.options.cores()).enforce(
+            move || {
+                drop_spare_buffers.iter().for_each(|drop_them| drop_them());
+                sandbox.drop_spare_machines();
+            },
+        )?;
         Ok(Duty { role, store, lanes })
     }
 

@@ -30,6 +30,13 @@ const CORRECTIONS: &[(&str, &str)] = &[
     ),
 ];
 
+/// `Date` asks the host for the time.
+const CLOCK: &[(&str, &str)] = &[
+    ("static JSValue get_date_string(", "static JSValue event_time(void);\n$0"),
+    ("val = date_now();", "if (JS_ToFloat64Free(ctx, &val, event_time())) return JS_EXCEPTION;"),
+    ("return js_int64(date_now());", "return event_time();"),
+];
+
 /// A member of a struct, and the members to put before it.
 const MEMBERS: &[(&str, &str)] = &[
     ("uint32_t *vars_htab;", "int indexed_vars, indexed_globals, indexed_closure;"),
@@ -51,6 +58,7 @@ const SEARCHES: &[(&str, &str)] = &[
 /// A search that does not follow within this many bytes is not the one that was meant.
 const NEARBY: usize = 300;
 
+/// `$0` in a replacement stands for the text that it replaces.
 pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
     for (old, new) in changes {
         let at = only_place(&source, old)?;
@@ -60,7 +68,7 @@ pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
 }
 
 pub fn apply(source: String) -> Result<String> {
-    let mut source = replace(replace(source, CORRECTIONS)?, short_cuts::ENGINE)?;
+    let mut source = [CORRECTIONS, CLOCK, short_cuts::ENGINE].into_iter().try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

@@ -1,5 +1,5 @@
 //! The changes to the engine's source that are for speed alone, each as its text and what replaces it.
-//! `$0` stands for the text itself. journal/computing.md has what they gain.
+//! journal/computing.md has what they gain.
 
 pub const ENGINE: &[(&str, &str)] = &[
     // WebAssembly has no computed goto, and the compiler's stand-in for one takes a second table.
@@ -29,6 +29,23 @@ pub const ENGINE: &[(&str, &str)] = &[
             sp--;
             BREAK;
         }",
+    ),
+    // Superinstructions: the commonest successors are taken without the loop's dispatch and its check of the epoch.
+    (
+        "        SWITCH(pc) {\n        CASE(OP_push_i32):",
+        "_Pragma(\"unroll\") for (int n = 0; n < 2; n++) {
+            if (*pc != OP_get_loc_check || JS_IsUninitialized(var_buf[get_u16(pc + 1)])) break;
+            *sp++ = js_dup(var_buf[get_u16(pc + 1)]);
+            pc += 3;
+        } $0",
+    ),
+    (
+        "sp[-2] = js_bool(JS_VALUE_GET_INT(op1) binary_op JS_VALUE_GET_INT(op2));",
+        "if (*pc == OP_if_false8) { \\
+            pc += JS_VALUE_GET_INT(op1) binary_op JS_VALUE_GET_INT(op2) ? 2 : 1 + (int8_t)pc[1]; \\
+            sp -= 2; \\
+            BREAK; \\
+        } $0",
     ),
     // The rest call guest/short_cuts.h and guest/json.h.
     (

@@ -9,16 +9,6 @@ function define(target, properties) {
   }
 }
 
-const now = host(Call.Now);
-const EngineDate = Date;
-const EventDate = function Date(...parts) {
-  if (!new.target) return new EngineDate(now()).toString();
-  return Reflect.construct(EngineDate, parts.length > 0 ? parts : [now()], new.target);
-};
-EventDate.prototype = EngineDate.prototype;
-define(EventDate, { now: () => now(), parse: EngineDate.parse, UTC: EngineDate.UTC });
-define(EngineDate.prototype, { constructor: EventDate });
-
 const drawNumbers = host(Call.Random);
 const drawUuid = host(Call.Uuid);
 let drawn = [];
@@ -31,7 +21,7 @@ function show(value, depth = 0) {
   if (typeof value === "function") return `[Function ${value.name}]`;
   if (typeof value !== "object" || value === null) return String(value);
   if (value instanceof Error || value instanceof RegExp) return String(value);
-  if (value instanceof EngineDate) return String(value.toJSON());
+  if (value instanceof Date) return String(value.toJSON());
   if (value instanceof Map || value instanceof Set)
     return value[Symbol.toStringTag] + show([...value], depth);
   if (depth >= 4) return Array.isArray(value) ? "[...]" : "{...}";
@@ -58,7 +48,6 @@ const console = {
 };
 
 define(globalThis, {
-  Date: EventDate,
   console,
   crypto: { randomUUID: () => drawUuid(), getRandomValues: bytesLibrary.getRandomValues },
   structuredClone,

@@ -174,7 +174,8 @@ static int fixed_bytes(void *_, uint8_t *bytes, size_t length) {
     return 0;
 }
 
-// The engine gets no clock. globals.js gives programs the event's time.
+// `Date` calls this, and the engine gets no other clock.
+static JSValue event_time(void) { return call_host(ctx, JS_UNDEFINED, 0, NULL, CallNow); }
 int gettimeofday(struct timeval *now, void *zone) { return *now = (struct timeval){1}, 0; }
 
 static JSValue evaluate(const char *source, const char *name, int kind) {

@@ -46,6 +46,9 @@ pub struct Up {
     /// Each node's budget for caches and buffers, as in 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// Each node's budget for compiled programs, on top of their eighth of --memory
+    #[arg(long, value_name = "SIZE")]
+    code_memory: Option<ByteSize>,
     /// The most that one space may store [default: as last time, at first a fifth of the disk]
     #[arg(long, value_name = "SIZE")]
     space_size: Option<ByteSize>,
@@ -130,6 +133,7 @@ impl Up {
             self.threads.map_or_else(|| cores_of_a_node(nodes), |given| given.get().into()).to_string(),
         ));
         flags.extend(self.memory.map(|memory| ("--memory", memory.as_u64().to_string())));
+        flags.extend(self.code_memory.map(|memory| ("--code-memory", memory.as_u64().to_string())));
         flags.extend(given_or_kept("--space-size", self.space_size.map(|size| size.as_u64().to_string())));
         flags.extend(self.allowed_origins.iter().map(|origin| ("--allow-origin", origin.to_string())));
         flags.extend(self.allowed_hosts.iter().map(|host| ("--allow-host", host.clone())));

@@ -70,7 +70,8 @@ fn put_back<const BYTES: usize>(memory: &mut [u8], base: &[u8], at: usize) {
 
 #[inline(always)]
 fn original<const BYTES: usize>(base: &[u8], at: usize) -> &[u8; BYTES] {
-    base.get(at..).and_then(<[u8]>::first_chunk).unwrap_or(&[0; BYTES])
+    // The stack starts as zeros too. One run of them serves for all, and stays in the processor's cache.
+    base.get(at..).filter(|_| at >= HEAP_START).and_then(<[u8]>::first_chunk).unwrap_or(&[0; BYTES])
 }
 
 fn memory_cards(bytes: usize) -> usize {

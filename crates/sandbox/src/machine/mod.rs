@@ -35,7 +35,7 @@ const WASM_PAGE: usize = 1 << 16;
 /// What all machines are made from.
 pub struct Blueprint {
     guest: InstancePre<State>,
-    /// A new machine's memory.
+    /// A new machine's memory, without the zeros at its end.
     base: Arc<[u8]>,
     secret: [u8; 32],
 }
@@ -55,7 +55,9 @@ impl Blueprint {
         linker.define_unknown_imports_as_traps(&module)?;
         let mut blueprint = Self { guest: linker.instantiate_pre(&module)?, base: Arc::new([]), secret };
         let machine = Machine::new(&blueprint).context("starting the sandbox")?;
-        blueprint.base = machine.memory.data(&machine.store).into();
+        let memory = machine.memory.data(&machine.store);
+        let end = memory.iter().rposition(|&byte| byte != 0).context("the engine has no data")? + 1;
+        blueprint.base = memory[..end.next_multiple_of(cards::CARD)].into();
         Ok(blueprint)
     }
 

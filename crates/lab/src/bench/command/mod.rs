@@ -81,6 +81,9 @@ pub struct Args {
     /// Each started node's budget for caches and buffers, as in 512MiB
     #[arg(long, global = true)]
     memory: Option<String>,
+    /// What each has for compiled programs beyond that
+    #[arg(long, global = true, conflicts_with = "url")]
+    code_memory: Option<String>,
     /// Store nodes to start
     #[arg(long, default_value_t = 3, global = true)]
     stores: usize,

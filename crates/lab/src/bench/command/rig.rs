@@ -68,6 +68,7 @@ impl Args {
         let injects = matches!(self.subject, Subject::Workload(Choice::Cold { .. }) | Subject::Shapes(_))
             || self.fault == Some(Fault::Loads);
         let memory = self.memory.iter().map(|size| format!("--memory={size}"));
+        let memory = memory.chain(self.code_memory.iter().map(|size| format!("--code-memory={size}")));
         let hosts = (self.fault == Some(Fault::Hosts)).then(|| "--allow-host=127.0.0.1".to_owned());
         LocalCluster::start(local::Options {
             binary: self.binary.clone(),

@@ -87,17 +87,17 @@ impl<'a> Probe<'a> {
 
     /// Has `main` handle an event, which must give this result.
     pub async fn expect_result(&self, stream: &str, payload: Value, result: impl Into<Value>) -> Result<()> {
-        self.expect_result_of("main", stream, payload, result).await
+        self.expect_result_of((&self.space, "main"), stream, payload, result).await
     }
 
     pub async fn expect_result_of(
         &self,
-        program: &str,
+        (space, program): (&str, &str),
         stream: &str,
         payload: Value,
         result: impl Into<Value>,
     ) -> Result<()> {
-        let event = Request::event(&self.space, program, stream).json(&payload).key(new_key());
+        let event = Request::event(space, program, stream).json(&payload).key(new_key());
         let (reply, result) = (self.client.post_and_wait(&event).await?, result.into());
         ensure!(
             reply.status == EventState::Done && reply.result == result,

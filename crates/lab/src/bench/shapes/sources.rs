@@ -4,6 +4,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::Timing;
@@ -11,6 +12,9 @@ use super::probe::{Probe, for_each};
 
 const COMPUTE: &str = include_str!("../programs/compute.ts");
 const LARGE_SOURCE_BYTES: usize = 200_000;
+const SPACES: u64 = 50;
+/// As many as one node takes.
+const COMPILES_AT_ONCE: usize = 4;
 
 /// What is timed, its imports, and an expression that uses them to give 3.
 const PACKAGES: [(&str, &str, &str); 5] = [
@@ -84,10 +88,16 @@ pub async fn variants(probe: &Probe<'_>) -> Result<Vec<Timing>> {
     for (operation, bytes) in
         [("an event for each tiny source", 0), ("an event for each source of 200 KB", LARGE_SOURCE_BYTES)]
     {
-        for n in 0..probe.size {
-            deploy(probe, &format!("p{n}"), &source(n, bytes)).await?;
-        }
-        let post = async |n| probe.expect_result_of(&format!("p{n}"), "go", json!(1), n + 1).await;
+        let place = |n: u64| (format!("{}-{}", probe.space, n % SPACES), format!("p{n}"));
+        let deploy = async |n| {
+            let (space, program) = place(n);
+            probe.client.deploy(&space, &program, &json!({ "source": source(n, bytes) })).await.map(drop)
+        };
+        stream::iter(0..probe.size).map(Ok).try_for_each_concurrent(COMPILES_AT_ONCE, &deploy).await?;
+        let post = async |n| {
+            let (space, program) = place(n);
+            probe.expect_result_of((&space, &program), "go", json!(1), n + 1).await
+        };
         timings.push(probe.time(operation, async |_| for_each(0..probe.size, &post).await).await?);
     }
     Ok(timings)
