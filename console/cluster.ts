@@ -22,7 +22,7 @@ function nodeRow({
   leads,
   spaces,
 }: Member) {
-  const ofStore = (value: number) => (role === "store" ? count(value) : muted("–"));
+  const ofStore = (value: number) => (role === "executor" ? muted("–") : count(value));
   return row(
     url === location.origin
       ? group(name, " ", muted("(this node)"))

@@ -405,7 +405,7 @@ paths:
                       type: object
                       properties:
                         name: *text
-                        role: { enum: [store, executor] }
+                        role: { enum: [both, store, executor] }
                         machine: *text
                         zone: { type: [string, "null"] }
                         url: *text

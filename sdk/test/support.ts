@@ -92,7 +92,7 @@ export class Service {
   }
 }
 
-export type Node = { name: string; role: "store" | "executor"; url: string; pid: number };
+export type Node = { name: string; role: "both" | "store" | "executor"; url: string; pid: number };
 
 export class Cluster {
   #spaces = 0;

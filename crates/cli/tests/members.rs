@@ -222,6 +222,28 @@ fn a_rolling_restart_shows_clients_no_error_and_leaves_the_leaders_even() {
 }
 
 #[test]
+fn stores_take_on_both_roles_under_their_names_and_on_their_data() {
+    with_cluster(3, async |cluster| {
+        let (stores, executors) = (cluster.names(Role::Store), cluster.names(Role::Executor));
+        let client = Client::new(&cluster.urls()[..stores.len()], &cluster.token)?;
+        deploy_counter(&client, "shop").await?;
+        client.post_and_wait(&add_one("shop", "first")).await?;
+        for (at, store) in stores.iter().enumerate() {
+            cluster.stop(store)?;
+            let role = cluster.nodes[at].command.iter_mut().find(|word| *word == "store");
+            *role.context("the command names a role")? = "both".into();
+            cluster.restart(store)?;
+            reach(&client, "the new role", |view| view.running(Role::Both).count() > at).await?;
+            settle(&client).await?;
+        }
+        executors.iter().try_for_each(|executor| cluster.remove(executor))?;
+        client.post_and_wait(&add_one("shop", "second")).await?;
+        ensure!(client.get("shop", "n").await? == 2);
+        Ok(())
+    });
+}
+
+#[test]
 fn the_survivor_of_a_lost_majority_takes_over_only_on_the_operators_word() {
     with_cluster(3, async |cluster| {
         let client = client_of(cluster)?;

@@ -155,7 +155,8 @@ impl Executors {
             self.preference.insert(self.rank(id));
             self.next_round = 0;
         }
-        for &id in &change.retired {
+        let stores = change.nodes.iter().filter(|info| !info.role.executes()).map(|info| info.id());
+        for id in stores.chain(change.retired.iter().copied()) {
             self.preference.remove(&self.rank(id));
             self.peers.remove(&id);
             self.candidates.retain(|&candidate| candidate != id);

@@ -1,6 +1,7 @@
 //! The answer to `GET /v1/cluster`.
 
 use serde::Deserialize;
+use tidewell_model::cluster::Role;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -16,7 +17,7 @@ pub struct Cluster {
 #[derive(Deserialize)]
 pub struct Node {
     pub name: String,
-    pub role: String,
+    pub role: Role,
     pub machine: String,
     pub url: String,
     pub up: bool,

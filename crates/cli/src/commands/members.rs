@@ -42,8 +42,7 @@ impl Init {
         if self.connection.json {
             return output::line(json!({ "id": id }).to_string());
         }
-        let mut stores =
-            Vec::from_iter(nodes.into_iter().filter(|it| it.role != "executor").map(|it| it.name));
+        let mut stores = Vec::from_iter(nodes.into_iter().filter(|it| it.role.stores()).map(|it| it.name));
         stores.sort();
         output::line(format!("Founded the cluster {id}, with {}.", stores.join(", ")))
     }

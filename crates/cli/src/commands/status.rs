@@ -54,7 +54,7 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
     let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES"].map(String::from);
     let row = |Node { name, role, machine, liveness, draining, shards, leads, spaces, .. }| {
         let state = format!("{liveness}{}", if draining { ", draining" } else { "" });
-        [name, role, machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
+        [name, role.name().into(), machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
     };
     output::table([head].into_iter().chain(cluster.nodes.into_iter().map(row)))?;
     let short = cluster.under_replicated - cluster.unreported;

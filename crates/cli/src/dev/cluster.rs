@@ -50,7 +50,7 @@ fn command(Setup { dir, first_port, origins, hosts }: Setup<'_>) -> Result<Comma
     command.args(["cluster", "up", "--json", "--threads", "2", "--port", &first_port.to_string()]);
     command.arg("--dir").arg(dir).stdin(Stdio::null()).stdout(Stdio::piped());
     if Layout::read(&Folder::new(dir)?)?.is_none() {
-        command.args(["--stores", "1", "--executors", "1"]);
+        command.args(["--nodes", "1"]);
     }
     command.args(origins.iter().map(|origin| format!("--allow-origin={origin}")));
     command.args(hosts.iter().map(|host| format!("--allow-host={host}")));

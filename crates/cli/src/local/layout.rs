@@ -17,7 +17,10 @@ const PORTS_PER_NODE: usize = 2;
 /// What the next `cluster up` repeats unless it is told otherwise.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
-    /// How many stores founded the cluster.
+    /// How many nodes of both roles founded the cluster...
+    #[serde(default)]
+    pub nodes: u16,
+    /// ...and how many stores.
     pub stores: u16,
     pub executors: u16,
     pub port: u16,
@@ -33,8 +36,9 @@ pub struct Layout {
 impl Default for Layout {
     fn default() -> Self {
         Self {
-            stores: 3,
-            executors: 2,
+            nodes: 3,
+            stores: 0,
+            executors: 0,
             port: 7400,
             awaits_founding: true,
             added: Vec::new(),
@@ -45,14 +49,21 @@ impl Default for Layout {
 }
 
 fn label(role: Role) -> &'static str {
-    if role == Role::Store { "store" } else { "executor" }
+    if role == Role::Both { "node" } else { role.name() }
 }
 
 fn role_of(name: &str) -> Role {
-    if name.starts_with(label(Role::Store)) { Role::Store } else { Role::Executor }
+    [Role::Store, Role::Executor]
+        .into_iter()
+        .find(|&role| name.starts_with(label(role)))
+        .unwrap_or(Role::Both)
 }
 
 impl Layout {
+    pub fn with_roles_apart() -> Self {
+        Self { nodes: 0, stores: 3, executors: 2, ..Self::default() }
+    }
+
     pub fn read(folder: &Folder) -> Result<Option<Self>> {
         folder.read(FILE)
     }
@@ -63,9 +74,9 @@ impl Layout {
 
     /// All that were ever there, in the order of their ports.
     fn names(&self) -> Vec<String> {
-        let numbered = |role, count| (1..=count).map(move |number| format!("{}-{number}", label(role)));
-        let first: Vec<_> =
-            numbered(Role::Store, self.stores).chain(numbered(Role::Executor, self.executors)).collect();
+        let numbered = |(role, count)| (1..=count).map(move |number| format!("{}-{number}", label(role)));
+        let counts = [(Role::Both, self.nodes), (Role::Store, self.stores), (Role::Executor, self.executors)];
+        let first: Vec<_> = counts.into_iter().flat_map(numbered).collect();
         first.iter().chain(self.added.iter().filter(|name| !first.contains(name))).cloned().collect()
     }
 
@@ -104,11 +115,11 @@ impl Layout {
     pub fn nodes(&self, folder: &Folder) -> Result<Vec<Node>> {
         let places = self.places()?;
         let address = |port: u16| format!("127.0.0.1:{port}");
-        let seeds = places.iter().filter(|(name, _)| role_of(name) == Role::Store);
+        let seeds = places.iter().filter(|(name, _)| role_of(name).stores());
         let node = |(name, port): &(String, u16)| {
             let (role, data) = (role_of(name), folder.data_path(name));
             let own = [
-                ("--role", label(role).into()),
+                ("--role", role.name().into()),
                 ("--name", name.clone()),
                 // Copies of a shard never share a machine, so each node stands for one.
                 ("--machine", name.clone()),

@@ -15,8 +15,8 @@ use crate::output;
 #[derive(clap::Args)]
 #[command(after_help = "To grow a real cluster, run `tidewell node` with a --seed of it on the new machine.")]
 pub struct Add {
-    /// A store keeps data; an executor runs programs
-    #[arg(long, value_parser = tidewell_node::role_parser())]
+    /// A store keeps data, and an executor runs programs
+    #[arg(long, default_value = "both", value_parser = tidewell_node::role_parser())]
     role: Role,
     /// The folder of the running cluster
     #[arg(long, default_value = DEFAULT_DIR)]

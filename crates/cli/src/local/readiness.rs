@@ -4,7 +4,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tidewell_model::cluster::Role;
 use ureq::http::Method;
 
 use super::cluster_file::{ClusterFile, Node};
@@ -33,7 +32,7 @@ pub fn wait_until_ready(
         })?;
     }
     wait_for_nodes(&cluster.nodes, &cluster.token, processes, stopped)?;
-    if cluster.nodes.iter().filter(|node| node.role == Role::Store).count() >= COPIES {
+    if cluster.nodes.iter().filter(|node| node.role.stores()).count() >= COPIES {
         wait_for_copies(&client, &cluster.nodes[0], stopped);
     }
     Ok(())

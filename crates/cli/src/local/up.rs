@@ -12,7 +12,6 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tidewell_gateway::{AllowedOrigin, Claims};
-use tidewell_model::cluster::Role;
 
 use super::cluster_file::{ClusterFile, Node};
 use super::folder::{DEFAULT_DIR, Folder};
@@ -31,10 +30,13 @@ pub struct Up {
     /// Where the data, the secret, the logs and cluster.json go
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// How many store nodes. Fewer than three keep fewer copies [default: 3]
+    /// How many nodes, each a store and an executor. Fewer than three keep fewer copies [default: 3]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000), conflicts_with = "stores")]
+    nodes: Option<u16>,
+    /// How many nodes that only store, in place of --nodes [default: 3 with --executors]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     stores: Option<u16>,
-    /// How many executor nodes [default: 2]
+    /// How many nodes that only run programs [default: 2 with --stores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     executors: Option<u16>,
     /// The first port. Each node takes two [default: 7400]
@@ -90,7 +92,7 @@ impl Up {
         let nodes = layout.nodes(folder)?;
         ensure!(
             layout.awaits_founding
-                || nodes.iter().any(|node| node.role == Role::Store && folder.has_data(&node.name)),
+                || nodes.iter().any(|node| node.role.stores() && folder.has_data(&node.name)),
             "the stores' folders in {} are empty or missing: put their data back, or delete that whole \
              folder to begin a new cluster",
             self.dir.display()
@@ -103,20 +105,26 @@ impl Up {
     }
 
     fn layout(&self, earlier: Option<Layout>) -> Result<Layout> {
-        let (is_new, usual) = (earlier.is_none(), earlier.unwrap_or_default());
-        let stores = self.stores.unwrap_or(usual.stores);
+        let is_new = earlier.is_none();
+        let are_apart = self.nodes.is_none() && self.stores.or(self.executors).is_some();
+        let usual =
+            earlier.unwrap_or_else(if are_apart { Layout::with_roles_apart } else { Layout::default });
+        let (nodes, stores) = (self.nodes.unwrap_or(usual.nodes), self.stores.unwrap_or(usual.stores));
         ensure!(
-            is_new || stores == usual.stores,
-            "the data in {} lies on {} stores: leave out --stores, or choose another --dir",
+            is_new || (nodes, stores) == (usual.nodes, usual.stores),
+            "the data in {} lies on {} {}: leave out {}, or choose another --dir",
             self.dir.display(),
-            usual.stores
+            usual.nodes + usual.stores,
+            if usual.nodes > 0 { "nodes of both roles" } else { "stores" },
+            if self.nodes.is_some() { "--nodes" } else { "--stores" }
         );
         let executors = self.executors.unwrap_or(usual.executors);
         Ok(Layout {
+            nodes,
             stores,
             executors,
             port: self.port.unwrap_or(usual.port),
-            flags: self.node_flags(stores + executors, &usual.flags),
+            flags: self.node_flags(nodes + stores + executors, &usual.flags),
             ..usual
         })
     }

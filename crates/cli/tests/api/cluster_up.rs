@@ -64,6 +64,7 @@ fn a_small_cluster_stops_on_a_signal_and_reopens_its_data() {
     assert!(pids.iter().all(|pid| test_kill_process(*pid).is_err()));
     assert_contains(stderr(&run(dir, "get --space s a")), "is the cluster running?");
     assert_contains(stderr(&run(dir, "cluster up --stores 3")), "leave out --stores");
+    assert_contains(stderr(&run(dir, "cluster up --nodes 1")), "lies on 1 stores: leave out --nodes");
 
     let (mut launcher, pids) = Launcher::start(dir, "cluster up --json --threads 1");
     assert_eq!(stdout(&run(dir, "get --space s a")), "1\n");
@@ -71,6 +72,37 @@ fn a_small_cluster_stops_on_a_signal_and_reopens_its_data() {
     kill_process(pids[1], Signal::STOP).unwrap();
     assert!(launcher.stop(Signal::TERM));
     assert!(pids.iter().all(|pid| test_kill_process(*pid).is_err()));
+}
+
+#[test]
+fn a_cluster_is_three_nodes_of_both_roles_by_default_and_grows_by_the_same() {
+    let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(8).unwrap());
+    let dir = dir.path();
+    let _launcher = Launcher::start(dir, &format!("cluster up --json --threads 1 --port {}", ports.first));
+    stdout(&run(dir, "cluster add"));
+    let status = stdout(&run(dir, "status"));
+    let rows = status.lines().skip(1).take_while(|line| !line.is_empty());
+    let roles = Vec::from_iter(rows.map(|row| Vec::from_iter(row.split_whitespace().take(2)).join(" ")));
+    assert_eq!(roles, ["node-1 both", "node-2 both", "node-3 both", "node-4 both"]);
+    let counter = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/counter.ts");
+    stdout(&tidewell(dir, r#"deploy --space s --config {"doc":"n"}"#).arg(counter).output().unwrap());
+    assert_eq!(stdout(&run(dir, r#"post s/counter/add {"by":2}"#)), "2\n");
+}
+
+/// Its `layout.json` is as version 0.1 wrote it.
+#[test]
+fn a_folder_from_before_nodes_had_both_roles_keeps_its_stores_and_executors() {
+    let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(8).unwrap());
+    let dir = dir.path();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(dir).status().unwrap().success());
+    let layout =
+        r#"{"stores":3,"executors":1,"port":7400,"added":[],"retired":[],"flags":["--threads","8"]}"#;
+    fs::write(dir.join("layout.json"), layout).unwrap();
+    let (_launcher, pids) =
+        Launcher::start(dir, &format!("cluster up --json --threads 1 --port {}", ports.first));
+    assert_eq!(pids.len(), 4);
+    assert_eq!(stdout(&run(dir, "get --space team last")), "\"tasks/1\"\n");
 }
 
 #[test]
@@ -83,11 +115,11 @@ fn a_port_in_use_is_named() {
 #[test]
 fn a_node_that_cannot_start_is_reported_with_its_log() {
     let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(10).unwrap());
-    fs::create_dir(dir.path().join("store-2")).unwrap();
-    let in_use = fs::File::open(dir.path().join("store-2")).unwrap();
+    fs::create_dir(dir.path().join("node-2")).unwrap();
+    let in_use = fs::File::open(dir.path().join("node-2")).unwrap();
     in_use.lock().unwrap();
     let complaint = stderr(&run(dir.path(), &format!("cluster up --port {}", ports.first)));
-    assert_contains(&complaint, "store-2 has ended");
+    assert_contains(&complaint, "node-2 has ended");
     assert_contains(&complaint, "another process is using the data folder");
     assert!(!dir.path().join("cluster.json").exists());
 }

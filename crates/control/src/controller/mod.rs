@@ -159,7 +159,7 @@ impl Controller {
 
     fn objection_to(&self, info: &NodeInfo) -> Option<String> {
         match self.atlas.node(info.id()) {
-            Some(known) if known.role != info.role => {
+            Some(known) if known.role.stores() != info.role.stores() => {
                 Some(format!("the cluster knows {} in another role; give this node a new name", info.name))
             }
             // Its lone founder, if it lost its disk, could not tell that the cluster lives on.
