@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::era::FORCED_LEAP;
-use tidewell_model::{Message, Millis, NodeId, ShardId, SpaceHash};
+use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
 use crate::protocol::{Holding, Order, ShardReport, ToForeman, ToMember, divides};
 
@@ -27,11 +27,12 @@ pub enum Step {
     Transfer(NodeId, Box<Message>),
 }
 
-/// What the recovery from a lost majority asks of a store.
+/// What the operator's remedies ask of a store.
 #[derive(Debug)]
 pub enum Errand {
     Reply(Box<Message>),
     TakeOver { group: ShardId, survivors: Vec<NodeId> },
+    Resume { boot: BootId, without: Vec<NodeId> },
 }
 
 #[derive(Debug, Default)]
@@ -60,6 +61,7 @@ impl Foreman {
                 };
                 (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver { group, survivors })
             }
+            ToForeman::Resume { boot, without } => Some(Errand::Resume { boot, without }),
         }
     }
 

@@ -30,3 +30,4 @@ pub use protocol::{Activity, Holding, ShardReport};
 const COPIES: usize = 3;
 /// Enough that a dead store's leaders spread over the others, and few enough to batch well.
 const SHARDS_PER_STORE: usize = 2;
+pub use salvage::name_the_awaited;

@@ -68,6 +68,18 @@ pub(crate) enum ToMember {
         generation: u64,
         survivors: Vec<NodeId>,
     },
+    /// Likewise.
+    Resume {
+        fences: Vec<Fence>,
+        boot: BootId,
+        without: Vec<NodeId>,
+    },
+    /// In place of an answer: the control group cannot go on without these stores.
+    Awaiting {
+        number: u64,
+        question: Question,
+        stores: Vec<NodeId>,
+    },
 }
 
 /// A node that has no map.
@@ -141,6 +153,11 @@ pub(crate) enum ToForeman {
         generation: u64,
         survivors: Vec<NodeId>,
     },
+    /// The operator's word holds only for the start that was surveyed.
+    Resume {
+        boot: BootId,
+        without: Vec<NodeId>,
+    },
 }
 
 /// A state for a group to reach. It may be given any number of times, to any leader of the group.
@@ -190,6 +207,8 @@ pub struct Activity {
     pub leases: u64,
     /// The groups that a store leads, the control group among them.
     pub led: Vec<ShardReport>,
+    /// The silent voters that keep a store's copies out of groups without a leader.
+    pub awaited: BTreeSet<NodeId>,
     /// It is handing its work over, and wants no more.
     pub stopping: bool,
     /// The thousandths of the last seconds in which its machine's cores were busy, plus those in which some
@@ -243,7 +262,12 @@ impl ShardReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub route: Route,
+    pub voters: Vec<NodeId>,
     pub leads: bool,
+    pub is_recovering: bool,
+    /// It has not started empty, and is not known to have forgotten anything.
+    pub seems_sound: bool,
+    pub boot: BootId,
 }
 
 macro_rules! into_message {

@@ -89,6 +89,7 @@ fn member(name: &str, role: Role) -> NodeStatus {
         info,
         liveness: Liveness::Up,
         draining: false,
+        awaited: false,
         control: false,
         shards: 0,
         leads: 0,

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{
     Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority, run_seed,
-    run_strained_seed,
+    run_store_stays_away, run_strained_seed,
 };
 
 #[global_allocator]
@@ -56,6 +56,11 @@ fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() 
 #[test]
 fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() {
     run_all(0..20, run_copies_behind_the_map);
+}
+
+#[test]
+fn stores_restart_beside_one_that_stays_away_unaided_and_after_a_loss_of_power_on_the_operators_word() {
+    run_all(0..40, run_store_stays_away);
 }
 
 #[test]

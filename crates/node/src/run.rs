@@ -27,7 +27,7 @@ use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, https, lanes, spare_pages, store};
+use crate::{Options, https, lanes, marker, spare_pages, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
@@ -174,6 +174,8 @@ impl Node {
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
+            let replica =
+                tidewell_replica::Config { marker: marker::open(&self.secret, &self.info.name), ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
             jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
             let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };

@@ -5,7 +5,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
-use crate::{LogBatch, SnapshotJob};
+use crate::{LogBatch, Marker, SnapshotJob};
 
 const MIB: usize = 1 << 20;
 /// An entry of this size takes no further request's writes, so that it always fits in a message.
@@ -17,6 +17,8 @@ pub struct Config {
     pub boot: BootId,
     /// The source of all randomness. It must differ between starts.
     pub seed: u64,
+    /// Without the one that the last start had, every copy waits for all other voters.
+    pub marker: Marker,
     pub heartbeat_ms: Millis,
     /// A follower campaigns after 1 to 1.5 times this much silence from its leader.
     pub election_ms: Millis,
@@ -43,6 +45,7 @@ impl Config {
             node,
             boot,
             seed,
+            marker: Marker::default(),
             heartbeat_ms: 100,
             election_ms: 900,
             quiet_ms: 30_000,
@@ -101,7 +104,7 @@ pub enum Event<T> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Takes no part in its group until it has caught up with all the other voters.
+    /// Takes no part in its group until it is proved current, or has caught up with all the other voters.
     Recovering,
     Learner,
     Follower,
@@ -120,6 +123,11 @@ pub struct GroupStatus {
     pub has_state: bool,
     /// A read has failed, and the copy waits to be replaced.
     pub damaged: bool,
+    /// It has not started empty, and is not known to have forgotten anything.
+    pub seems_sound: bool,
+    pub voters: Vec<NodeId>,
+    /// The silent voters that keep it out of a group without a leader.
+    pub awaited: Vec<NodeId>,
     pub size_bytes: u64,
     /// Only a leader knows these.
     pub copies: Vec<CopyStatus>,

@@ -1,6 +1,6 @@
 //! What all the groups of a process share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -8,8 +8,10 @@ use tidewell_model::{Millis, NodeId, ShardId};
 
 use crate::group_log::StoredEntries;
 use crate::layout::{Layout, Rumour};
+use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::Peers;
+use crate::tickets::{TICKETS, Tickets};
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
 use crate::{Config, Event};
@@ -50,6 +52,11 @@ pub(crate) struct Context<T> {
     pub rng: ChaCha8Rng,
     pub peers: Peers,
     pub log: LogQueue,
+    pub tickets: Tickets,
+    /// The last batch that held them.
+    tickets_token: u64,
+    /// The operator has had these fenced, and attests that this start's disk was not restored.
+    pub excused: BTreeSet<NodeId>,
     pub engine: EngineQueue,
     /// As [`crate::Engine::is_full`] last said.
     pub engine_is_full: bool,
@@ -79,7 +86,10 @@ impl<T> Context<T> {
             now: CLOCK_START,
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
             peers: Peers::new(config.boot),
-            log: LogQueue::default(),
+            log: LogQueue::new(Stamper::new(config.marker.clone(), config.boot)),
+            tickets: Tickets::default(),
+            tickets_token: 0,
+            excused: BTreeSet::new(),
             engine: EngineQueue::default(),
             engine_is_full: false,
             engine_changed_at: 0,
@@ -99,6 +109,18 @@ impl<T> Context<T> {
 
     pub fn me(&self) -> NodeId {
         self.config.node
+    }
+
+    /// The batch with which the tickets, as they are now, are on the disk.
+    pub fn tickets_token(&self) -> u64 {
+        if self.tickets.has_changed() { self.log.token() } else { self.tickets_token }
+    }
+
+    pub fn write_tickets(&mut self) {
+        if let Some(tickets) = self.tickets.take_change() {
+            self.tickets_token = self.log.token();
+            self.log.push_state(TICKETS, tickets, 0);
+        }
     }
 
     pub fn is_reluctant(&self) -> bool {

@@ -9,6 +9,7 @@ use tidewell_model::{BootId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
+use crate::tickets::Ticket;
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
@@ -110,6 +111,7 @@ pub(crate) struct Probe {
     pub applied: Position,
     /// The sender is a founder, and waits for the receiver to take part too.
     pub is_founding: bool,
+    pub ticket: Ticket,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,6 +128,10 @@ pub(crate) struct Answer {
     pub lost: bool,
     pub leading: bool,
     pub rumour: Rumour,
+    /// For an asker that has lost track of it.
+    pub ticket: Option<Ticket>,
+    /// The newest that the sender knows the asker's copy to have had.
+    pub askers_ticket: Option<BootId>,
 }
 
 impl Answer {
@@ -142,6 +148,8 @@ impl Answer {
             lost: true,
             leading: false,
             rumour,
+            ticket: None,
+            askers_ticket: None,
         }
     }
 }

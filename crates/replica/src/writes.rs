@@ -7,10 +7,11 @@ use tidewell_model::{Millis, ShardId};
 
 use crate::command::{Row, Rows, Territory};
 use crate::layout::{Position, Record, encode_stored};
+use crate::marker::{STAMP, Stamper};
 use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
 
-#[derive(Default)]
 pub(crate) struct LogQueue {
+    pub stamper: Stamper,
     writes: Vec<(ShardId, LogWrite)>,
     handed_out: u64,
     synced: u64,
@@ -19,6 +20,10 @@ pub(crate) struct LogQueue {
 }
 
 impl LogQueue {
+    pub fn new(stamper: Stamper) -> Self {
+        Self { stamper, writes: Vec::new(), handed_out: 0, synced: 0, ends: VecDeque::new() }
+    }
+
     /// The token of the batch that is being gathered.
     pub fn token(&self) -> u64 {
         self.handed_out + 1
@@ -29,7 +34,15 @@ impl LogQueue {
     }
 
     pub fn push(&mut self, group: ShardId, write: LogWrite) {
+        if write == LogWrite::Clear {
+            self.stamper.note_cleared(group);
+        }
         self.writes.push((group, write));
+    }
+
+    pub fn push_state(&mut self, group: ShardId, state: Bytes, last_index: u64) {
+        self.stamper.note_state(group, &state, last_index);
+        self.push(group, LogWrite::State(state));
     }
 
     pub fn note_end(&mut self, group: ShardId, end: Position) {
@@ -39,6 +52,7 @@ impl LogQueue {
     pub fn take_batch(&mut self) -> Option<LogBatch> {
         (!self.writes.is_empty()).then(|| {
             self.handed_out += 1;
+            self.push(STAMP, LogWrite::State(encode_stored(&self.stamper.stamp(self.handed_out))));
             LogBatch { token: self.handed_out, writes: std::mem::take(&mut self.writes) }
         })
     }
@@ -46,6 +60,7 @@ impl LogQueue {
     pub fn set_synced(&mut self, token: u64) {
         assert!(token <= self.handed_out, "log batch {token} was never handed out");
         self.synced = self.synced.max(token);
+        self.stamper.mark_synced(self.synced);
     }
 
     pub fn pop_synced_end(&mut self) -> Option<(ShardId, Position)> {

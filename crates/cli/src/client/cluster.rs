@@ -23,6 +23,7 @@ pub struct Node {
     pub up: bool,
     pub liveness: String,
     pub draining: bool,
+    pub awaited: bool,
     pub shards: u64,
     pub leads: u64,
     pub spaces: u64,

@@ -19,6 +19,7 @@ pub use self::request::{Request, encode, fresh_key};
 
 /// How long a request that is safe to repeat is tried.
 const PATIENCE: Duration = Duration::from_secs(30);
+const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a node holds any request that the commands make.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -80,8 +81,8 @@ impl Client {
 
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
-        let deadline = Instant::now() + PATIENCE;
-        let (mut refusals, mut may_have_arrived) = (0, false);
+        let deadline = Instant::now() + if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
+        let (mut refusals, mut last_failure) = (0, None);
         loop {
             let url = &self.urls[self.current.get()];
             let failure = match self.attempt(url, request) {
@@ -100,16 +101,17 @@ impl Client {
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };
             self.try_another_node();
-            may_have_arrived |= failure.is_some();
-            if !may_have_arrived {
+            last_failure = failure.or(last_failure);
+            let is_over = !request.may_repeat() || Instant::now() >= deadline;
+            if let Some(failure) = last_failure.take_if(|_| is_over) {
+                return Err(if request.is_impatient { failure } else { failure.context(NoAnswer) });
+            } else if last_failure.is_some() {
+                std::thread::sleep(RETRY_PAUSE);
+            } else {
                 refusals += 1;
                 if refusals == self.urls.len() {
                     bail!("nothing listens at {}; is the cluster running?", self.urls.join(", "));
                 }
-            } else if request.may_repeat() && Instant::now() < deadline {
-                std::thread::sleep(RETRY_PAUSE);
-            } else {
-                return Err(failure.unwrap_or_else(|| anyhow!("nothing listens at {url}")).context(NoAnswer));
             }
         }
     }

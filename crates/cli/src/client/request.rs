@@ -12,6 +12,7 @@ pub struct Request {
     pub(super) key: Option<String>,
     pub(super) if_match: Option<u64>,
     pub(super) is_endless: bool,
+    pub(super) is_impatient: bool,
     is_repeatable: bool,
 }
 
@@ -24,6 +25,7 @@ impl Request {
             key: None,
             if_match: None,
             is_endless: false,
+            is_impatient: false,
             is_repeatable: false,
         }
     }
@@ -49,6 +51,11 @@ impl Request {
     /// Sending it again does no harm.
     pub fn repeatable(self) -> Self {
         Self { is_repeatable: true, ..self }
+    }
+
+    /// It is given up early, since the reason for a 503 is what the user wants to know.
+    pub fn impatient(self) -> Self {
+        Self { is_impatient: true, ..self }
     }
 
     pub(super) fn may_repeat(&self) -> bool {

@@ -63,7 +63,7 @@ impl Remove {
     pub fn run(self) -> Result<()> {
         let mut client = self.connection.open()?;
         // The node that is asked may be the one that is about to stop.
-        let cluster: Cluster = client.call(&Request::new(Method::GET, "/v1/cluster"))?.parse()?;
+        let cluster: Cluster = client.call(&Request::new(Method::GET, "/v1/cluster").impatient())?.parse()?;
         client.fall_back_on(cluster.nodes.into_iter().filter(|node| node.up).map(|node| node.url));
         let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{}", self.name)).repeatable();
         let progress = output::progress("Draining, seconds:", None);
@@ -108,12 +108,12 @@ pub struct Recover {
 }
 
 #[derive(Deserialize)]
-struct Survey {
-    groups: Vec<Stranded>,
+pub(super) struct Survey {
+    pub groups: Vec<Stranded>,
 }
 
 #[derive(Deserialize)]
-struct Stranded {
+pub(super) struct Stranded {
     group: String,
     survivors: Vec<String>,
     silent: Vec<String>,

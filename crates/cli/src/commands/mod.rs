@@ -8,6 +8,7 @@ pub mod logs;
 pub mod members;
 pub mod post;
 pub mod programs;
+pub mod resume;
 pub mod status;
 pub mod token;
 pub mod transfer;

@@ -41,7 +41,7 @@ struct Space {
 impl Status {
     pub fn run(self) -> Result<()> {
         let path = self.space.as_ref().map_or("/v1/cluster".into(), |space| format!("/v1/spaces/{space}"));
-        let reply = self.connection.open()?.call(&Request::new(Method::GET, path))?;
+        let reply = self.connection.open()?.call(&Request::new(Method::GET, path).impatient())?;
         match self.space {
             _ if self.connection.json => output::line(reply.text),
             Some(_) => print_space(reply.parse()?),
@@ -52,6 +52,8 @@ impl Status {
 
 fn print_cluster(cluster: Cluster) -> Result<()> {
     let head = ["NODE", "ROLE", "MACHINE", "STATE", "SHARDS", "LEADS", "SPACES"].map(String::from);
+    let awaited =
+        Vec::from_iter(cluster.nodes.iter().filter(|node| node.awaited).map(|node| &*node.name)).join(",");
     let row = |Node { name, role, machine, liveness, draining, shards, leads, spaces, .. }| {
         let state = format!("{liveness}{}", if draining { ", draining" } else { "" });
         [name, role.name().into(), machine, state, shards.to_string(), leads.to_string(), spaces.to_string()]
@@ -65,6 +67,13 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
         cluster.shards,
         unreported.unwrap_or_default(),
         cluster.changing
+    ))?;
+    if awaited.is_empty() {
+        return Ok(());
+    }
+    output::line(format!(
+        "Some shards wait for {awaited}: start it, or if it is gone for good, run \
+         `tidewell cluster resume --without {awaited}`"
     ))
 }
 

@@ -103,7 +103,7 @@ impl Controller {
                 let answer = match question {
                     Question::Status => Ok(Answer::Status(self.status(now))),
                     // The node that is asked sees to this itself.
-                    Question::Found | Question::Recover { .. } => return None,
+                    Question::Found | Question::Recover { .. } | Question::Resume { .. } => return None,
                     Question::Retire(name) => self.drain(now, txn, &name),
                 };
                 ToMember::Answer { number, answer }
@@ -249,12 +249,14 @@ impl Controller {
             .routes()
             .filter_map(|route| route.leader)
             .for_each(|it| *leads.entry(it).or_default() += 1);
+        let awaited = self.awaited(now);
         let node_status = |(info, draining): (&NodeInfo, bool)| {
             let activity = self.roll.activity(now, info.id());
             NodeStatus {
                 info: info.clone(),
                 liveness: self.roll.liveness(now, info.id()),
                 draining,
+                awaited: awaited.contains(&info.id()),
                 control: self.atlas.control().contains(&info.id()),
                 shards: activity.map_or(0, |activity| activity.copies),
                 leads: activity.and(leads.get(&info.id())).copied().unwrap_or(0),

@@ -6,7 +6,7 @@
 //! serve each other without such a handshake, so the recovered cluster keeps dialling them.
 
 use rand::Rng;
-use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_model::{Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::GENESIS_VERSION;
@@ -79,15 +79,10 @@ impl Member {
         }
     }
 
-    pub(super) fn take_over(
-        &mut self,
-        fences: &[Fence],
-        group: ShardId,
-        generation: u64,
-        survivors: Vec<NodeId>,
-    ) {
+    /// The driver saves the fences before it sends the errand.
+    pub(super) fn once_fenced(&mut self, fences: &[Fence], errand: ToForeman) {
         self.hear_of_fences(fences);
-        self.send(self.info.id(), ToForeman::TakeOver { group, generation, survivors });
+        self.send(self.info.id(), errand);
     }
 
     /// The message only causes the handshake. In a large cluster, few nodes do this.

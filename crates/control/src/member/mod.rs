@@ -25,7 +25,7 @@ use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
 use crate::protocol::{Activity, ToController, ToForeman, ToMember, Unmapped};
-use crate::salvage::{Heir, Salvage};
+use crate::salvage::{Heir, Remedy, Salvage, awaiting};
 use crate::tree;
 
 #[derive(Debug)]
@@ -145,7 +145,14 @@ impl Member {
         } else if !self.has_map() {
             self.actions.push(MemberAction::Answer { number, answer: Err(self.lack_of_a_cluster()) });
         } else if let Question::Recover { lost, accepts_loss } = &question {
-            self.survey(Salvage::new(now, number, lost, *accepts_loss), lost);
+            self.survey(Salvage::new(now, number, lost, Remedy::TakeOver, *accepts_loss), lost);
+        } else if let Question::Resume { without, is_attested } = &question {
+            self.survey(Salvage::new(now, number, without, Remedy::Resume, *is_attested), without);
+        } else if self.is_beat_unanswered() {
+            // Any of them may know what the group is waiting for.
+            for member in self.atlas.control().to_vec() {
+                self.send(member, ToController::Ask { number, question: question.clone() });
+            }
         } else if let Some(controller) = self.controller {
             self.send(controller, ToController::Ask { number, question });
         }
@@ -168,10 +175,17 @@ impl Member {
 
     fn conclude_salvage(&mut self, now: Millis) {
         let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
-        let (number, mut heirs) = (salvage.number, Vec::new());
-        let answer = salvage.conclude(&self.atlas, &mut heirs);
-        if !heirs.is_empty() {
-            self.fence(salvage.lost.into_iter());
+        let (number, mut heirs, mut resuming) = (salvage.number, Vec::new(), BTreeMap::new());
+        let answer = match salvage.remedy {
+            Remedy::TakeOver => salvage.plan_take_over(&self.atlas, &mut heirs),
+            Remedy::Resume => salvage.plan_resumption(&self.atlas, &mut resuming),
+        };
+        if !heirs.is_empty() || !resuming.is_empty() {
+            self.fence(salvage.lost.iter().copied());
+        }
+        for (store, boot) in resuming {
+            let without = Vec::from_iter(salvage.lost.iter().copied());
+            self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
         }
         for Heir { store, group, generation, survivors } in heirs {
             self.send(
@@ -235,7 +249,14 @@ impl Member {
             ToMember::AskInstead(_) => {}
             ToMember::Fences(fences) => self.hear_of_fences(&fences),
             ToMember::TakeOver { fences, group, generation, survivors } => {
-                self.take_over(&fences, group, generation, survivors)
+                self.once_fenced(&fences, ToForeman::TakeOver { group, generation, survivors })
+            }
+            ToMember::Resume { fences, boot, without } => {
+                self.once_fenced(&fences, ToForeman::Resume { boot, without })
+            }
+            ToMember::Awaiting { number, question, stores } => {
+                let answer = Err(awaiting(&self.atlas, &question, &stores));
+                self.actions.push(MemberAction::Answer { number, answer });
             }
             ToMember::Holdings(holdings) => self.salvage.as_mut().map_or((), |it| it.hear(from, holdings)),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),

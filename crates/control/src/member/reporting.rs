@@ -56,6 +56,11 @@ impl Member {
         self.uplink.unanswered >= BEATS_BEFORE_SEEDS
     }
 
+    /// The last one may be on its way still.
+    pub(super) fn is_beat_unanswered(&self) -> bool {
+        self.uplink.unanswered.max(self.uplink.tries) > 1
+    }
+
     /// How long a first answer may take.
     pub(super) fn patience(&self) -> Millis {
         if self.is_small() { BEAT / 4 } else { BEAT }

@@ -24,6 +24,14 @@ struct Recovery {
     accept_data_loss: bool,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
+struct Resumption {
+    without: Vec<String>,
+    #[serde(default)]
+    no_disk_was_restored: bool,
+}
+
 async fn ask(gateway: &Gateway, question: Question) -> Result<cluster::Answer, ApiError> {
     let asked = tokio::time::timeout(Duration::from_millis(PATIENCE), gateway.backend.ask_cluster(question));
     asked.await.map_err(|_| unavailable("the control group did not answer in time"))?
@@ -40,22 +48,24 @@ pub async fn status(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let mut status = ask_status(gateway).await?;
     status.nodes.sort_by(|a, b| a.info.name.cmp(&b.info.name));
-    let show = |NodeStatus { info, liveness, draining, control, shards, leads, spaces }: &NodeStatus| {
-        json!({
-            "name": info.name,
-            "role": info.role,
-            "machine": info.machine,
-            "zone": info.zone,
-            "url": info.url,
-            "up": *liveness == Liveness::Up,
-            "liveness": liveness,
-            "draining": draining,
-            "control": control,
-            "shards": shards,
-            "leads": leads,
-            "spaces": spaces,
-        })
-    };
+    let show =
+        |NodeStatus { info, liveness, draining, awaited, control, shards, leads, spaces }: &NodeStatus| {
+            json!({
+                "name": info.name,
+                "role": info.role,
+                "machine": info.machine,
+                "zone": info.zone,
+                "url": info.url,
+                "up": *liveness == Liveness::Up,
+                "liveness": liveness,
+                "draining": draining,
+                "awaited": awaited,
+                "control": control,
+                "shards": shards,
+                "leads": leads,
+                "spaces": spaces,
+            })
+        };
     Ok(ok(&json!({
         "id": status.id.map(|id| id.to_string()),
         "nodes": status.nodes.iter().map(show).collect::<Vec<_>>(),
@@ -90,8 +100,21 @@ pub async fn retire(gateway: &Gateway, claims: &Claims, name: &str) -> Answer {
 pub async fn recover(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
     let Recovery { lost, accept_data_loss } = parse_object(&body.read("the request", BODY_BYTES).await?)?;
-    let lost = lost.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?;
-    let question = Question::Recover { lost, accepts_loss: accept_data_loss };
+    survey(gateway, Question::Recover { lost: names(&lost)?, accepts_loss: accept_data_loss }).await
+}
+
+pub async fn resume(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let Resumption { without, no_disk_was_restored } =
+        parse_object(&body.read("the request", BODY_BYTES).await?)?;
+    survey(gateway, Question::Resume { without: names(&without)?, is_attested: no_disk_was_restored }).await
+}
+
+fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {
+    texts.iter().map(|name| Name::new(name)).collect()
+}
+
+async fn survey(gateway: &Gateway, question: Question) -> Answer {
     let cluster::Answer::Stranded(groups) = ask(gateway, question).await? else {
         return Err(wrong_response());
     };

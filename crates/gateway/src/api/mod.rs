@@ -156,6 +156,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
+        Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,

@@ -19,7 +19,7 @@ use crate::client::{Client, Method, Request};
 
 const SPACES: usize = 6;
 /// A few attempts of the recovered cluster to reach them.
-const TIME_TO_FENCE: Duration = Duration::from_secs(2);
+pub(super) const TIME_TO_FENCE: Duration = Duration::from_secs(2);
 const LONGEST_STALL: Millis = 20_000;
 
 /// Every copy comes back from before a change of members that the map remembers.
@@ -115,11 +115,11 @@ pub fn run_lost_majority(seed: u64) -> Result<Passed> {
     })
 }
 
-fn spaces() -> impl Iterator<Item = String> {
+pub(super) fn spaces() -> impl Iterator<Item = String> {
     (0..SPACES).map(|number| format!("space-{number}"))
 }
 
-async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
+pub(super) async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
     for space in spaces() {
         client
             .send_retrying(&Request::doc(Method::PUT, &space, "note").json(&json!(text)))
@@ -129,11 +129,11 @@ async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
     Ok(())
 }
 
-async fn await_three_copies(client: &Client) -> Result<()> {
+pub(super) async fn await_three_copies(client: &Client) -> Result<()> {
     until("three copies of everything", async || Ok(client.cluster().await?.is_settled())).await
 }
 
-fn demand_fenced(stores: &[Machine], when: &str) -> Result<()> {
+pub(super) fn demand_fenced(stores: &[Machine], when: &str) -> Result<()> {
     ensure!(stores.iter().all(|store| store.conditions().retired), "the lost stores still ran {when}");
     Ok(())
 }

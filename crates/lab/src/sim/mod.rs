@@ -10,6 +10,7 @@ mod faults;
 mod fleet;
 mod lost_majority;
 mod machine;
+mod stays_away;
 mod summary;
 mod trial;
 mod world;
@@ -25,6 +26,7 @@ use tracing_subscriber::EnvFilter;
 pub use self::batch::Batch;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority};
+pub use self::stays_away::run_store_stays_away;
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_seed, run_strained_seed};
 

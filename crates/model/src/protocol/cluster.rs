@@ -133,6 +133,8 @@ pub struct NodeStatus {
     pub liveness: Liveness,
     /// It is being emptied, and will then be retired.
     pub draining: bool,
+    /// Restarted copies wait for its answer, and their shards with them.
+    pub awaited: bool,
     /// It is a member of the control group.
     pub control: bool,
     /// The copies of shards that it holds.
@@ -155,6 +157,12 @@ pub enum Question {
     Recover {
         lost: Vec<Name>,
         accepts_loss: bool,
+    },
+    /// Finds the groups that wait for these stores after a restart, and may have them go on.
+    Resume {
+        without: Vec<Name>,
+        /// The operator says that no other store's disk was restored.
+        is_attested: bool,
     },
 }
 

@@ -94,7 +94,8 @@ impl Steering {
             answer = controller.receive(now, txn, from, bytes)
         }) {
             let leader = groups.route(CONTROL_GROUP).and_then(|route| route.leader);
-            answer = Some(tidewell_control::redirect(leader));
+            let awaited = tidewell_control::name_the_awaited(bytes, groups.awaited(CONTROL_GROUP));
+            answer = awaited.or(Some(tidewell_control::redirect(leader)));
         }
         self.outgoing.extend(answer.map(|answer| (from, answer)));
     }
@@ -106,8 +107,10 @@ impl Steering {
         from: NodeId,
         bytes: &[u8],
     ) {
-        let holding =
-            |copy: GroupStatus| Some(Holding { route: copy.route?, leads: copy.role == Role::Leader });
+        let holding = |GroupStatus { route, role, voters, seems_sound, .. }| {
+            let (leads, is_recovering) = (role == Role::Leader, role == Role::Recovering);
+            Some(Holding { route: route?, voters, leads, is_recovering, seems_sound, boot: groups.boot() })
+        };
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
         match self.foreman.receive(now, bytes, holdings) {
@@ -117,6 +120,7 @@ impl Steering {
                     tracing::error!(group, "cannot take the group over: {refusal}");
                 }
             }
+            Some(Errand::Resume { boot, without }) => groups.do_without(boot, &without),
             None => {}
         }
     }

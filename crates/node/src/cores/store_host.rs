@@ -206,6 +206,7 @@ impl<E: Engine> StoreHost<E> {
                 copies: count(|group| group.group != CONTROL_GROUP),
                 spaces: shards.iter().map(|stats| stats.spaces).sum(),
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
+                awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
                 stopping: self.stopping,
                 ..Activity::default()
             },

@@ -11,6 +11,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
 use crate::context::{Birth, Context};
 use crate::group_log::{GroupLog, LogState};
 use crate::layout::{Contents, Layout, Position, Record, decode_stored, raft_id};
+use crate::tickets::{Recall, Ticket};
 use crate::{Config, Log, LogWrite, StoredGroup};
 
 impl<T> Group<T> {
@@ -24,6 +25,7 @@ impl<T> Group<T> {
             election: Election::new(context),
             quiet_until: None,
             lost: true,
+            ticket: Ticket { boot: context.config.boot, is_claim: false },
             recovered_index: 0,
 
             written: Default::default(),
@@ -48,12 +50,16 @@ impl<T> Group<T> {
             None if group.claim().is_none() => return Ok(group),
             None => (LogState { lost: true, ..LogState::default() }, 0),
         };
+        if let Some(Recall::Whole(boot)) = context.tickets.own(id) {
+            group.ticket = Ticket { boot, is_claim: true };
+        }
         if group.record.applied.index < state.base.index {
             mark!("the state is older than the log's start");
             group.record.applied = state.base;
             if group.record.has_state() {
                 tracing::error!(group = id, "the state is older than the log allows, and will be replaced");
                 group.record.contents = Contents::Partial;
+                group.note_forgetfulness(context);
             }
         }
         (group.raft.term, group.raft.vote, group.lost) = (state.term, state.vote, state.lost);
@@ -144,6 +150,7 @@ impl<T> Group<T> {
     }
 
     pub(super) fn restart_log(&mut self, context: &mut Context<T>) {
+        self.forfeit_ticket(context);
         context.log.push(self.id, LogWrite::Clear);
         self.retention.forget_checkpoints();
         self.rebuild_raft(context, self.log().emptied(self.record.applied));

@@ -75,6 +75,7 @@ impl<T> Group<T> {
             RaftMessage::Heartbeat { commit, .. } if is_current && *commit > self.log().last().index => {
                 mark!("a follower has less than it acknowledged");
                 self.start_recovery(context);
+                self.note_forgetfulness(context);
                 return self.ask_too(context, from);
             }
             RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),

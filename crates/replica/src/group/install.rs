@@ -168,6 +168,7 @@ impl<T> Group<T> {
         }
         tracing::info!(group = self.id, generation = tombstone.layout.generation, "removing this copy");
         mark!("a copy is removed");
+        self.forfeit_ticket(context);
         self.note_missed_splits(context, &tombstone);
         self.clear_claim(context);
         self.rewrite(context, tombstone, Then::Sleep);
@@ -216,6 +217,7 @@ impl<T> Group<T> {
             Then::Sleep => {
                 (self.phase, self.lost) = (Phase::Dormant, true);
                 self.restart_log(context);
+                context.tickets.forget(self.id);
             }
         }
     }

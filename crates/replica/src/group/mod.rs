@@ -11,6 +11,7 @@ mod install;
 mod lead;
 mod persist;
 mod recover;
+mod rejoin;
 mod reshape;
 mod respond;
 mod retention;
@@ -32,6 +33,7 @@ use crate::context::{Context, Fetch};
 use crate::group_log::GroupLog;
 use crate::layout::{Contents, Record, Standing, node_id};
 use crate::peers::PeerChange;
+use crate::tickets::Ticket;
 use crate::wire::Message;
 
 /// Appends that a leader may have on their way to one follower.
@@ -56,6 +58,7 @@ pub(crate) struct Group<T> {
     quiet_until: Option<Millis>,
     /// See `LogState::lost`.
     lost: bool,
+    ticket: Ticket,
     /// Where the log ended at the last recovery. No earlier start of the process applied beyond it.
     recovered_index: u64,
 

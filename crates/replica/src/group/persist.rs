@@ -67,6 +67,11 @@ impl<T> Group<T> {
         context.send_after(self.written.vote_token, to, self.id, message);
     }
 
+    /// The asker relies on its ticket being synced here.
+    pub(super) fn send_with_tickets(&self, context: &mut Context<T>, to: NodeId, message: Message) {
+        context.send_after(self.written.vote_token.max(context.tickets_token()), to, self.id, message);
+    }
+
     pub(super) fn send_raft(&self, context: &mut Context<T>, to: NodeId, message: RaftMessage) {
         self.send(context, to, Message::Raft { term: self.raft.term, message });
     }
@@ -91,18 +96,12 @@ impl<T> Group<T> {
             return;
         }
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
-        let write = if self.is_dormant() && self.lost && self.log().last().index == 0 {
-            LogWrite::Clear
+        if self.is_dormant() && self.lost && self.log().last().index == 0 {
+            context.log.push(self.id, LogWrite::Clear);
         } else {
-            LogWrite::State(encode_stored(&LogState {
-                term,
-                vote,
-                commit,
-                base: self.log().base(),
-                lost: self.lost,
-            }))
-        };
-        context.log.push(self.id, write);
+            let state = LogState { term, vote, commit, base: self.log().base(), lost: self.lost };
+            context.log.push_state(self.id, encode_stored(&state), self.log().last().index);
+        }
         context.log.note_end(self.id, self.log().last());
     }
 

@@ -17,7 +17,7 @@
 //!
 //! A running copy that only lags has forgotten nothing, so it need not wait for a silent voter. Any log will
 //! do that ends in the last term in which it took part, or later: copying that is what the appends of that
-//! term's leader would have done.
+//! term's leader would have done. Nor need a copy wait that is known to be current: see `rejoin.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +30,7 @@ use super::install::{Install, Rewrite};
 use super::{Election, Group, Phase};
 use crate::context::Context;
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
+use crate::tickets::Recall;
 use crate::wire::{Answer, Message};
 
 /// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
@@ -48,7 +49,7 @@ pub(super) struct Recovery {
     pub survivors: Option<Vec<NodeId>>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
     lagged_in: Option<u64>,
-    probes_sent: u32,
+    pub probes_sent: u32,
     pub resend_at: Millis,
     /// Without progress until then, the attempt is given up for a new one.
     pub stalls_at: Millis,
@@ -85,6 +86,10 @@ impl<T> Group<T> {
 
     pub(super) fn start_recovery(&mut self, context: &mut Context<T>) {
         self.end_install(context);
+        // What recovery does to a log is safe only once it is complete.
+        if self.is_active() {
+            context.tickets.set_own(self.id, None);
+        }
         let earlier =
             self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take(), it.lagged_in));
         let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
@@ -139,6 +144,7 @@ impl<T> Group<T> {
 
     pub fn force(&mut self, context: &mut Context<T>, survivors: &[NodeId]) {
         tracing::warn!(group = self.id, ?survivors, "forcing new members: acknowledged writes may be lost");
+        self.forfeit_ticket(context);
         self.start_recovery(context);
         if let Some(recovery) = self.recovery() {
             recovery.survivors = Some(survivors.to_vec());
@@ -147,6 +153,7 @@ impl<T> Group<T> {
 
     pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {
         context.note_rumour(self.id, answer.rumour.generation, &answer.rumour.members);
+        answer.ticket.into_iter().for_each(|ticket| context.tickets.note(self.id, from, ticket));
         if self.is_active() && self.is_removed_by(context, &answer.record.layout) {
             mark!("an active copy learns that it was removed");
             self.start_recovery(context);
@@ -178,7 +185,7 @@ impl<T> Group<T> {
             && self.proposed_layouts().all(|layout| outdates(&layout))
     }
 
-    fn survey(&self, context: &Context<T>) -> Survey {
+    pub(super) fn survey(&self, context: &Context<T>) -> Survey {
         let own = self.own_answer(context, None);
         let others = match &self.phase {
             Phase::Recovering(recovery) => Some(recovery.answers.values()),
@@ -301,6 +308,9 @@ impl<T> Group<T> {
         if self.is_removed_by(context, &survey.newest.layout) {
             return self.remove(context, survey.newest);
         }
+        if self.ticket.is_claim {
+            return self.weigh_claim(context, &survey);
+        }
         let is_complete = match &recovery.survivors {
             Some(survivors) => survivors.iter().all(has_answered),
             None if recovery.can_do_without_the_rest() => {
@@ -308,7 +318,7 @@ impl<T> Group<T> {
                 true
             }
             None => {
-                survey.contenders.iter().all(has_answered)
+                self.unheard(context, recovery, &survey).next().is_none()
                     && survey.last_generation >= context.rumour(self.id).generation
                     && !self.is_majority_lost(context, recovery, &survey)
             }
@@ -397,6 +407,8 @@ impl<T> Group<T> {
 
     pub(super) fn activate(&mut self, context: &mut Context<T>) {
         self.phase = Phase::Active;
+        self.ticket.is_claim = false;
+        context.tickets.set_own(self.id, Some(Recall::Whole(self.ticket.boot)));
         self.election = Election::new(context);
         self.recovered_index = self.log().last().index;
         context.reshaped = true;
@@ -404,11 +416,11 @@ impl<T> Group<T> {
 }
 
 /// What this copy and the answers so far show together.
-struct Survey {
+pub(super) struct Survey {
     /// The one with the newest committed layout.
     newest: Record,
-    contenders: BTreeSet<NodeId>,
+    pub contenders: BTreeSet<NodeId>,
     /// Committed or not.
-    last_generation: u64,
+    pub last_generation: u64,
     term: u64,
 }

@@ -13,7 +13,7 @@ impl<T> Group<T> {
     pub(super) fn send_probe(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
         if to != context.me() {
             let is_founding = nonce.is_some() && is_founding(self.record.layout.generation, self.raft.term);
-            let probe = Probe { nonce, applied: self.record.applied, is_founding };
+            let probe = Probe { nonce, applied: self.record.applied, is_founding, ticket: self.ticket };
             context.peers.send(to, self.id, &Message::Probe(probe));
         }
     }
@@ -47,11 +47,15 @@ impl<T> Group<T> {
             lost: self.lost,
             leading: self.leadership.is_some(),
             rumour: context.rumour(self.id),
+            ticket: Some(self.ticket),
+            askers_ticket: None,
         }
     }
 
     pub(super) fn send_answer(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
-        self.send(context, to, Message::Answer(Box::new(self.own_answer(context, nonce))));
+        let answer =
+            Answer { askers_ticket: context.tickets.of(self.id, to), ..self.own_answer(context, nonce) };
+        self.send_with_tickets(context, to, Message::Answer(Box::new(answer)));
     }
 
     /// The disk is read in whole batches, which hold all groups' entries, so that is left to another thread.

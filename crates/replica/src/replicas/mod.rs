@@ -13,10 +13,13 @@ use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
 use crate::context::{Context, Offspring};
 use crate::group::Group;
+use crate::group_log::LogState;
 use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
 use crate::layout::{Layout, Record, Standing, decode_stored};
+use crate::marker::STAMP;
 use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
+use crate::tickets::TICKETS;
 use crate::wire::{self, Answer, Message};
 use crate::{Config, Engine, Log, Output, WriteError};
 
@@ -43,10 +46,25 @@ impl<E: Engine, T> Replicas<E, T> {
         for (id, record) in engine.records()? {
             found.insert(id, (decode_stored(id, &record)?, None));
         }
+        let mut stamp = None;
         for stored in log.groups()? {
-            let id = stored.group;
-            found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored);
+            let (id, stamper) = (stored.group, &mut context.log.stamper);
+            match id {
+                STAMP => stamp = Some(decode_stored(id, &stored.state)?),
+                TICKETS => {
+                    stamper.note_state(id, &stored.state, 0);
+                    context.tickets = decode_stored(id, &stored.state)?;
+                }
+                _ => {
+                    let base = decode_stored::<LogState>(id, &stored.state)?.base;
+                    stamper.note_state(id, &stored.state, stored.last_index.unwrap_or(0).max(base.index));
+                    found.entry(id).or_insert((Record::BLANK, None)).1 = Some(stored);
+                }
+            }
         }
+        let verdict = context.log.stamper.judge(stamp);
+        tracing::info!(?verdict, "compared the log with the marker in the machine's memory");
+        context.tickets.apply(verdict, found.keys().copied());
         let mut groups = BTreeMap::new();
         for (id, (record, stored)) in found {
             groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
@@ -91,7 +109,8 @@ impl<E: Engine, T> Replicas<E, T> {
         if let Some(change) = self.context.peers.hear(from, boot, self.context.now) {
             self.on_peer_change(from, change);
         }
-        for (group, message) in messages {
+        self.context.excused.remove(&from);
+        for (group, message) in messages.filter(|(group, _)| ![STAMP, TICKETS].contains(group)) {
             self.deliver(from, group, message);
         }
     }
@@ -103,6 +122,10 @@ impl<E: Engine, T> Replicas<E, T> {
             self.sources.end(from, nonce);
         }
         let context = &mut self.context;
+        // Also without a copy, since this node may have yet to apply the split that gives it one.
+        if let Message::Probe(probe) = &message {
+            context.tickets.note(id, from, probe.ticket);
+        }
         match (self.groups.get_mut(&id), message) {
             (Some(group), Message::Chunk(chunk)) => {
                 group.on_chunk(context, *chunk, is_taken);
@@ -116,7 +139,7 @@ impl<E: Engine, T> Replicas<E, T> {
             (Some(group), message) => group.receive(context, from, message),
             (None, Message::Probe(probe)) if !probe.is_founding => {
                 let answer = Answer::blank(probe.nonce, context.rumour(id));
-                context.peers.send(from, id, &Message::Answer(Box::new(answer)));
+                context.send_after(context.tickets_token(), from, id, Message::Answer(Box::new(answer)));
             }
             (None, message @ (Message::Raft { .. } | Message::Probe(_))) => {
                 let (group, context) = self.group_or_blank(id);
@@ -222,10 +245,11 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn needs_flush(&self) -> bool {
-        let Context { dirty, events, fetches, peers, now, .. } = &self.context;
+        let Context { dirty, events, fetches, peers, tickets, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
             || !fetches.is_empty()
+            || tickets.has_changed()
             || peers.has_envelopes(*now)
             || self.sources.has_work()
             || self.is_engine_flush_due()
@@ -258,6 +282,7 @@ impl<E: Engine, T> Replicas<E, T> {
             self.groups.values_mut().for_each(|group| group.on_flush_begun());
         }
         self.begin_chunk();
+        self.context.write_tickets();
         let fetches = self.context.fetches.drain(..).map(|(fetch, stored)| Job::Entries(fetch, stored));
         let snapshot_jobs =
             fetches.chain(self.sources.jobs.drain(..).map(Job::Rows)).map(SnapshotJob).collect();

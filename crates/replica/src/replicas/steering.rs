@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
-use tidewell_model::{NodeId, ShardId, SpaceHash};
+use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::context::Context;
@@ -38,6 +38,9 @@ impl<E: Engine, T> Replicas<E, T> {
             applied_index: group.record().applied.index,
             has_state: group.record().has_state(),
             damaged: group.record().contents == Contents::Damaged,
+            seems_sound: group.seems_sound(&self.context),
+            voters: group.record().layout.voters().collect(),
+            awaited: group.awaited(&self.context),
             size_bytes: group
                 .claim()
                 .filter(|_| id != CONTROL_GROUP)
@@ -101,6 +104,24 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.draining = true;
         self.groups.values_mut().for_each(|group| group.hand_over(&mut self.context));
         !self.groups.values().any(|group| group.can_hand_over(&self.context))
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.context.config.boot
+    }
+
+    /// The silent voters that keep this node's copy out of a group without a leader.
+    pub fn awaited(&self, group: ShardId) -> Vec<NodeId> {
+        self.groups.get(&group).map(|group| group.awaited(&self.context)).unwrap_or_default()
+    }
+
+    /// The operator attests that the disk of the start `boot` was not restored, so its copies recover without
+    /// `nodes`, unless they started empty or are known to have forgotten something. Those nodes must be fenced.
+    pub fn do_without(&mut self, boot: BootId, nodes: &[NodeId]) {
+        if boot == self.boot() {
+            tracing::warn!(?nodes, "going on without stores that stay away, on the operator's word");
+            self.context.excused.extend(nodes);
+        }
     }
 
     /// The operator's remedy for a lost majority, to be used once, on one surviving copy. It takes the best log

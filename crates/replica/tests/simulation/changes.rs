@@ -33,6 +33,7 @@ fn a_group_of_one_serves_restarts_and_grows() {
     cluster.restart(0);
     cluster.check();
     cluster.nodes.resize_with(3, Default::default);
+    cluster.markers.resize_with(3, Default::default);
     (1..3).for_each(|node| cluster.start(node));
     (1..=2).for_each(|group| cluster.set_members(group, &[0, 1, 2]));
     cluster.crash(0);

@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{Millis, ShardId};
-use tidewell_replica::Config;
+use tidewell_replica::{Config, Marker};
 
 use crate::cluster::{Cluster, Disk, Node, STEP_MS, Weather, id};
 use crate::history::{SPACES, hash, key};
@@ -29,6 +29,8 @@ fn long_logs(config: &mut Config) {
 struct Chaos {
     cluster: Cluster,
     backups: Vec<Vec<Disk>>,
+    /// The machines that each node has left, as it left them.
+    former_homes: Vec<Vec<(Disk, Marker)>>,
     /// The node whose disk was harmed last, until it has recovered.
     harmed: Option<usize>,
     next_group: ShardId,
@@ -47,6 +49,7 @@ pub fn run(seed: u64) -> u64 {
     let mut chaos = Chaos {
         cluster,
         backups,
+        former_homes: vec![Vec::new(); nodes],
         harmed: None,
         next_group: shards + 1,
         load: 0.3,
@@ -89,7 +92,8 @@ impl Chaos {
         let cluster = &mut self.cluster;
         let count = cluster.nodes.len();
         let (node, other) = (cluster.rng.random_range(0..count), cluster.rng.random_range(0..count));
-        match cluster.rng.random_range(0..105) {
+        cluster.has_power = cluster.rng.random_ratio(2, 3);
+        match cluster.rng.random_range(0..107) {
             0..3 => cluster.crash(node),
             3..7 => cluster.restart(node),
             7..8 => (0..count).for_each(|node| cluster.restart(node)),
@@ -115,8 +119,17 @@ impl Chaos {
                 .core
                 .iter_mut()
                 .for_each(|core| core.set_busy(cluster.rng.random_range(0..=1_000))),
+            105..107 => self.move_to_another_machine(node),
             _ => self.reshape(node),
         }
+    }
+
+    fn move_to_another_machine(&mut self, node: usize) {
+        self.cluster.has_power = true;
+        self.cluster.crash(node);
+        let marker = std::mem::take(&mut self.cluster.markers[node]);
+        self.former_homes[node].push((self.cluster.nodes[node].disk.duplicate(), marker));
+        self.cluster.start(node);
     }
 
     fn heal(&mut self) {
@@ -188,6 +201,11 @@ impl Chaos {
                     present.engine.fail_reads(Table::History, row);
                     cluster.scrub(node);
                 }
+            }
+            6 | 7 if !self.former_homes[node].is_empty() => {
+                cluster.crash(node);
+                (cluster.nodes[node].disk, cluster.markers[node]) = self.former_homes[node].pop().unwrap();
+                cluster.start(node);
             }
             _ => cluster.restart_with(node, old),
         }

@@ -10,7 +10,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
-use tidewell_replica::{Config, GroupStatus, Replicas, Role};
+use tidewell_replica::{Config, GroupStatus, Marker, Replicas, Role};
 
 use crate::history::{History, Op};
 
@@ -61,6 +61,10 @@ pub struct Cluster {
     pub now: Millis,
     pub rng: ChaCha8Rng,
     pub nodes: Vec<Node>,
+    /// In each machine's memory.
+    pub markers: Vec<Marker>,
+    /// While set, a crash ends only the process. Otherwise it is a loss of power.
+    pub has_power: bool,
     pub weather: Weather,
     /// From and to.
     pub cuts: BTreeSet<(usize, usize)>,
@@ -108,6 +112,8 @@ impl Cluster {
             now: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: (0..nodes).map(|_| Node::default()).collect(),
+            markers: (0..nodes).map(|_| Marker::default()).collect(),
+            has_power: false,
             weather: Weather::default(),
             cuts: BTreeSet::new(),
             parked: None,
@@ -130,6 +136,7 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         if self.nodes[node].core.is_none() {
             let mut config = Config::new(id(node), self.rng.random(), self.rng.random());
+            config.marker = self.markers[node].clone();
             (self.tune)(&mut config);
             let disk = self.nodes[node].disk.clone();
             let mut core =
@@ -161,6 +168,9 @@ impl Cluster {
         disk.log.crash();
         disk.engine.crash();
         self.nodes[node].disk = disk;
+        if !self.has_power {
+            self.markers[node] = Marker::default();
+        }
     }
 
     pub fn restart(&mut self, node: usize) {

@@ -11,6 +11,7 @@ mod history;
 mod pace;
 mod recovery;
 mod rest;
+mod restarts;
 mod revival;
 mod serving;
 mod slow_copies;

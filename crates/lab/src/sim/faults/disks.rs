@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::Table;
-use tidewell_replica::Engine;
+use tidewell_replica::{Engine, Marker};
 
 use super::{Cure, Injector};
 use crate::check::history::{Entry, Micros};
@@ -119,10 +119,10 @@ impl Injector {
     pub(super) async fn leave_one_copy_that_knows(&mut self) -> Result<()> {
         let Some([leader, forgetful, lagging]) = self.copies_of_a_busy_shard() else { return Ok(()) };
         self.allow_damage(forgetful).await?;
-        let old = if self.rng.random() {
-            self.machines[forgetful].disk.copy(&mut self.rng)
-        } else {
-            Disk::default()
+        let (old, former_memory) = match self.rng.random_range(0..4) {
+            0 => (Disk::default(), None),
+            1 => self.move_to_another_machine(forgetful).await?,
+            _ => (self.machines[forgetful].disk.copy(&mut self.rng), None),
         };
         let links = self.links_of(lagging, false);
         self.world.network().cuts.extend(&links);
@@ -134,9 +134,21 @@ impl Injector {
         self.cure_after(absence, Cure::Start(leader));
         self.machines[forgetful].kill().await;
         self.machines[forgetful].disk = old;
+        if let Some(marker) = former_memory {
+            *self.machines[forgetful].hardware.marker.lock() = marker;
+        }
         self.machines[forgetful].start();
         self.cure(Cure::Reconnect(links)).await;
         Ok(())
+    }
+
+    /// Returns the disk and the memory that stay behind, which agree with each other.
+    async fn move_to_another_machine(&mut self, store: usize) -> Result<(Disk, Option<Marker>)> {
+        let marker = self.machines[store].cut_power().await;
+        let left = self.machines[store].disk.copy(&mut self.rng);
+        self.machines[store].start();
+        self.heal().await?;
+        Ok((left, Some(marker)))
     }
 
     /// The leader first.

@@ -160,8 +160,14 @@ impl Injector {
     }
 
     async fn crash_all(&mut self) {
+        let has_power = self.rng.random();
         for node in 0..self.machines.len() {
-            self.crash(node).await;
+            if has_power {
+                self.machines[node].end_process().await;
+            } else {
+                self.machines[node].cut_power().await;
+            }
+            self.cure_later(Cure::Start(node));
         }
     }
 

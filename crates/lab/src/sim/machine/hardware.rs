@@ -4,6 +4,7 @@ use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use tidewell_model::Millis;
 use tidewell_node::cores::store_work::StoreReadings;
+use tidewell_replica::Marker;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -35,6 +36,7 @@ pub struct Conditions {
 #[derive(Default)]
 pub struct Hardware {
     pub conditions: Mutex<Conditions>,
+    pub marker: Mutex<Marker>,
     pub readings: Mutex<Option<StoreReadings>>,
     pub copies: Mutex<Option<Copies>>,
     pub(super) listener: Mutex<Option<UnboundedSender<DuplexStream>>>,

@@ -19,8 +19,10 @@ use std::task::Poll;
 
 use anyhow::Context;
 use parking_lot::MutexGuard;
+use rand::Rng;
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{Name, NodeId};
+use tidewell_replica::Marker;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::JoinHandle;
 
@@ -114,8 +116,20 @@ impl Machine {
         }));
     }
 
-    /// Like a loss of power: what was not synced may be gone.
+    /// As often as not, the whole machine.
     pub async fn kill(&mut self) {
+        let has_power = self.world.rng().random();
+        if has_power { self.end_process().await } else { drop(self.cut_power().await) }
+    }
+
+    /// Returns what the machine's memory held.
+    pub async fn cut_power(&mut self) -> Marker {
+        self.end_process().await;
+        std::mem::take(&mut self.hardware.marker.lock())
+    }
+
+    /// What was not synced may be gone.
+    pub async fn end_process(&mut self) {
         self.conditions().stopping = false;
         self.hardware.set_paused(false);
         let Some(process) = self.process.take() else { return };
@@ -139,7 +153,7 @@ impl Machine {
 
     /// Also for a process that has ended by itself.
     pub async fn restart(&mut self) {
-        self.kill().await;
+        self.end_process().await;
         self.start();
     }
 }

@@ -69,6 +69,7 @@ impl SimStore {
                 snapshot_bytes_per_s: knobs.snapshot_bytes_per_s,
                 quiet_ms: knobs.quiet_after,
                 demote_ms: knobs.demote_after,
+                marker: port.hardware.marker.lock().clone(),
                 ..tidewell_replica::Config::new(port.me, port.boot, port.world.rng().random())
             },
             lanes: knobs.lanes,

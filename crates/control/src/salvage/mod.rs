@@ -4,12 +4,16 @@
 //! A group is taken over only if it has no leader and each of its members has either answered or been
 //! named as lost. So no copy that still runs is left out, and the choice of survivor is the same each time.
 
+mod resume;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
+pub(crate) use self::resume::awaiting;
+pub use self::resume::name_the_awaited;
 use crate::atlas::Atlas;
 use crate::protocol::Holding;
 
@@ -24,24 +28,32 @@ pub(crate) struct Heir {
     pub survivors: Vec<NodeId>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    TakeOver,
+    Resume,
+}
+
 #[derive(Debug)]
 pub(crate) struct Salvage {
     /// The number of the latest question, which is the one to answer.
     pub number: u64,
     pub lost: BTreeSet<NodeId>,
-    takes_over: bool,
+    pub remedy: Remedy,
+    /// Otherwise it only says what it would do.
+    acts: bool,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
 }
 
 impl Salvage {
-    pub fn new(now: Millis, number: u64, lost: &[Name], takes_over: bool) -> Self {
+    pub fn new(now: Millis, number: u64, lost: &[Name], remedy: Remedy, acts: bool) -> Self {
         let lost = lost.iter().map(NodeId::of).collect();
-        Self { number, lost, takes_over, deadline: now + SURVEY_TIME, holdings: BTreeMap::new() }
+        Self { number, lost, remedy, acts, deadline: now + SURVEY_TIME, holdings: BTreeMap::new() }
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (&self.lost, self.takes_over) == (&other.lost, other.takes_over)
+        (&self.lost, self.remedy, self.acts) == (&other.lost, other.remedy, other.acts)
     }
 
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not.
@@ -58,15 +70,18 @@ impl Salvage {
         now >= self.deadline
     }
 
-    pub fn conclude(&self, atlas: &Atlas, heirs: &mut Vec<Heir>) -> Result<Answer, ApiError> {
-        let names =
-            |nodes: &[NodeId]| nodes.iter().filter_map(|&it| Some(atlas.node(it)?.name.clone())).collect();
+    fn check_the_lost_are_silent(&self, atlas: &Atlas) -> Result<(), ApiError> {
         if let Some(running) = self.lost.iter().find(|node| self.holdings.contains_key(node)) {
-            let running: Vec<Name> = names(&[*running]);
+            let running = names(atlas, &[*running]);
             let message =
                 format!("{} is running, so it is not lost", running.first().map_or("a store", |it| it));
             return Err(ApiError::new(ErrorCode::BadRequest, message));
         }
+        Ok(())
+    }
+
+    pub fn plan_take_over(&self, atlas: &Atlas, heirs: &mut Vec<Heir>) -> Result<Answer, ApiError> {
+        self.check_the_lost_are_silent(atlas)?;
         let mut stranded = Vec::new();
         for (group, mut copies) in self.copies_by_group(atlas) {
             copies.sort_by_key(|(node, copy)| (Reverse(copy.route.generation), *node));
@@ -91,8 +106,12 @@ impl Salvage {
             let is_silent = |node: &NodeId| !self.lost.contains(node) && !self.holdings.contains_key(node);
             let silent: Vec<_> =
                 members.iter().copied().filter(|it| is_silent(it) && !atlas.is_retired(*it)).collect();
-            stranded.push(Stranded { group, survivors: names(&survivors), silent: names(&silent) });
-            if let Some(&store) = survivors.first().filter(|_| self.takes_over && silent.is_empty()) {
+            stranded.push(Stranded {
+                group,
+                survivors: names(atlas, &survivors),
+                silent: names(atlas, &silent),
+            });
+            if let Some(&store) = survivors.first().filter(|_| self.acts && silent.is_empty()) {
                 heirs.push(Heir { store, group, generation: copies[0].1.route.generation, survivors });
             }
         }
@@ -107,4 +126,8 @@ impl Salvage {
         }
         groups
     }
+}
+
+fn names(atlas: &Atlas, nodes: &[NodeId]) -> Vec<Name> {
+    nodes.iter().filter_map(|&it| Some(atlas.node(it)?.name.clone())).collect()
 }

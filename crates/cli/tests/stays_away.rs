@@ -1,0 +1,150 @@
+//! Real processes restart while one store stays away.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewell_lab::chaos::until;
+use tidewell_lab::client::{Client, Method, Request};
+use tidewell_lab::local::{LocalCluster, Options, Role};
+use tidewell_node::{marker_path, read_secret};
+
+const SPACES: usize = 40;
+const TIME_TO_ELECT: Duration = Duration::from_secs(4);
+const WORD: &str = "--no-disk-was-restored";
+
+/// Its client goes through the executor.
+async fn start(stores: usize) -> Result<(LocalCluster, Client)> {
+    let flags = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
+    let binary = Some(env!("CARGO_BIN_EXE_tidewell").into());
+    let cluster = LocalCluster::start(Options { binary, flags, stores, executors: 1, ..Options::default() })?;
+    let client = Client::new(&[&cluster.node("executor-1").url], &cluster.token)?;
+    write_everywhere(&client, "first").await?;
+    until("the cluster to settle", async || Ok(client.cluster().await?.is_settled())).await?;
+    Ok((cluster, client))
+}
+
+async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
+    for space in 0..SPACES {
+        let put = Request::doc(Method::PUT, &format!("space-{space}"), "note").json(&json!(text));
+        client.send_retrying(&put).await?.success()?;
+    }
+    Ok(())
+}
+
+async fn demand_everywhere(client: &Client, text: &str) -> Result<()> {
+    for space in 0..SPACES {
+        ensure!(
+            client.get(&format!("space-{space}"), "note").await? == text,
+            "space-{space} has lost a write"
+        );
+    }
+    Ok(())
+}
+
+/// Of all machines.
+fn cut_power(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.kill_all()?;
+    let secret = read_secret(&cluster.dir.join("secret"))?;
+    cluster.names(Role::Store).iter().try_for_each(|store| Ok(fs::remove_file(marker_path(&secret, store)?)?))
+}
+
+fn start_all_but(cluster: &mut LocalCluster, away: &str) -> Result<()> {
+    let names = Vec::from_iter(cluster.nodes.iter().map(|node| node.name.clone()));
+    names.iter().filter(|name| *name != away).try_for_each(|name| cluster.restart(name))
+}
+
+async fn await_naming(cluster: &LocalCluster, away: &str) -> Result<()> {
+    let is_named = async || {
+        let mut status = Command::new(&cluster.binary);
+        let output = status.env_clear().args(["status", "--dir"]).arg(&cluster.dir).output()?;
+        Ok(String::from_utf8([output.stdout, output.stderr].concat())?
+            .contains(&format!("--without {away}`")))
+    };
+    until("the status to name the store", is_named).await
+}
+
+fn refusal(cluster: &LocalCluster, words: &[&str]) -> Result<String> {
+    Ok(cluster.operate(words).err().context("the command was not refused")?.to_string())
+}
+
+#[tokio::test]
+async fn a_process_that_restarts_on_its_own_disk_serves_again_beside_a_dead_store() -> Result<()> {
+    let (mut cluster, client) = start(3).await?;
+    cluster.kill("store-3")?;
+    for store in ["store-1", "store-2"] {
+        cluster.restart(store)?;
+        write_everywhere(&client, store).await?;
+    }
+    demand_everywhere(&client, "store-2").await?;
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn after_a_loss_of_power_one_command_goes_on_without_the_store_that_stays_away() -> Result<()> {
+    let (mut cluster, client) = start(3).await?;
+    cluster.pause("store-2");
+    write_everywhere(&client, "last").await?;
+    cut_power(&mut cluster)?;
+    start_all_but(&mut cluster, "store-3")?;
+    await_naming(&cluster, "store-3").await?;
+    ensure!(refusal(&cluster, &["remove", "store-3"])?.contains("cluster resume --without store-3"));
+    ensure!(refusal(&cluster, &["resume", "--without", "store-2", WORD])?.contains("store-2 is running"));
+    ensure!(cluster.operate(&["resume", "--without", "store-3"])?.contains("would go on"));
+    await_naming(&cluster, "store-3").await?;
+
+    ensure!(cluster.operate(&["resume", "--without", "store-3", WORD])?.contains("store-3 is fenced"));
+    demand_everywhere(&client, "last").await?;
+    cluster.restart("store-3")?;
+    until("the fenced store to stop", async || Ok(!cluster.is_running("store-3"))).await?;
+    cluster.wipe("store-3")?;
+    cluster.restart("store-3")?;
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn a_store_outside_the_control_group_is_named_too_and_retired() -> Result<()> {
+    let (mut cluster, client) = start(5).await?;
+    let view = client.cluster().await?;
+    let away = &view.running(Role::Store).find(|store| !store.control).context("all are in control")?.name;
+    cut_power(&mut cluster)?;
+    start_all_but(&mut cluster, away)?;
+    await_naming(&cluster, away).await?;
+    ensure!(refusal(&cluster, &["remove", away])?.contains("cluster resume"));
+
+    cluster.operate(&["resume", "--without", away, WORD])?;
+    demand_everywhere(&client, "first").await?;
+    let is_retired = async || client.cluster().await.map(|view| view.is_settled() && view.nodes.len() == 5);
+    until("the store to be retired", is_retired).await?;
+    cluster.check_health()
+}
+
+/// Only store-1 and store-3 have the last write. Then store-1 forgets it, and store-3 stays away.
+async fn demand_a_refusal(forget: impl FnOnce(&mut LocalCluster) -> Result<()>) -> Result<()> {
+    let (mut cluster, client) = start(3).await?;
+    cluster.save("store-1")?;
+    cluster.restart("store-1")?;
+    cluster.kill("store-2")?;
+    write_everywhere(&client, "last").await?;
+    forget(&mut cluster)?;
+    start_all_but(&mut cluster, "store-3")?;
+    tokio::time::sleep(TIME_TO_ELECT).await;
+    let said = refusal(&cluster, &["resume", "--without", "store-3", WORD])?;
+    ensure!(said.contains("store-1 started with an empty, old or damaged copy"), "{said}");
+    cluster.restart("store-3")?;
+    demand_everywhere(&client, "last").await?;
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn resuming_is_refused_if_a_survivor_started_empty() -> Result<()> {
+    demand_a_refusal(|cluster| cut_power(cluster).and_then(|()| cluster.wipe("store-1"))).await
+}
+
+#[tokio::test]
+async fn resuming_is_refused_if_a_survivors_disk_was_restored_while_its_machine_ran() -> Result<()> {
+    demand_a_refusal(|cluster| cluster.kill_all().and_then(|()| cluster.roll_back("store-1"))).await
+}

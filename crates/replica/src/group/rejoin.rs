@@ -1,0 +1,93 @@
+//! Recovery that does without a silent voter, for a copy that is known to have forgotten nothing.
+//!
+//! Either the marker proves that (`marker.rs`) and a quorum confirms the copy's ticket (`tickets.rs`). It then carries
+//! on as in plain Raft. Or, after a loss of power, the operator attests it and has the silent voter fenced.
+
+use tidewell_model::{NodeId, mark};
+
+use super::recover::{Recovery, Step, Survey};
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::layout::Layout;
+use crate::tickets::{Recall, Ticket};
+use crate::wire::Answer;
+
+/// After this many probes, a voter that has not answered is named to the operator.
+const PROBES_BEFORE_NAMING: u32 = 10;
+
+impl<T> Group<T> {
+    /// Gives up the claim to an earlier start's ticket, if there is one.
+    pub(super) fn forfeit_ticket(&mut self, context: &mut Context<T>) {
+        if self.ticket.is_claim {
+            self.ticket = Ticket { boot: context.config.boot, is_claim: false };
+            context.tickets.set_own(self.id, None);
+        }
+    }
+
+    pub(super) fn note_forgetfulness(&mut self, context: &mut Context<T>) {
+        self.forfeit_ticket(context);
+        context.tickets.set_own(self.id, Some(Recall::Faulty));
+    }
+
+    /// Whether nothing speaks against this copy's disk. It may be old all the same.
+    pub fn seems_sound(&self, context: &Context<T>) -> bool {
+        !self.lost && context.tickets.own(self.id) != Some(Recall::Faulty)
+    }
+
+    pub(super) fn may_do_without(&self, context: &Context<T>, node: NodeId) -> bool {
+        context.excused.contains(&node) && self.seems_sound(context)
+    }
+
+    pub(super) fn weigh_claim(&mut self, context: &mut Context<T>, survey: &Survey) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let layouts = Vec::from_iter(self.proposed_layouts().chain([self.record.layout.clone()]));
+        let confirms = |answer: &Answer| answer.askers_ticket == Some(self.ticket.boot);
+        let is_confirmed_by = |voter: &NodeId| {
+            let answer = recovery.answers.get(voter).filter(|it| it.record.layout.generation > 0 && !it.lost);
+            *voter == context.me() || answer.is_some_and(confirms)
+        };
+        let is_confirmed =
+            |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum();
+        // The voters of a later layout may never have been asked by the start that superseded this one.
+        let is_behind = layouts.iter().all(|layout| layout.generation < survey.last_generation);
+        let has_all_answers = || self.unheard(context, recovery, survey).next().is_none();
+        if recovery.answers.values().any(|answer| answer.askers_ticket.is_some() && !confirms(answer)) {
+            tracing::warn!(group = self.id, "this store has run on another disk since it wrote this one");
+            mark!("a copy's ticket has been superseded");
+            self.note_forgetfulness(context);
+            self.start_recovery(context);
+        } else if self.record.has_state() && !is_behind && layouts.iter().all(is_confirmed) {
+            mark!("a copy is proved current");
+            // Nothing is vouched for until the marker names this start.
+            self.touch_log(context);
+            self.set_step(context, Step::Finishing);
+        } else if self.record.has_state() && is_behind || has_all_answers() {
+            mark!("a claim cannot be confirmed");
+            self.forfeit_ticket(context);
+            self.start_recovery(context);
+        }
+    }
+
+    pub(super) fn unheard(
+        &self,
+        context: &Context<T>,
+        recovery: &Recovery,
+        survey: &Survey,
+    ) -> impl Iterator<Item = NodeId> {
+        survey.contenders.iter().copied().filter(move |&node| {
+            node != context.me()
+                && !recovery.answers.contains_key(&node)
+                && !self.may_do_without(context, node)
+        })
+    }
+
+    /// The voters that keep this copy out of a group which nobody is known to lead.
+    pub fn awaited(&self, context: &Context<T>) -> Vec<NodeId> {
+        let Phase::Recovering(recovery) = &self.phase else { return Vec::new() };
+        let is_waiting = matches!(recovery.step, Step::Probing)
+            && recovery.probes_sent >= PROBES_BEFORE_NAMING
+            && recovery.survivors.is_none()
+            && !recovery.answers.values().any(|answer| answer.leading);
+        if is_waiting { self.unheard(context, recovery, &self.survey(context)).collect() } else { Vec::new() }
+    }
+}

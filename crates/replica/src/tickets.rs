@@ -1,0 +1,96 @@
+//! Which copies have forgotten nothing, and what this node knows of the other members' copies.
+//!
+//! A marker speaks for one machine. A store may have run on another since, and then its first disk is old although
+//! the marker there agrees. So each copy has a **ticket**: the boot id of the start in which it last had to ask every
+//! voter. Those have synced the ticket before they answered. A copy that comes back with a superseded one is thus
+//! found out by any quorum.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_model::{BootId, NodeId, ShardId};
+
+use crate::layout::encode_stored;
+use crate::marker::{STAMP, Verdict};
+
+/// The log keeps the tickets as the state of this group.
+pub(crate) const TICKETS: ShardId = STAMP - 1;
+/// Superseded tickets are kept so that a late message cannot bring one back.
+const KEPT_FOR_A_COPY: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub boot: BootId,
+    /// It is from an earlier start, and no quorum has confirmed it yet.
+    pub is_claim: bool,
+}
+
+/// What is known of one of this node's copies. Of most that are recovering, nothing is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Recall {
+    /// It took part in Raft under this ticket when the log was last written.
+    Whole(BootId),
+    /// It is known to have forgotten something, and has not recovered since.
+    Faulty,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Tickets {
+    own: BTreeMap<ShardId, Recall>,
+    /// The newest last.
+    others: BTreeMap<(ShardId, NodeId), Vec<BootId>>,
+    #[serde(skip)]
+    has_changed: bool,
+}
+
+impl Tickets {
+    /// The change goes into the first batch, whose stamp would otherwise prove the old tickets at the next start.
+    pub fn apply(&mut self, verdict: Verdict, groups: impl Iterator<Item = ShardId>) {
+        match verdict {
+            Verdict::Current => {}
+            Verdict::Unknown => self.own.retain(|_, recall| *recall == Recall::Faulty),
+            Verdict::Outdated => self.own = groups.map(|group| (group, Recall::Faulty)).collect(),
+        }
+        self.has_changed |= verdict != Verdict::Current;
+    }
+
+    pub fn own(&self, group: ShardId) -> Option<Recall> {
+        self.own.get(&group).copied()
+    }
+
+    pub fn set_own(&mut self, group: ShardId, recall: Option<Recall>) {
+        let old = match recall {
+            Some(recall) => self.own.insert(group, recall),
+            None => self.own.remove(&group),
+        };
+        self.has_changed |= old != recall;
+    }
+
+    pub fn of(&self, group: ShardId, node: NodeId) -> Option<BootId> {
+        self.others.get(&(group, node))?.last().copied()
+    }
+
+    pub fn note(&mut self, group: ShardId, node: NodeId, ticket: Ticket) {
+        let known = self.others.entry((group, node)).or_default();
+        if known.is_empty() || !ticket.is_claim && !known.contains(&ticket.boot) {
+            known.push(ticket.boot);
+            known.drain(..known.len().saturating_sub(KEPT_FOR_A_COPY));
+            self.has_changed = true;
+        }
+    }
+
+    pub fn forget(&mut self, group: ShardId) {
+        self.own.remove(&group);
+        self.others.retain(|&(of, _), _| of != group);
+        self.has_changed = true;
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    pub fn take_change(&mut self) -> Option<Bytes> {
+        std::mem::take(&mut self.has_changed).then(|| encode_stored(self))
+    }
+}

@@ -1,0 +1,113 @@
+//! Restarts beside a voter that stays away: those that need not wait for it, and those that must.
+
+use tidewell_replica::{LogBatch, LogWrite, Role};
+
+use crate::cluster::{Cluster, Disk, id};
+use crate::history::hash;
+use crate::serving::usual;
+
+fn with_power(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3, 1, usual);
+    cluster.has_power = true;
+    cluster
+}
+
+#[test]
+fn a_process_restarts_on_its_own_disk_beside_a_dead_voter() {
+    for seed in 0..60 {
+        let mut cluster = with_power(seed);
+        cluster.weather.max_sync_ms = seed % 4 * 10;
+        cluster.core(0).split(1, hash(8), 2).unwrap();
+        cluster.write_everywhere();
+        cluster.await_that("the split", |cluster| cluster.is_whole());
+        let (dead, restarted) = (seed as usize % 3, (seed as usize + 1 + seed as usize / 3 % 2) % 3);
+        cluster.crash(dead);
+        for pause in [seed * 10, seed % 5 * 10, 0] {
+            cluster.run(pause);
+            cluster.restart(restarted);
+        }
+        let is_led = |cluster: &mut Cluster| cluster.leader(1).and(cluster.leader(2)).is_some();
+        assert!(cluster.await_that("leaders", is_led) < 3_000, "seed {seed}");
+        cluster.write_everywhere();
+        cluster.start(dead);
+        cluster.check();
+    }
+}
+
+/// Only nodes 0 and 1 have the last write, and both are then down. Returns node 1's disk from before it.
+fn leave_node_2_behind(cluster: &mut Cluster) -> Disk {
+    cluster.await_that("node 0 to lead", |cluster| cluster.is_whole() && cluster.leader(1) == Some(0));
+    let old = cluster.nodes[1].disk.duplicate();
+    cluster.isolate(2);
+    cluster.write(0);
+    (0..2).for_each(|node| cluster.crash(node));
+    cluster.cuts.clear();
+    old
+}
+
+fn excuse_node_0(cluster: &mut Cluster, node: usize) {
+    let boot = cluster.core(node).boot();
+    cluster.core(node).do_without(boot, &[id(0)]);
+}
+
+/// Not even the operator's word helps a copy that is known to have forgotten something, nor does another restart.
+fn demand_a_wait_for_node_0(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        cluster.start(1);
+        cluster.run(5_000);
+        excuse_node_0(cluster, 1);
+        cluster.run(5_000);
+        assert_eq!((cluster.leader(1), cluster.role(1, 1)), (None, Some(Role::Recovering)));
+        assert_eq!(cluster.core(1).awaited(1), [id(0)]);
+        cluster.crash(1);
+    }
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.check();
+}
+
+#[test]
+fn a_disk_that_is_restored_while_its_machine_runs_is_behind_the_marker() {
+    let mut cluster = with_power(1);
+    cluster.nodes[1].disk = leave_node_2_behind(&mut cluster);
+    demand_a_wait_for_node_0(&mut cluster);
+}
+
+#[test]
+fn a_log_that_has_its_last_stamp_but_has_lost_entries_is_not_current() {
+    let mut cluster = with_power(1);
+    leave_node_2_behind(&mut cluster);
+    let log = &cluster.nodes[1].disk.log;
+    log.write(LogBatch { token: 1, writes: vec![(1, LogWrite::CutBefore(u64::MAX))] });
+    log.sync(1);
+    demand_a_wait_for_node_0(&mut cluster);
+}
+
+#[test]
+fn a_store_that_has_run_on_another_machine_since_is_not_current_on_the_first() {
+    let mut cluster = with_power(1);
+    cluster.crash(1);
+    let first_home = (cluster.nodes[1].disk.duplicate(), std::mem::take(&mut cluster.markers[1]));
+    cluster.start(1);
+    leave_node_2_behind(&mut cluster);
+    cluster.restart(2);
+    (cluster.nodes[1].disk, cluster.markers[1]) = first_home;
+    demand_a_wait_for_node_0(&mut cluster);
+}
+
+#[test]
+fn after_a_loss_of_power_the_survivors_wait_until_the_operator_vouches_for_their_present_starts() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    leave_node_2_behind(&mut cluster);
+    let earlier_boot = cluster.core(2).boot();
+    (1..3).for_each(|node| cluster.restart(node));
+    cluster.run(1_000);
+    excuse_node_0(&mut cluster, 1);
+    cluster.core(2).do_without(earlier_boot, &[id(0)]);
+    cluster.run(30_000);
+    assert_eq!((cluster.leader(1), cluster.core(2).awaited(1)), (None, vec![id(0)]));
+    excuse_node_0(&mut cluster, 2);
+    cluster.write(0);
+    cluster.nodes[0].disk = Disk::default();
+    cluster.start(0);
+    cluster.check();
+}
