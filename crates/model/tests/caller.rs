@@ -209,3 +209,55 @@ fn a_lone_call_that_has_waited_long_still_reaches_the_new_leader() {
     }
     assert!(tried.len() <= 2 && caller.in_flight() == 0, "{} tries", tried.len());
 }
+
+/// When a lone post is answered. Node 1 is silent, and the others name it as the leader until 300 ms.
+fn lone_post_through_an_election(mut caller: Caller<()>, key: Option<&str>) -> Option<Millis> {
+    let name = || "a".parse().unwrap();
+    let (user, key) = ("u".into(), key.map(Into::into));
+    let post =
+        Request::Post { program: name(), stream: name(), payload: Json::NULL, user, key, wait: 10_000 };
+    caller.call(0, Call::Space(name(), post), FOREVER, ());
+    (0..5_000).find(|&now| {
+        caller.tick(now);
+        for (node, id) in sent(&mut caller) {
+            let answer = match (now, node) {
+                (_, 1) => None,
+                (..300, _) => redirect(route(1, 1)),
+                (_, 2) => redirect(route(2, 3)),
+                _ => Some(Ok(Response::Done)),
+            };
+            answer.into_iter().for_each(|result| caller.on_reply(now, id, result));
+        }
+        caller.in_flight() == 0
+    })
+}
+
+#[test]
+fn a_lone_post_is_not_left_at_a_silent_leader_with_a_key_or_without() {
+    for key in [Some("k"), None] {
+        let answered_at = lone_post_through_an_election(after_link_broke(1), key);
+        assert!(answered_at.is_some_and(|at| at < 450), "{key:?}: {answered_at:?}");
+    }
+}
+
+/// As on a node that has just started from its saved map. No link breaks, since none was ever made.
+#[test]
+fn a_post_does_not_spend_its_wait_at_a_node_that_has_never_answered() {
+    let mut caller = Caller::new(7, 0);
+    caller.learn(&route(1, 1));
+    let answered_at = lone_post_through_an_election(caller, Some("k"));
+    assert!(answered_at.is_some_and(|at| at < 800), "{answered_at:?}");
+}
+
+#[test]
+fn a_slow_leader_whose_link_only_broke_is_scouted_until_it_has_answered_once() {
+    let mut caller = after_link_broke(1);
+    post(&mut caller, 0);
+    let (_, scout) = sent(&mut caller)[0];
+    tick_until(&mut caller, 500);
+    caller.on_reply(500, scout, Ok(Response::Done));
+    caller.learn(&route(1, 1));
+    sent(&mut caller);
+    (0..3).for_each(|_| post(&mut caller, 500));
+    assert_eq!(Vec::from_iter(sent(&mut caller).into_iter().map(|(to, _)| to)), [1, 1, 1]);
+}

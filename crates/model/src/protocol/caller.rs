@@ -10,7 +10,7 @@ use crate::feed::Holder;
 use crate::message::CallId;
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::routing::{Route, Router};
-use crate::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, SpaceHash};
+use crate::{ApiError, BootId, ErrorCode, HashSet, Message, Millis, Name, NodeId, SpaceHash};
 
 /// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
 /// leader that is only slow.
@@ -20,7 +20,10 @@ const MAX_BACKOFF: Millis = 100;
 /// What goes to a node whose link is down waits in vain, and brings no news of an election. So until that node
 /// answers, it gets one call in this time, and the others ask the shard's other copies.
 const SCOUT_EVERY: Millis = 50;
-/// A copy that is not even said to lead is scouted only by a call that has made this many attempts.
+/// A scout then asks the other copies too, since no other call may be there to bring the news. Its answer still counts.
+const SCOUT_PATIENCE: Millis = 100;
+/// A copy that is not even said to lead is scouted only by a call that has made this many attempts. So is any
+/// copy by a call that cannot be sent again, and would be lost with a silent one.
 const ATTEMPTS_BEFORE_A_GUESS: u32 = 12;
 /// The low bits of an id's number count a call's attempts, and the rest count the calls.
 const ATTEMPT_BITS: u32 = 16;
@@ -82,6 +85,8 @@ struct Pending<T> {
     timeouts: u32,
     /// Its last attempt went to a node whose link was down, so its next goes elsewhere.
     has_scouted: bool,
+    /// The last such node that it has tried.
+    scouted: Option<NodeId>,
 }
 
 impl<T> Pending<T> {
@@ -99,6 +104,8 @@ pub struct Caller<T> {
     router: Router,
     /// The nodes that have not answered since their link broke, and when each may next be tried.
     scout_at: BTreeMap<NodeId, Millis>,
+    /// Only these are trusted to be holding a call on purpose. Dialling a silent node takes seconds to fail.
+    has_answered: HashSet<NodeId>,
     /// Boxed, because a tree moves its values about.
     pending: BTreeMap<u64, Box<Pending<T>>>,
     wakes: BTreeSet<(Millis, u64)>,
@@ -116,6 +123,7 @@ impl<T> Caller<T> {
             next_number: 0,
             router: Router::default(),
             scout_at: BTreeMap::new(),
+            has_answered: HashSet::default(),
             pending: BTreeMap::new(),
             wakes: BTreeSet::new(),
             outgoing: Vec::new(),
@@ -174,6 +182,7 @@ impl<T> Caller<T> {
                 attempts: 0,
                 timeouts: 0,
                 has_scouted: false,
+                scouted: None,
             },
         );
     }
@@ -211,7 +220,9 @@ impl<T> Caller<T> {
             return;
         }
         let Some(pending) = self.take(number) else { return };
-        pending.sent_to.filter(|_| is_awaited(&pending)).inspect(|&node| self.note_reachable(node));
+        let answerer = if is_awaited(&pending) { pending.sent_to } else { pending.scouted };
+        answerer.inspect(|&node| self.note_reachable(node));
+        self.has_answered.extend(answerer);
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
@@ -251,7 +262,7 @@ impl<T> Caller<T> {
             if pending.sent_to.is_none() {
                 self.send(now, pending);
             } else {
-                pending.timeouts += 1;
+                pending.timeouts += u32::from(!pending.has_scouted);
                 self.avoid_last_target(&pending);
                 self.fate_unknown(now, pending);
             }
@@ -270,9 +281,17 @@ impl<T> Caller<T> {
         };
         let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
         let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
-        pending.wake_at = if only_chance { pending.deadline } else { now + wait + timeout };
         pending.sent_to = Some(target);
         pending.has_scouted = self.scout_at.contains_key(&target);
+        pending.scouted = pending.has_scouted.then_some(target).or(pending.scouted);
+        pending.wake_at = match pending.call.hash() {
+            _ if only_chance => pending.deadline,
+            Some(hash) if pending.has_scouted && pending.call.may_resend() && self.has_live_copy(hash) => {
+                now + SCOUT_PATIENCE
+            }
+            _ if wait > 0 && self.has_answered.contains(&target) => now + wait + timeout,
+            _ => now + timeout,
+        };
         pending.attempts += 1;
         let id = CallId { boot: self.boot, lane: self.lane, number: pending.attempt_number() };
         self.outgoing.push((target, pending.call.message(id)));
@@ -281,9 +300,11 @@ impl<T> Caller<T> {
 
     fn target(&mut self, now: Millis, hash: SpaceHash, pending: &Pending<T>) -> Option<NodeId> {
         let Route { replicas, leader, .. } = self.router.route(hash)?;
+        let may_guess = pending.attempts >= ATTEMPTS_BEFORE_A_GUESS
+            && leader.is_none_or(|leader| self.scout_at.contains_key(&leader));
         let is_worth_a_try = |copy: &&NodeId| {
             !pending.has_scouted
-                && (*leader == Some(**copy) || pending.attempts >= ATTEMPTS_BEFORE_A_GUESS)
+                && (may_guess || *leader == Some(**copy) && pending.call.may_resend())
                 && self.scout_at.get(copy).is_some_and(|&at| at <= now)
         };
         if let Some(&copy) = replicas.iter().filter(is_worth_a_try).min_by_key(|copy| self.scout_at[copy]) {
@@ -297,6 +318,12 @@ impl<T> Caller<T> {
             self.router.avoid(hash, down);
         }
         self.router.target(hash)
+    }
+
+    fn has_live_copy(&self, hash: SpaceHash) -> bool {
+        self.router
+            .route(hash)
+            .is_some_and(|route| route.replicas.iter().any(|it| !self.scout_at.contains_key(it)))
     }
 
     fn note_reachable(&mut self, node: NodeId) {

@@ -80,7 +80,7 @@ impl<T> Group<T> {
             }
             RaftMessage::Heartbeat { round, beat, .. } => heartbeat = Some((*round, *beat)),
             RaftMessage::TakeOver if context.draining || !self.may_campaign(context) => return,
-            RaftMessage::AskVote { .. } => self.prepare_to_vote(context, from),
+            RaftMessage::AskVote { last, .. } => self.prepare_to_vote(context, from, *last),
             RaftMessage::Appended { .. }
             | RaftMessage::Rejected { .. }
             | RaftMessage::HeartbeatReply { .. }
@@ -141,7 +141,7 @@ impl<T> Group<T> {
     }
 
     /// raft-rs ignores a request for votes while its own count of ticks says that the leader is alive.
-    fn prepare_to_vote(&mut self, context: &mut Context<T>, candidate: NodeId) {
+    fn prepare_to_vote(&mut self, context: &mut Context<T>, candidate: NodeId, its_last: Position) {
         let leader = self.leader();
         if leader == Some(candidate) || self.leadership.is_some() {
             self.wake(context);
@@ -154,6 +154,15 @@ impl<T> Group<T> {
         };
         let is_alive = context.now - heard < context.config.election_ms * 3 / 4;
         self.raft.election_elapsed = if is_alive { 0 } else { self.raft.election_timeout() };
+        // That candidate cannot have this vote, so waiting out this copy's own patience would only lose time.
+        if !is_alive
+            && self.raft.state == StateRole::Follower
+            && self.leader().is_some()
+            && its_last < self.log().last()
+        {
+            mark!("a candidate's short log hurries a better one");
+            self.election.hurry(context.now);
+        }
     }
 
     /// A candidate must count votes among the newest members that it knows to be committed.

@@ -47,6 +47,26 @@ fn another_node_serves_soon_after_the_leader_dies() {
     assert!(times[180] <= 1_500 && times[199] <= 2_500);
 }
 
+/// Under load one follower always lags. It must not matter that it is the first to notice.
+#[test]
+fn a_follower_that_lags_does_not_delay_the_election() {
+    let mean_failover = |is_lagging: bool| {
+        let failover = |seed| {
+            let mut cluster = Cluster::new(seed, 3, 1, usual);
+            cluster.run(100);
+            cluster.cuts.extend(is_lagging.then_some((0, 2)));
+            cluster.write(0);
+            cluster.run(if is_lagging { 0 } else { 30 });
+            cluster.crash(0);
+            cluster.await_that("a new leader", |cluster| cluster.leader(1).is_some())
+        };
+        (0..200).map(failover).sum::<u64>() / 200
+    };
+    let (level, lagging) = (mean_failover(false), mean_failover(true));
+    println!("simulated failover: a mean of {level} ms, and of {lagging} ms with a lagging follower");
+    assert!(lagging <= level + 20);
+}
+
 #[test]
 fn a_leader_found_absent_is_replaced_without_a_timeout_but_not_on_one_followers_word() {
     let failover = |seed| {
