@@ -5,7 +5,7 @@ import { plot, SPAN_MS } from "./plot.js";
 import { Panel, polled, type View } from "./view.js";
 
 type Member = Record<"name" | "role" | "machine" | "url" | "liveness", string> &
-  Record<"up" | "draining" | "control", boolean> &
+  Record<"up" | "draining" | "awaited" | "control", boolean> &
   Record<"shards" | "leads" | "spaces", number>;
 type Cluster = { nodes: Member[] } & Record<"shards" | "underReplicated" | "unreported" | "changing", number>;
 
@@ -17,6 +17,7 @@ function nodeRow({
   up,
   liveness,
   draining,
+  awaited,
   control,
   shards,
   leads,
@@ -33,7 +34,7 @@ function nodeRow({
       ? draining
         ? badge("draining", "warn")
         : badge("up", "good")
-      : badge(liveness, liveness === "down" ? "bad" : "warn"),
+      : badge(awaited ? `${liveness}, awaited` : liveness, liveness === "down" ? "bad" : "warn"),
     control ? `${role}, control` : role,
     machine,
     ofStore(shards),

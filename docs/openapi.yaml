@@ -412,6 +412,7 @@ paths:
                         up: { type: boolean }
                         liveness: { enum: [up, down, unknown] }
                         draining: { type: boolean }
+                        awaited: { type: boolean }
                         control: { type: boolean }
                         shards: *count
                         leads: *count
@@ -436,6 +437,21 @@ paths:
     post:
       operationId: initCluster
       summary: Found the cluster, once, if every seed is empty
+      responses: { "200": *object, default: *error }
+
+  /v1/cluster/resume:
+    post:
+      operationId: resumeCluster
+      summary: List the groups that wait for stores which stay away, or let them go on without those
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [without]
+              additionalProperties: false
+              properties: { without: *texts, noDiskWasRestored: { type: boolean } }
       responses: { "200": *object, default: *error }
 
   /v1/cluster/recover:
