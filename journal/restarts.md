@@ -36,8 +36,13 @@ old, and the marker there agrees with it. A container with a `/dev/shm` of its o
 promise covers.
 
 The start on the second machine had no marker, so it asked every voter. They now sync its **ticket** before they answer, and a
-proved copy has its own ticket confirmed by a quorum. That costs no availability, since nothing is served without a quorum. If
-anyone shows later members the proof is given up, because those may never have been asked.
+proved copy has its own ticket confirmed by a quorum. That costs no availability, since nothing is served without a quorum. Later
+members may never have been asked, so the quorum is needed in every layout that anyone shows.
+
+The first version gave the proof up at any later layout. All seeds and the tests with real processes passed, and yet it failed the very
+case that it was built for: if the leader proposed the dead voter's demotion while the other was restarting, the group stopped for good. That
+window is about a second of the eight. The proof now holds across two changes. The contenders of the layout between them include all
+voters of the one before. A copy that was pulling a snapshot had the same gap, and now takes that up again.
 
 One ticket for the whole store was the first plan. But a store that falls back to full recovery in one group would register its
 ticket again, and so make its claims in all other groups good. Tickets are for each group.
@@ -80,8 +85,7 @@ waited for their results. Every count was right. Other work kept the 32 cores at
 
 ## What is left
 
-- A copy that was recovering or pulling a snapshot when its process ended still waits for all voters. So does the half of a split
-  that it had logged and not applied, and a copy whose group changed its members while it was down.
+- The upper half of a split still waits for all voters if its store had logged the split and not applied it. So does a copy whose group committed three changes of members without it.
 - A start replays the log since the last flush before it votes. With 435 MiB of log files one run served again in 0.6 s, but a
   replay of the full 256 MiB was not timed.
 - A stuck disk now keeps a voter from answering another's first probe, since it must sync the ticket.

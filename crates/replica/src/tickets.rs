@@ -31,6 +31,8 @@ pub(crate) struct Ticket {
 pub(crate) enum Recall {
     /// It took part in Raft under this ticket when the log was last written.
     Whole(BootId),
+    /// It had that ticket, and was catching up with the leader of this term.
+    Lagging(BootId, u64),
     /// It is known to have forgotten something, and has not recovered since.
     Faulty,
 }

@@ -50,7 +50,7 @@ impl<T> Group<T> {
             None if group.claim().is_none() => return Ok(group),
             None => (LogState { lost: true, ..LogState::default() }, 0),
         };
-        if let Some(Recall::Whole(boot)) = context.tickets.own(id) {
+        if let Some(Recall::Whole(boot) | Recall::Lagging(boot, _)) = context.tickets.own(id) {
             group.ticket = Ticket { boot, is_claim: true };
         }
         if group.record.applied.index < state.base.index {
@@ -79,6 +79,7 @@ impl<T> Group<T> {
                 tracing::error!(group = id, %error, "the log is damaged, and will be fetched again");
                 mark!("the log cannot be read at a start");
                 group.lost = true;
+                group.forfeit_ticket(context);
                 group.restart_log(context);
             }
         }
@@ -150,7 +151,6 @@ impl<T> Group<T> {
     }
 
     pub(super) fn restart_log(&mut self, context: &mut Context<T>) {
-        self.forfeit_ticket(context);
         context.log.push(self.id, LogWrite::Clear);
         self.retention.forget_checkpoints();
         self.rebuild_raft(context, self.log().emptied(self.record.applied));

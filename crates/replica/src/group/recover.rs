@@ -48,7 +48,7 @@ pub(super) struct Recovery {
     /// Set by the operator: the only copies that are left.
     pub survivors: Option<Vec<NodeId>>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
-    lagged_in: Option<u64>,
+    pub lagged_in: Option<u64>,
     pub probes_sent: u32,
     pub resend_at: Millis,
     /// Without progress until then, the attempt is given up for a new one.
@@ -113,6 +113,7 @@ impl<T> Group<T> {
     /// An active copy needs what the appends of `leader` cannot bring.
     pub(super) fn start_catching_up(&mut self, context: &mut Context<T>, leader: NodeId, term: u64) {
         self.start_recovery(context);
+        context.tickets.set_own(self.id, Some(Recall::Lagging(self.ticket.boot, term)));
         self.ask_too(context, leader);
         if let Some(recovery) = self.recovery() {
             recovery.lagged_in = Some(term);
@@ -199,6 +200,7 @@ impl<T> Group<T> {
             proposed.filter(|layout| layout.generation > newest.layout.generation).chain([&newest.layout]);
         Survey {
             contenders: layouts.clone().flat_map(Layout::contenders).collect(),
+            layouts: layouts.clone().cloned().collect(),
             last_generation: layouts.map(|layout| layout.generation).max().unwrap_or(0),
             term: all.iter().map(|answer| answer.term).max().unwrap_or(0),
             newest,
@@ -418,9 +420,11 @@ impl<T> Group<T> {
 /// What this copy and the answers so far show together.
 pub(super) struct Survey {
     /// The one with the newest committed layout.
-    newest: Record,
+    pub newest: Record,
+    /// That layout, and all later ones that are proposed.
+    pub layouts: Vec<Layout>,
     pub contenders: BTreeSet<NodeId>,
     /// Committed or not.
-    pub last_generation: u64,
+    last_generation: u64,
     term: u64,
 }

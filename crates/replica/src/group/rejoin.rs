@@ -40,7 +40,9 @@ impl<T> Group<T> {
 
     pub(super) fn weigh_claim(&mut self, context: &mut Context<T>, survey: &Survey) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        let layouts = Vec::from_iter(self.proposed_layouts().chain([self.record.layout.clone()]));
+        let layouts = Vec::from_iter(
+            self.proposed_layouts().chain([self.record.layout.clone()]).chain(survey.layouts.clone()),
+        );
         let confirms = |answer: &Answer| answer.askers_ticket == Some(self.ticket.boot);
         let is_confirmed_by = |voter: &NodeId| {
             let answer = recovery.answers.get(voter).filter(|it| it.record.layout.generation > 0 && !it.lost);
@@ -48,20 +50,31 @@ impl<T> Group<T> {
         };
         let is_confirmed =
             |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum();
-        // The voters of a later layout may never have been asked by the start that superseded this one.
-        let is_behind = layouts.iter().all(|layout| layout.generation < survey.last_generation);
+        // A start that superseded this one asked the contenders of some layout from this one on. Across a wider gap
+        // there are layouts whose contenders need not include a quorum of any that is known here.
+        let is_behind = survey.newest.layout.generation > self.record.layout.generation + 2;
+        let lagged_in = match context.tickets.own(self.id) {
+            Some(Recall::Lagging(_, term)) => Some(term),
+            _ => None,
+        };
+        let is_usable = self.record.has_state() || lagged_in.is_some() && self.claim().is_some();
         let has_all_answers = || self.unheard(context, recovery, survey).next().is_none();
         if recovery.answers.values().any(|answer| answer.askers_ticket.is_some() && !confirms(answer)) {
             tracing::warn!(group = self.id, "this store has run on another disk since it wrote this one");
             mark!("a copy's ticket has been superseded");
             self.note_forgetfulness(context);
             self.start_recovery(context);
-        } else if self.record.has_state() && !is_behind && layouts.iter().all(is_confirmed) {
+        } else if is_usable && !is_behind && layouts.iter().all(is_confirmed) {
             mark!("a copy is proved current");
-            // Nothing is vouched for until the marker names this start.
-            self.touch_log(context);
-            self.set_step(context, Step::Finishing);
-        } else if self.record.has_state() && is_behind || has_all_answers() {
+            if let Some(recovery) = self.recovery().filter(|_| lagged_in.is_some()) {
+                recovery.lagged_in = lagged_in;
+                self.ticket.is_claim = false;
+            } else {
+                // Nothing is vouched for until the marker names this start.
+                self.touch_log(context);
+                self.set_step(context, Step::Finishing);
+            }
+        } else if is_usable && is_behind || has_all_answers() {
             mark!("a claim cannot be confirmed");
             self.forfeit_ticket(context);
             self.start_recovery(context);

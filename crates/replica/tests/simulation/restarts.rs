@@ -2,6 +2,7 @@
 
 use tidewell_replica::{LogBatch, LogWrite, Role};
 
+use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
 use crate::history::hash;
 use crate::serving::usual;
@@ -30,6 +31,43 @@ fn a_process_restarts_on_its_own_disk_beside_a_dead_voter() {
         assert!(cluster.await_that("leaders", is_led) < 3_000, "seed {seed}");
         cluster.write_everywhere();
         cluster.start(dead);
+        cluster.check();
+    }
+}
+
+/// The leader may propose either step while the restarting voter is down.
+#[test]
+fn a_process_restarts_at_any_moment_of_the_dead_voters_demotion() {
+    for moment in (7_000..8_400).step_by(20) {
+        let mut cluster = with_power(moment);
+        cluster.write(0);
+        cluster.crash(2);
+        cluster.run(moment);
+        cluster.crash(1);
+        cluster.run(1_000);
+        cluster.start(1);
+        cluster.write(0);
+        cluster.start(2);
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_process_restarts_at_any_moment_of_pulling_a_snapshot_beside_a_dead_voter() {
+    for moment in (0..1_500).step_by(10) {
+        let mut cluster = Cluster::new(moment, 3, 1, |config| {
+            tiny(config);
+            config.demote_ms = 600_000;
+        });
+        (cluster.has_power, cluster.weather.max_sync_ms) = (true, moment % 3 * 10);
+        cluster.isolate(1);
+        (0..20).for_each(|_| cluster.write_everywhere());
+        cluster.crash(2);
+        cluster.cuts.clear();
+        cluster.run(moment);
+        cluster.restart(1);
+        cluster.write(0);
+        cluster.start(2);
         cluster.check();
     }
 }
