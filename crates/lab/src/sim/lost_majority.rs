@@ -58,7 +58,11 @@ pub fn run_copies_behind_the_map(seed: u64) -> Result<Passed> {
 /// they send gets out.
 pub fn run_lost_majority(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::draw(rng) });
+        // The client needs a node that outlasts the last store that it knows.
+        let world = World::new(seed, |rng| {
+            let knobs = Knobs::draw(rng);
+            Knobs { stores: 3, executors: knobs.executors.max(1), ..knobs }
+        });
         tokio::task::spawn_local(world.clone().carry_packets());
         let mut machines = Machine::all(&world);
         machines.iter_mut().for_each(Machine::start);
