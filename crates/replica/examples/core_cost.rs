@@ -2,12 +2,13 @@
 //!
 //! `cargo run --release -p tidewell-replica --example core_cost`
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 use tidewell_model::{NodeId, ShardId};
 use tidewell_replica::memory::MemoryLog;
 use tidewell_replica::{Config, Engine, EngineWrite, Event, Replicas, WriteError};
@@ -44,6 +45,10 @@ impl Engine for Sink {
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         Ok(Vec::new())
+    }
+
+    fn periods(&self) -> BTreeSet<Period> {
+        BTreeSet::new()
     }
 
     fn size(&self, _: HashRange) -> u64 {

@@ -2,9 +2,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tidewell_model::ShardId;
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::storage::{HashRange, Period, Table};
+use tidewell_model::{ShardId, SpaceHash};
 
 use crate::layout::Layout;
 
@@ -18,8 +18,11 @@ const ROW_HEADER_BYTES: usize = 9;
 pub(crate) const TABLES: [Table; 5] =
     [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
 
-pub(crate) fn table_number(table: Table) -> usize {
-    TABLES.iter().position(|&known| known == table).expect("every table has a number")
+/// The number of all periods' tables. In an entry, a row's period comes before its key.
+const PERIOD_TABLE: u8 = 7;
+
+pub(crate) fn table_number(table: Table) -> u8 {
+    TABLES.iter().position(|&known| known == table).map_or(PERIOD_TABLE, |number| number as u8)
 }
 
 /// A change of members, or a split.
@@ -63,7 +66,14 @@ impl<'a> Row<'a> {
     }
 
     pub fn encoded_len(&self) -> usize {
-        ROW_HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+        let period_bytes = self.table.period().map_or(0, |period| period.0.len());
+        ROW_HEADER_BYTES + period_bytes + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+
+    /// In a period's table, a bare hash is no row's key. Such a row says that all expire from there up to its
+    /// value, or to the end.
+    pub fn expired_period(&self) -> Option<Period> {
+        self.table.period().filter(|_| self.key.len() == size_of::<SpaceHash>())
     }
 }
 
@@ -77,9 +87,10 @@ impl RowWriter {
     }
 
     pub fn push(&mut self, row: Row<'_>) {
-        self.0.put_u8(table_number(row.table) as u8);
+        self.0.put_u8(table_number(row.table));
         self.0.put_u32_le(row.key.len() as u32);
         self.0.put_u32_le(row.value.map_or(DELETED, |value| value.len() as u32));
+        row.table.period().inspect(|period| self.0.put_slice(&period.0));
         self.0.put_slice(row.key);
         self.0.put_slice(row.value.unwrap_or_default());
     }
@@ -92,7 +103,7 @@ impl RowWriter {
     /// Overwrites the value of the row that starts at `place`, which must be of the same length.
     pub fn overwrite(&mut self, place: usize, row: Row<'_>) {
         let value = row.value.unwrap_or_default();
-        self.0[place + ROW_HEADER_BYTES + row.key.len()..][..value.len()].copy_from_slice(value);
+        self.0[place + row.encoded_len() - value.len()..][..value.len()].copy_from_slice(value);
     }
 
     pub fn written(&self) -> &[u8] {
@@ -125,7 +136,12 @@ impl<'a> Iterator for Rows<'a> {
 
     fn next(&mut self) -> Option<Row<'a>> {
         let (mut header, rest) = self.0.split_at_checked(ROW_HEADER_BYTES)?;
-        let table = *TABLES.get(usize::from(header.get_u8()))?;
+        let (table, rest) = match header.get_u8() {
+            PERIOD_TABLE => {
+                rest.split_first_chunk().map(|(end, rest)| (Table::Period(Period(*end)), rest))?
+            }
+            number => (*TABLES.get(usize::from(number))?, rest),
+        };
         let (key, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
         let (value, rest) = match header.get_u32_le() {
             DELETED => (None, rest),
@@ -139,7 +155,7 @@ impl<'a> Iterator for Rows<'a> {
 /// The keys that a group owns: one span in each of its tables.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Territory {
-    pub tables: &'static [Table],
+    tables: &'static [Table],
     start: Option<[u8; 8]>,
     end: Option<[u8; 8]>,
 }
@@ -152,9 +168,19 @@ impl Territory {
         Self::of_shard(range)
     }
 
-    fn of_shard(range: HashRange) -> Self {
+    pub fn of_shard(range: HashRange) -> Self {
         let end = range.last.checked_add(1).map(u64::to_be_bytes);
         Self { tables: &Table::OF_SHARDS, start: Some(range.first.to_be_bytes()), end }
+    }
+
+    /// Given the periods that there are.
+    pub fn tables(&self, periods: impl IntoIterator<Item = Period>) -> Vec<Table> {
+        let periods = periods.into_iter().map(Table::Period).filter(|&table| self.has(table));
+        self.tables.iter().copied().chain(periods).collect()
+    }
+
+    fn has(&self, table: Table) -> bool {
+        self.tables.contains(&table) || (table.period().is_some() && self.tables == Table::OF_SHARDS)
     }
 
     pub fn start(&self) -> &[u8] {
@@ -166,6 +192,6 @@ impl Territory {
     }
 
     pub fn contains(&self, table: Table, key: &[u8]) -> bool {
-        self.tables.contains(&table) && self.start() <= key && self.end().is_none_or(|end| key < end)
+        self.has(table) && self.start() <= key && self.end().is_none_or(|end| key < end)
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewell_model::ShardId;
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 
 use crate::Pending;
 use crate::command::{Row, Territory};
@@ -46,5 +46,11 @@ impl<V: View> Txn for Draft<'_, V> {
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.write(Row { table, key, value: None }, false);
+    }
+
+    fn expire(&mut self, period: Period, range: HashRange) {
+        assert!(self.range.contains(range.last), "group {} does not own {range:?}", self.group);
+        let keys = Territory::of_shard(range);
+        self.write(Row { table: Table::Period(period), key: keys.start(), value: keys.end() }, false);
     }
 }

@@ -3,9 +3,11 @@
 //! Writes are not synced: the log is. After a crash, a prefix of the batches must be there, each one
 //! whole across all tables, and at least those written before the last finished flush began.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tidewell_model::ShardId;
-use tidewell_model::storage::{HashRange, ReadError, Table, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Table, View};
 
 use crate::WriteError;
 
@@ -23,6 +25,13 @@ pub enum EngineWrite<'a> {
     /// Deletes the keys from `start`, inclusive, up to `end`, exclusive, or to the end of the table.
     DeleteRange {
         table: Table,
+        start: &'a [u8],
+        end: Option<&'a [u8]>,
+    },
+    /// Deletes a range of a period's table. Earlier snapshots, and the prefix that a crash leaves, may lose those
+    /// rows too, so that the engine can drop whole files.
+    Expire {
+        period: Period,
         start: &'a [u8],
         end: Option<&'a [u8]>,
     },
@@ -62,6 +71,9 @@ pub trait Engine: View {
 
     /// The last record of every group.
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError>;
+
+    /// At least those that have a row. It reads no disk.
+    fn periods(&self) -> BTreeSet<Period>;
 
     /// A cheap estimate of the bytes that the shards' tables hold in a range.
     fn size(&self, range: HashRange) -> u64;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewell_model::ShardId;
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 
 use crate::group::Leadership;
 use crate::{Draft, Engine};
@@ -81,5 +81,9 @@ impl<E: View, T> Txn for Leader<'_, E, T> {
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.draft().delete(table, key);
+    }
+
+    fn expire(&mut self, period: Period, range: HashRange) {
+        self.draft().expire(period, range);
     }
 }

@@ -1,11 +1,11 @@
 //! A log and an engine in memory, for simulators. Each is a handle: clones share one disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, View};
+use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
@@ -142,7 +142,7 @@ impl MemorySnapshot {
             Some(value) => self.tables.0.insert((table, key), value),
             None => self.tables.0.remove(&(table, key)),
         };
-        if let Some(hash) = hash.filter(|_| Table::OF_SHARDS.contains(&table)) {
+        if let Some(hash) = hash.filter(|_| table != Table::Control) {
             let total = Arc::make_mut(&mut self.sizes).entry(hash).or_default();
             *total = *total + added - size(old.as_ref());
         }
@@ -165,6 +165,9 @@ impl MemorySnapshot {
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|(table, key)| self.set(table, key, None));
+            }
+            EngineWrite::Expire { period, start, end } => {
+                self.apply(EngineWrite::DeleteRange { table: Table::Period(period), start, end });
             }
             EngineWrite::Record { group, record } => {
                 Arc::make_mut(&mut self.records).insert(group, record.to_vec().into());
@@ -281,6 +284,10 @@ impl Engine for MemoryEngine {
 
     fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         Ok(self.snapshot().records.iter().map(|(&group, record)| (group, record.clone())).collect())
+    }
+
+    fn periods(&self) -> BTreeSet<Period> {
+        self.0.lock().current.tables.periods().into_iter().collect()
     }
 
     fn size(&self, range: HashRange) -> u64 {

@@ -2,11 +2,12 @@
 //!
 //! The driver reads the chunks, so that neither a cold disk nor a long scan holds up the groups.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_model::storage::{ReadError, Scan, View};
+use tidewell_model::storage::{Period, ReadError, Scan, View};
 use tidewell_model::{Millis, NodeId, ShardId};
 
 use crate::command::{Row, RowWriter, Territory};
@@ -20,6 +21,7 @@ const MAX_SENDING: usize = 4;
 /// A group as the engine held it at one moment.
 pub(crate) struct State {
     pub record: Record,
+    pub periods: BTreeSet<Period>,
     pub view: Box<dyn View + Send + Sync>,
 }
 
@@ -39,7 +41,7 @@ pub(crate) struct RowsJob {
 impl RowsJob {
     pub fn run(self) -> Option<RowsRead> {
         let (to, pull, max_bytes) = self.read?;
-        let chunk = read_chunk(&*self.state.view, to.group, &self.state.record, pull, max_bytes);
+        let chunk = read_chunk(&self.state, to.group, pull, max_bytes);
         Some(RowsRead { to, chunk: chunk.map(|(chunk, bytes)| (Box::new(chunk), bytes)) })
     }
 }
@@ -153,16 +155,16 @@ impl Sources {
 }
 
 fn read_chunk(
-    view: &dyn View,
+    State { record, periods, view }: &State,
     group: ShardId,
-    record: &Record,
     pull: Pull,
     max_bytes: usize,
 ) -> Result<(Chunk, usize), ReadError> {
     let territory = Territory::of(group, record.layout.range);
     let mut writer = RowWriter::with_capacity(0);
     let (mut bytes, mut next) = (0, None);
-    for (number, &table) in (0..).zip(territory.tables).skip(pull.from.table.into()) {
+    for (number, table) in (0..).zip(territory.tables(periods.iter().copied())).skip(pull.from.table as usize)
+    {
         let start =
             if number == pull.from.table { territory.start().max(&pull.from.key) } else { territory.start() };
         view.scan(Scan { table, start, end: territory.end(), reverse: false }, &mut |key, value| {

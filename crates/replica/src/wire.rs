@@ -164,7 +164,7 @@ pub(crate) struct Fetched {
 /// A place in a snapshot: one of the group's tables, and the least key still to come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    pub table: u8,
+    pub table: u32,
     pub key: Bytes,
 }
 

@@ -118,9 +118,20 @@ impl EngineQueue {
         for staged in &self.staged {
             match staged {
                 Staged::Rows(data) => batch.extend(Rows::of(data).unwrap_or_default().map(row_write)),
-                Staged::Clear(territory) => batch.extend(territory.tables.iter().map(|&table| {
-                    EngineWrite::DeleteRange { table, start: territory.start(), end: territory.end() }
-                })),
+                Staged::Clear(territory) => {
+                    let mut periods = engine.periods();
+                    periods.extend(batch.iter().filter_map(|write| match write {
+                        EngineWrite::Put { table, .. } => table.period(),
+                        _ => None,
+                    }));
+                    let (start, end, tables) =
+                        (territory.start(), territory.end(), territory.tables(periods));
+                    batch.extend(tables.into_iter().map(|table| EngineWrite::DeleteRange {
+                        table,
+                        start,
+                        end,
+                    }));
+                }
                 Staged::Record(group, record) => batch.push(EngineWrite::Record { group: *group, record }),
             }
         }
@@ -165,10 +176,11 @@ impl EngineQueue {
     }
 }
 
-fn row_write(Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
-    match value {
-        Some(value) => EngineWrite::Put { table, key, value },
-        None => EngineWrite::Delete { table, key },
+fn row_write(row @ Row { table, key, value }: Row<'_>) -> EngineWrite<'_> {
+    match (row.expired_period(), value) {
+        (Some(period), end) => EngineWrite::Expire { period, start: key, end },
+        (None, Some(value)) => EngineWrite::Put { table, key, value },
+        (None, None) => EngineWrite::Delete { table, key },
     }
 }
 

@@ -7,11 +7,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidewell_model::storage::{MemoryTables, Scan, Table, Txn, View};
+use tidewell_model::storage::{MemoryTables, Period, Scan, Table, Txn, View};
 use tidewell_replica::disk::{DataFolder, Disk, DiskEngine};
 use tidewell_replica::{Engine, EngineWrite};
 
-const TABLES: [Table; 5] = [Table::Spaces, Table::Data, Table::Queues, Table::History, Table::Control];
+const TABLES: [Table; 8] = [
+    Table::Spaces,
+    Table::Data,
+    Table::Queues,
+    Table::History,
+    Table::Control,
+    Table::Period(Period([0, 0, 0, 255])),
+    Table::Period(Period([0, 0, 1, 0])),
+    Table::Period(Period([255; 4])),
+];
 /// The write buffers overflow with nearly every batch, now and then, and never.
 const MEMORY_BYTES: [usize; 3] = [16 << 10, 256 << 10, 1 << 30];
 
@@ -66,7 +75,9 @@ impl Model {
     }
 
     fn of(engine: &DiskEngine) -> Model {
-        Model { tables: contents(engine), records: engine.records().unwrap().into_iter().collect() }
+        let tables = contents(engine);
+        assert!(tables.periods().iter().all(|period| engine.periods().contains(period)));
+        Model { tables, records: engine.records().unwrap().into_iter().collect() }
     }
 }
 
@@ -76,7 +87,11 @@ impl Write {
             Write::Put(table, key, value) => EngineWrite::Put { table: *table, key, value },
             Write::Delete(table, key) => EngineWrite::Delete { table: *table, key },
             Write::DeleteRange(table, start, end) => {
-                EngineWrite::DeleteRange { table: *table, start, end: end.as_deref() }
+                // No file lies wholly in a period here, so an expiry must be as exact as any deletion.
+                match (table.period().filter(|_| start.len() % 2 == 0), end.as_deref()) {
+                    (Some(period), end) => EngineWrite::Expire { period, start, end },
+                    (None, end) => EngineWrite::DeleteRange { table: *table, start, end },
+                }
             }
             Write::Record(group, record) => EngineWrite::Record { group: *group, record },
         }

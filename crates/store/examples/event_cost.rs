@@ -12,7 +12,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Request};
 use tidewell_model::routing::Route;
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, Txn, View};
 use tidewell_model::wave::{Handled, ReadSet, Wave, Write};
 use tidewell_model::{CodeHash, DocId, Json, Message, Name, NodeId, Now};
 use tidewell_model::{Epoch, Leadership};
@@ -46,6 +46,8 @@ impl Txn for Sink {
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.put(table, key, &[]);
     }
+
+    fn expire(&mut self, _: Period, _: HashRange) {}
 }
 
 fn name(text: &str) -> Name {

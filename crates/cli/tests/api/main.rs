@@ -23,6 +23,7 @@ mod queue;
 mod replies;
 mod requests;
 mod responses;
+mod retention;
 mod retries;
 mod rights;
 mod secrets;

@@ -126,6 +126,9 @@ async fn simulate(seed: u64, world: Arc<World>) -> Result<Passed> {
 
     let mut injector = Injector::new(&world, machines);
     injector.play(world.knobs.faults_at_founding).await?;
+    if world.knobs.has(Kind::Age) {
+        injector.age_while_empty();
+    }
     let load = Load { seed, spaces: world.knobs.spaces as u16, rate: world.knobs.rate };
     let recorder = Recorder::in_memory();
     if world.knobs.limits_triggers() {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::SpaceHash;
+use crate::{Millis, SpaceHash};
 
 /// Each table is ordered by key. Every key of a shard's tables starts with a space's hash, big-endian,
 /// so that a shard is one key range of each and a split moves no data.
@@ -14,14 +14,50 @@ pub enum Table {
     Data,
     /// Rows that are mostly deleted within milliseconds: events, changes, outbox rows.
     Queues,
-    /// Written once, rarely read, and expired in the end: outcomes, keys, logs.
+    /// Small and rarely read: logs, and the keys and outcomes of format 1.
     History,
     /// The control group's state, which belongs to no shard.
     Control,
+    /// The keys or the outcomes of one period, which [expire](Txn::expire) together.
+    Period(Period),
 }
 
 impl Table {
+    /// Those that every shard has. It has one more for each of its periods.
     pub const OF_SHARDS: [Table; 4] = [Table::Spaces, Table::Data, Table::Queues, Table::History];
+
+    pub fn period(self) -> Option<Period> {
+        if let Self::Period(period) = self { Some(period) } else { None }
+    }
+}
+
+/// A stretch of a shard's age clock, named by the second at which it ends. Bytes, to keep [`Table`] small.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+#[serde(from = "u32", into = "u32")]
+pub struct Period(pub [u8; 4]);
+
+impl Period {
+    pub fn end(self) -> Millis {
+        Millis::from(u32::from(self)) * 1000
+    }
+}
+
+impl From<u32> for Period {
+    fn from(seconds: u32) -> Self {
+        Self(seconds.to_be_bytes())
+    }
+}
+
+impl From<Period> for u32 {
+    fn from(period: Period) -> Self {
+        u32::from_be_bytes(period.0)
+    }
+}
+
+impl std::fmt::Debug for Period {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        u32::from(*self).fmt(f)
+    }
 }
 
 /// The hashes `first ..= last`.
@@ -89,6 +125,10 @@ pub trait Txn: View {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
     fn delete(&mut self, table: Table, key: &[u8]);
 
+    /// Drops all of a period's rows in a range, at the cost of one write. Reads may find them until it is applied.
+    /// Once it has committed, even older views may lack them.
+    fn expire(&mut self, period: Period, range: HashRange);
+
     /// Puts a row under a key that has none. If it is deleted in the same entry, neither is written.
     fn insert(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.put(table, key, value);
@@ -98,6 +138,18 @@ pub trait Txn: View {
 /// Tables in memory, for tests and simulations. A clone is a cheap snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryTables(pub imbl::OrdMap<(Table, Bytes), Bytes>);
+
+impl MemoryTables {
+    /// Those that have a row, oldest first.
+    pub fn periods(&self) -> Vec<Period> {
+        let first_from = |seconds: u32| {
+            self.0
+                .get_next(&(Table::Period(seconds.into()), Bytes::new()))
+                .and_then(|(row, _)| row.0.period())
+        };
+        std::iter::successors(first_from(0), |&last| first_from(u32::from(last).checked_add(1)?)).collect()
+    }
+}
 
 impl View for MemoryTables {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
@@ -124,6 +176,14 @@ impl Txn for MemoryTables {
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.0.remove(&(table, Bytes::copy_from_slice(key)));
+    }
+
+    fn expire(&mut self, period: Period, range: HashRange) {
+        let is_expired = |(table, key): &(Table, Bytes)| {
+            *table == Table::Period(period)
+                && key.first_chunk().is_some_and(|&hash| range.contains(SpaceHash::from_be_bytes(hash)))
+        };
+        self.0 = std::mem::take(&mut self.0).into_iter().filter(|(row, _)| !is_expired(row)).collect();
     }
 }
 

@@ -12,12 +12,12 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
 use bytes::Bytes;
-use tidewell_model::storage::{Scan, Table};
+use tidewell_model::storage::{Period, Scan, Table};
 use tidewell_model::{HashMap, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::EngineWrite;
-use crate::command::TABLES;
+use crate::command::{TABLES, table_number};
 use crate::key::{Key, directed, first_of_each_in_order, head_of};
 
 /// The most that a scan has to sort in one space.
@@ -72,10 +72,33 @@ struct Spaces {
     heads: BTreeSet<u64>,
 }
 
+#[derive(Default)]
+struct Tables {
+    fixed: [Spaces; TABLES.len()],
+    periods: BTreeMap<Period, Spaces>,
+}
+
+impl Tables {
+    fn get(&self, table: Table) -> Option<&Spaces> {
+        match table {
+            Table::Period(period) => self.periods.get(&period),
+            _ => Some(&self.fixed[usize::from(table_number(table))]),
+        }
+    }
+
+    fn get_mut(&mut self, table: Table) -> &mut Spaces {
+        match table {
+            Table::Period(period) => self.periods.entry(period).or_default(),
+            _ => &mut self.fixed[usize::from(table_number(table))],
+        }
+    }
+}
+
 /// Hides the rows in older layers.
 #[derive(Clone)]
 pub struct ClearedRange {
     written: BatchNumber,
+    is_expiry: bool,
     table: Table,
     start: Vec<u8>,
     end: Option<Vec<u8>>,
@@ -95,7 +118,7 @@ pub struct Buffer {
     chains: Vec<Link>,
     /// Random, because users choose the keys.
     seed: u64,
-    spaces: [Spaces; TABLES.len()],
+    spaces: Tables,
     cleared: Vec<ClearedRange>,
     pub records: BTreeMap<ShardId, Bytes>,
     /// How many versions can be found. Between writes, all.
@@ -145,14 +168,14 @@ impl Buffer {
                 EngineWrite::Put { table, key, value } => self.append(table, key, Some(value), number),
                 EngineWrite::Delete { table, key } => self.append(table, key, None, number),
                 EngineWrite::DeleteRange { table, start, end } => {
-                    self.index();
-                    let scan = Scan { table, start, end, reverse: false };
-                    for (key, value) in self.rows(scan, None, number, usize::MAX) {
-                        value.inspect(|_| self.append(table, &key, None, number));
-                    }
-                    let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
-                    self.cleared.push(ClearedRange { written: number, table, start, end });
-                    self.index_bytes += RANGE_BYTES;
+                    self.clear(Scan { table, start, end, reverse: false }, false, number);
+                }
+                EngineWrite::Expire { period, start, end } => {
+                    self.clear(
+                        Scan { table: Table::Period(period), start, end, reverse: false },
+                        true,
+                        number,
+                    );
                 }
                 EngineWrite::Record { group, record } => {
                     self.records.insert(group, Bytes::copy_from_slice(record));
@@ -160,6 +183,26 @@ impl Buffer {
             }
         }
         self.index();
+    }
+
+    fn clear(
+        &mut self,
+        scan @ Scan { table, start, end, .. }: Scan<'_>,
+        is_expiry: bool,
+        written: BatchNumber,
+    ) {
+        self.index();
+        for (key, value) in self.rows(scan, None, written, usize::MAX) {
+            value.inspect(|_| self.append(table, &key, None, written));
+        }
+        let (start, end) = (start.to_vec(), end.map(<[u8]>::to_vec));
+        self.cleared.push(ClearedRange { written, is_expiry, table, start, end });
+        self.index_bytes += RANGE_BYTES;
+    }
+
+    /// Those that it has a row or a deletion in.
+    pub fn periods(&self) -> impl Iterator<Item = Period> {
+        self.spaces.periods.keys().copied()
     }
 
     /// `None` if older layers must be asked; `Some(None)` if the row was deleted.
@@ -172,9 +215,8 @@ impl Buffer {
 
     /// Up to `limit` rows of a scan, going on from `after`.
     pub fn rows(&self, scan: Scan<'_>, after: Option<Key>, as_of: BatchNumber, limit: usize) -> Vec<Row> {
-        if scan.end.is_some_and(|end| end <= scan.start) {
-            return Vec::new();
-        }
+        let is_empty = scan.end.is_some_and(|end| end <= scan.start);
+        let Some(spaces) = self.spaces.get(scan.table).filter(|_| !is_empty) else { return Vec::new() };
         let mut bounds: (Bound<Key>, Bound<Key>) =
             (Included(Key::new(scan.start)), scan.end.map_or(Unbounded, |end| Excluded(Key::new(end))));
         if let Some(after) = after {
@@ -184,7 +226,6 @@ impl Buffer {
             Included(key) | Excluded(key) => Included(head_of(key)),
             Unbounded => Unbounded,
         };
-        let spaces = &self.spaces[scan.table as usize];
         let rows_of = |head| {
             let space = &spaces.by_head[head];
             let is_seen = |key: &&Key| self.find(scan.table, key, as_of).is_some();
@@ -207,27 +248,35 @@ impl Buffer {
         self.cleared.iter().filter(move |range| range.table == table && range.written <= as_of)
     }
 
-    /// One batch with the effect of all that were written, each table's rows in order.
+    /// One batch with the effect of all that were written, in the order of [`super::rocks`]' keys.
     pub fn net_writes(&self) -> impl Iterator<Item = EngineWrite<'_>> {
-        let ranges = self.cleared.iter().map(|range| EngineWrite::DeleteRange {
-            table: range.table,
-            start: &range.start,
-            end: range.end.as_deref(),
-        });
-        let spaces =
-            self.spaces.iter().flat_map(|spaces| spaces.heads.iter().map(|head| &spaces.by_head[head]));
+        let ranges =
+            self.cleared.iter().map(|range| match (range.table, &range.start, range.end.as_deref()) {
+                (Table::Period(period), start, end) if range.is_expiry => {
+                    EngineWrite::Expire { period, start, end }
+                }
+                (table, start, end) => EngineWrite::DeleteRange { table, start, end },
+            });
+        let records = self.records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
+        let (fixed, periods) = (self.spaces.fixed.iter(), self.spaces.periods.values().rev());
+        ranges.chain(self.net_rows(fixed)).chain(records).chain(self.net_rows(periods))
+    }
+
+    fn net_rows<'a>(
+        &'a self,
+        tables: impl Iterator<Item = &'a Spaces>,
+    ) -> impl Iterator<Item = EngineWrite<'a>> {
+        let spaces = tables.flat_map(|spaces| spaces.heads.iter().map(|head| &spaces.by_head[head]));
         let mut newest = spaces.flat_map(|space| self.newest_in_order(space));
         let pieces = std::iter::from_fn(move || {
             let piece: Vec<Version> = newest.by_ref().take(ROWS_FETCHED_TOGETHER).collect();
             piece.iter().for_each(|version| fetch(self.value(version).unwrap_or_default()));
             (!piece.is_empty()).then_some(piece)
         });
-        let rows = pieces.flatten().map(|version| match (self.key(&version), self.value(&version)) {
+        pieces.flatten().map(|version| match (self.key(&version), self.value(&version)) {
             (key, Some(value)) => EngineWrite::Put { table: version.table, key, value },
             (key, None) => EngineWrite::Delete { table: version.table, key },
-        });
-        let records = self.records.iter().map(|(&group, record)| EngineWrite::Record { group, record });
-        ranges.chain(rows).chain(records)
+        })
     }
 
     /// Each key's last version. Short loops let the processor fetch many at once, where a sort would wait for each.
@@ -263,7 +312,7 @@ impl Buffer {
         }
         for at in new {
             let key = |at: usize| self.versions[at].key(&self.text);
-            let (head, spaces) = (head_of(key(at)), &mut self.spaces[self.versions[at].table as usize]);
+            let (head, spaces) = (head_of(key(at)), self.spaces.get_mut(self.versions[at].table));
             let space = spaces.by_head.entry(head).or_insert_with(|| {
                 spaces.heads.insert(head);
                 self.index_bytes += SPACE_BYTES;
@@ -284,6 +333,8 @@ impl Buffer {
     }
 
     fn find(&self, table: Table, key: &[u8], as_of: BatchNumber) -> Option<&Version> {
+        // Most keys are looked for in periods that have ended.
+        self.spaces.get(table)?;
         let hash = self.hash(table, key);
         let newest = self.follow(self.chains[self.chain(hash)]);
         successors(newest, |version| self.follow(version.earlier_of_hash)).find(|version| {
@@ -298,7 +349,7 @@ impl Buffer {
     }
 
     fn hash(&self, table: Table, key: &[u8]) -> u32 {
-        xxh3_64_with_seed(key, self.seed ^ table as u64) as u32
+        xxh3_64_with_seed(key, self.seed ^ u64::from(table_number(table))) as u32
     }
 
     fn chain(&self, hash: u32) -> usize {

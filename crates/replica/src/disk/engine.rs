@@ -3,13 +3,13 @@
 //! The log is the source of truth, so applied writes may wait in memory. Another thread sorts a full buffer,
 //! leaves out the rows that were rewritten or soon deleted, and gives the rest to RocksDB as one file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use tidewell_model::ShardId;
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 
 use super::buffer::BatchNumber;
 use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
@@ -175,6 +175,12 @@ impl Engine for DiskEngine {
             records.extend(buffer.read().records.clone());
         }
         Ok(records.into_iter().collect())
+    }
+
+    fn periods(&self) -> BTreeSet<Period> {
+        let mut periods = self.rocks.periods();
+        self.buffers.iter().for_each(|buffer| periods.extend(buffer.read().periods()));
+        periods
     }
 
     fn size(&self, range: HashRange) -> u64 {

@@ -60,6 +60,7 @@ impl WriteBack {
             EngineWrite::Delete { table: Table::Queues, key } => queues(key),
             _ => true,
         };
+        self.rocks.admit(buffer.periods());
         self.rocks.write(buffer.net_writes().filter(is_needed))?;
         Ok(self.rocks.snapshot())
     }

@@ -309,7 +309,8 @@ impl<E: Engine, T> Replicas<E, T> {
         let open = |id| {
             let group =
                 self.groups.get(&id).filter(|group| group.record().has_state() && !group.is_rewriting())?;
-            Some(State { record: group.record().clone(), view: Box::new(self.engine.snapshot()) })
+            let (periods, view) = (self.engine.periods(), Box::new(self.engine.snapshot()));
+            Some(State { record: group.record().clone(), periods, view })
         };
         self.sources.serve(&mut self.context, open);
     }

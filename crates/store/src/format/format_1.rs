@@ -250,6 +250,12 @@ impl Row for Vec<StoredSecret> {
 
 impl Row for KeyUse {}
 
+impl Row for (Millis, KeyUse) {}
+
+impl Row for Conclusion {}
+
+impl Row for () {}
+
 impl Row for Receipt {}
 
 impl Row for LogEntry {}
@@ -312,7 +318,7 @@ mod tests {
             kind(&TIMERS),
             kind(&REQUESTS),
             kind(&CARRIED),
-            kind(&KEYS),
+            kind(&STAMPED_KEYS),
             kind(&RECEIPTS),
             kind(&LOGS),
         ];

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::feed::Holder;
+use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
@@ -50,7 +51,9 @@ pub struct Header {
 
     /// The shard's age clock at the last write.
     pub age: Millis,
-    /// No key or receipt has an earlier stamp.
+    /// The oldest and the newest of the periods in which it has keys or outcomes.
+    pub periods: Option<(Period, Period)>,
+    /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
     pub oldest_stamp: Option<Millis>,
     pub has_faults: bool,
     /// Since derived values were last current, only commits that skip triggers have changed anything.

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use tidewell_model::event::EventId;
-use tidewell_model::storage::Table;
+use tidewell_model::storage::{Period, Table};
 use tidewell_model::{CodeHash, DocId, Leadership, Name, SpaceHash, Text};
 
 /// The rows of one kind in a space: each a `Row`, under a `Key`.
@@ -104,6 +104,8 @@ plain_key_part!((), |_unit| b"");
 plain_key_part!(u8, |byte| [*byte]);
 plain_key_part!(u16, |number| number.to_be_bytes());
 plain_key_part!(u64, |number| number.to_be_bytes());
+plain_key_part!(Period, |period| period.0);
+plain_key_part!([u8; 16], |digest| digest);
 plain_key_part!(CodeHash, |hash| hash.0);
 // Nothing for `NONE`, so the keys of format 1 stand.
 plain_key_part!(Leadership, |it| if *it == Leadership::NONE { &[] } else { it.bytes() });

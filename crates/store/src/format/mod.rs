@@ -1,5 +1,6 @@
 //! The stored format. `docs/storage-format.md` describes it, and a golden test pins its bytes.
 
+mod aging;
 mod format_1;
 mod header;
 mod keys;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use aging::{Aging, period_around, tables_of};
 pub use header::{Header, Secrets};
 pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_of_header_key, successor};
 pub use reader::{Reader, Span};

@@ -10,11 +10,12 @@ use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Place};
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LoadFault, LogEntry, Secret};
+use tidewell_model::storage::Period;
 use tidewell_model::storage::Table::{Data, History, Queues};
 use tidewell_model::wave::GraphNode;
 use tidewell_model::{CodeHash, DocId, Leadership, Millis, Name, Seq, Text, UnixMs};
 
-use super::Family;
+use super::{Aging, Family};
 use crate::keyring::KeyId;
 
 pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
@@ -48,8 +49,16 @@ pub const REQUESTS: Family<RequestKey, PendingRequest> = Family::new(Queues, b'h
 pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
     Family::new(Queues, b'w', "record of a request's secrets");
 
-/// By the length of the user's name, that name, and the key.
-pub const KEYS: Family<(u16, (Text, Text)), KeyUse> = Family::new(History, b'k', "idempotency key");
+/// By a digest of the user's name and the key.
+pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key");
+pub const OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
+
+/// Those in which the space has keys or outcomes.
+pub const PERIODS: Family<Period, ()> = Family::new(History, b'p', "period");
+/// Those of format 1, by the length of the user's name, that name, and the key.
+pub const STAMPED_KEYS: Family<(u16, (Text, Text)), (Millis, KeyUse)> =
+    Family::new(History, b'k', "idempotency key");
+/// Retries that are pending, and the outcomes of format 1.
 pub const RECEIPTS: Family<EventId, Receipt> = Family::new(History, b'r', "outcome");
 /// By a line's number modulo [`LOG_LINES`].
 pub const LOGS: Family<u64, LogEntry> = Family::new(History, b'l', "log line");
@@ -185,11 +194,8 @@ pub struct Fault {
     pub injected_at: UnixMs,
 }
 
-// The two kinds of row that expire both start with their stamp, a reading of the shard's age clock.
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyUse {
-    pub stamp: Millis,
     /// A hash of the request.
     #[serde(with = "postcard::fixint::le")]
     pub fingerprint: u64,
@@ -208,7 +214,39 @@ pub enum FirstAnswer {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conclusion {
+    /// How far the event's seq is above the one in its id, or above 0 if that has none.
+    seq_offset: u64,
+    /// How far the commit's seq is above the event's.
+    commit_offset: u64,
+    user: Option<Text>,
+    outcome: Outcome,
+}
+
+fn seq_in(id: &EventId) -> Seq {
+    if let EventId::Local { seq, .. } = id { *seq } else { 0 }
+}
+
+impl Conclusion {
+    pub fn new(id: &EventId, seq: Seq, user: Option<Text>, (outcome, commit): (Outcome, Seq)) -> Self {
+        Self {
+            seq_offset: seq.wrapping_sub(seq_in(id)),
+            commit_offset: commit.wrapping_sub(seq),
+            user,
+            outcome,
+        }
+    }
+
+    pub fn into_receipt(self, id: &EventId) -> Receipt {
+        let seq = seq_in(id).wrapping_add(self.seq_offset);
+        let finished = Some((self.outcome, seq.wrapping_add(self.commit_offset)));
+        Receipt { stamp: Millis::MAX, seq, user: self.user, finished }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
+    /// A reading of the shard's age clock, or `Millis::MAX` if no sweep is to delete it.
     pub stamp: Millis,
     pub seq: Seq,
     pub user: Option<Text>,

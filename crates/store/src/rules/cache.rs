@@ -10,6 +10,7 @@ use tidewell_model::{HashMap, Name, Seq};
 
 use super::direct::changes::Changes;
 use super::direct::triggers::Triggers;
+use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
@@ -30,6 +31,7 @@ pub struct Cache {
     /// All unconsumed changes, once they have been needed.
     pub(super) changes: Option<Changes>,
     pub(super) triggers: Option<Triggers>,
+    pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
     /// Bytes written that `size` does not include yet.
     pub(super) unsaved_growth: u64,

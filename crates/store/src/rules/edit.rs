@@ -27,7 +27,7 @@ pub const MAX_WRITTEN_BYTES: usize = 32 << 20;
 #[derive(Clone, Copy)]
 pub struct Setting<'a> {
     pub now: Now,
-    /// The shard's age clock: see the `expiry` module.
+    /// The shard's age clock: see the `periods` module.
     pub age: Millis,
     pub leadership: Leadership,
     /// See [`tidewell_model::era`].

@@ -9,7 +9,7 @@ use tidewell_model::{ErrorCode, limits, mark};
 
 use super::Edit;
 use crate::format::rows::{SIZE, Size};
-use crate::format::successor;
+use crate::format::{successor, tables_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
 const TABLES: [Table; 3] = [Table::Data, Table::Queues, Table::History];
@@ -20,6 +20,8 @@ const COST_OF_A_ROW: usize = 1_000;
 /// How far the count of one space has come.
 #[derive(Debug, Default)]
 pub struct Count {
+    /// Those that the space had rows in when the count began.
+    tables: Vec<Table>,
     tables_done: usize,
     /// The last key visited in the current table.
     cursor: Option<Vec<u8>>,
@@ -76,9 +78,15 @@ impl Edit<'_> {
     pub fn count(&mut self, mut count: Count, mut budget: usize) -> Result<Option<Count>> {
         let written = self.size()?.written;
         let written_before = *count.written.get_or_insert(written);
+        if count.tables.is_empty() {
+            count.tables = TABLES
+                .into_iter()
+                .chain(self.periods()?.into_iter().flat_map(tables_of).map(Table::Period))
+                .collect();
+        }
         let (prefix, limit) = (self.stored.prefix.bytes(), self.setting.space_bytes);
         let end = successor(prefix.to_vec());
-        while let Some(&table) = TABLES.get(count.tables_done).filter(|_| count.bytes <= limit) {
+        while let Some(&table) = count.tables.get(count.tables_done).filter(|_| count.bytes <= limit) {
             let start = count.cursor.take().map_or(prefix.to_vec(), |key| [&key[..], &[0]].concat());
             self.stored.view.scan(
                 Scan { table, start: &start, end: Some(&end), reverse: false },

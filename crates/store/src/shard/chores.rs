@@ -6,8 +6,9 @@ use super::leases::Due;
 use super::{Shard, report};
 use crate::Context;
 use crate::executors::Health;
+use crate::format::tables_of;
 use crate::problem::Result;
-use crate::rules::{Edit, Sweep};
+use crate::rules::{Edit, Sweep, next_expiry};
 
 const GRANTS_PER_TICK: usize = 512;
 const TIMERS_PER_TICK: usize = 1_000;
@@ -134,16 +135,24 @@ impl Shard {
         while budget > 0 {
             let next = self.sweeping.take().or_else(|| Some((self.sweeps.first_due(age)?, Sweep::default())));
             let Some((space, sweep)) = next else { break };
-            match self.chore(context, &space, |edit| Ok((edit.sweep(sweep, &mut budget)?, edit.header))) {
-                Some((Some(unfinished), _)) => self.sweeping = Some((space, unfinished)),
-                Some((None, header)) => {
-                    let due = header.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention));
-                    self.sweeps.set(&space, due);
+            let forget = |edit: &mut Edit<'_>| {
+                Ok((edit.leave_periods()?, edit.sweep(sweep, &mut budget)?, edit.header))
+            };
+            match self.chore(context, &space, forget) {
+                Some((periods, unfinished, header)) => {
+                    // The first space to leave a period drops it for all.
+                    for period in periods.into_iter().filter(|&period| self.expired.insert(period)) {
+                        tables_of(period).into_iter().for_each(|table| context.txn.expire(table, self.range));
+                    }
+                    self.sweeps.set(&space, next_expiry(&header, self.config.retention));
+                    self.sweeping = unfinished.map(|sweep| (space, sweep));
                 }
                 None => self.sweeps.set(&space, Some(age + RETRY_AFTER)),
             }
             budget = budget.saturating_sub(COST_OF_A_SPACE);
         }
+        self.expired
+            .retain(|period| period.end().saturating_add(self.config.retention.saturating_mul(2)) > age);
         if age > self.age_recorded + self.config.retention / AGE_RECORDS
             && let Some(space) = self.sweeps.first_due(Millis::MAX - 1)
         {

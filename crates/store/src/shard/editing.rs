@@ -5,7 +5,7 @@ use tidewell_model::{Millis, Name, era};
 use super::Shard;
 use crate::format::{Header, Reader};
 use crate::problem::Result;
-use crate::rules::{Edit, Setting, Sweep};
+use crate::rules::{Edit, Setting, next_expiry};
 use crate::{Action, Context};
 
 impl Shard {
@@ -108,8 +108,8 @@ impl Shard {
         if old.secrets != new.secrets {
             self.track_secrets(space, old.secrets, new.secrets);
         }
-        if old.oldest_stamp != new.oldest_stamp {
-            self.sweeps.set(space, new.oldest_stamp.map(|stamp| Sweep::due(stamp, self.config.retention)));
+        if (old.periods, old.oldest_stamp) != (new.periods, new.oldest_stamp) {
+            self.sweeps.set(space, next_expiry(new, self.config.retention));
         }
         match (old.has_faults, new.has_faults) {
             (false, true) => drop(self.with_faults.insert(space.clone())),

@@ -23,7 +23,7 @@ mod waiters;
 use std::collections::BTreeSet;
 
 use tidewell_model::request::Refusal;
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
 
 use self::agenda::Agenda;
@@ -66,6 +66,8 @@ pub struct Shard {
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
+    /// The periods that this leadership has lately dropped.
+    expired: BTreeSet<Period>,
     counts: Counts,
     outbound: Outbound,
     /// By the monotonic clock.
@@ -127,6 +129,7 @@ impl Shard {
             timers: Agenda::default(),
             sweeps: Agenda::default(),
             sweeping: None,
+            expired: BTreeSet::new(),
             counts: Counts::default(),
             outbound: Outbound::default(),
             reencryptions: Agenda::default(),

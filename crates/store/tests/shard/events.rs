@@ -120,16 +120,13 @@ fn keys_and_outcomes_expire_after_the_retention_and_failures_stay() {
     assert_eq!(seq_of(world, "7"), seqs[7]);
     let young = seq_of(world, "young");
     world.pass(RETENTION / 2);
-    assert_eq!(
-        (world.keys(Table::History, "a", 'k').len(), world.keys(Table::History, "a", 'r').len()),
-        (1, 0)
-    );
+    assert_eq!((world.aging_keys("a", 'k').len(), world.aging_keys("a", 'r').len()), (1, 0));
     assert_eq!(seq_of(world, "young"), young);
     assert_eq!(world.failures("a").len(), 1);
     world.pass(2 * RETENTION);
     let writes = world.disk.writes;
     world.pass(2 * RETENTION);
-    assert_eq!((world.keys(Table::History, "a", 'k'), world.disk.writes), (vec![], writes));
+    assert_eq!((world.aging_keys("a", 'k'), world.disk.writes), (vec![], writes));
 }
 
 #[test]
@@ -155,7 +152,7 @@ fn keys_expire_although_the_leader_keeps_changing() {
         world.pass(RETENTION / 4);
         world.reopen();
     }
-    assert_eq!(world.keys(Table::History, "a", 'k'), []);
+    assert_eq!(world.aging_keys("a", 'k'), []);
 }
 
 #[test]

@@ -73,12 +73,14 @@ fn the_stored_format_has_not_changed() {
     world.ok("a", deploy("p", code("source", &["d"], &["x"])));
     write_outcomes_and_effects(world);
     write_values_and_logs(world);
+    let failed = world.failures("a").remove(0).id;
+    world.ok("a", Request::RetryFailure(failed));
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 25, "the header and every family of rows");
+    assert_eq!(families.len(), 27, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

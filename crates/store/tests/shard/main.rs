@@ -9,6 +9,7 @@ mod fuzz;
 mod http;
 mod leases;
 mod loads;
+mod periods;
 mod programs;
 mod random;
 mod secrets;

@@ -9,7 +9,7 @@ use tidewell_model::feed::{Beat, Feed, FeedItem};
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
-use tidewell_model::storage::{HashRange, MemoryTables, ReadError, Scan, Table, Txn, View};
+use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, Txn, View};
 use tidewell_model::watch::Push;
 use tidewell_model::{Epoch, Leadership, Message, Millis, Name, NodeId, Now, Seq};
 use tidewell_store::{Action, Config, Context, Executors, HttpJob, Keyring, Output, Shard, serve};
@@ -69,6 +69,11 @@ impl Txn for Disk {
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.writes += 1;
         self.tables.delete(table, key);
+    }
+
+    fn expire(&mut self, period: Period, range: HashRange) {
+        self.writes += 1;
+        self.tables.expire(period, range);
     }
 }
 
@@ -291,6 +296,12 @@ impl World {
 
     pub fn take_items(&mut self) -> Vec<FeedItem> {
         self.feeds.drain(..).flat_map(|(_, feed)| feed.items).collect()
+    }
+
+    /// Those of all periods.
+    pub fn aging_keys(&self, space: &str, tag: char) -> Vec<(Table, Bytes)> {
+        let periods = self.disk.tables.periods().into_iter();
+        periods.flat_map(|period| self.keys(Table::Period(period), space, tag)).collect()
     }
 
     /// The keys of a space's rows of one family.

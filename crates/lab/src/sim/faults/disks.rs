@@ -104,6 +104,8 @@ impl Injector {
             return Ok(());
         }
         let tables = [Table::Data, Table::Data, Table::Spaces, Table::Queues, Table::History, Table::Control];
+        let periods = disk.engine.periods().into_iter().map(Table::Period);
+        let tables: Vec<_> = tables.into_iter().chain(periods).collect();
         let table = *tables.choose(&mut self.rng).expect("there are tables");
         let snapshot = disk.engine.snapshot();
         let rows: Vec<_> = snapshot.tables().0.keys().filter(|row| row.0 == table).collect();

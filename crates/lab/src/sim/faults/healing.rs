@@ -3,7 +3,6 @@
 use anyhow::{Context, Result};
 use rand::Rng;
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::storage::Table;
 use tidewell_model::{Millis, NodeId};
 use tokio::time::sleep_until;
 
@@ -11,8 +10,8 @@ use super::Injector;
 use super::links::MAX_LATENESS;
 use crate::chaos::until;
 use crate::check::history::Micros;
+use crate::sim::machine::Machine;
 use crate::sim::machine::copies::{self, Copies};
-use crate::sim::machine::{Machine, RETENTION};
 
 /// Readings are some hundred milliseconds old.
 const WHOLE_FOR: Millis = 700;
@@ -91,7 +90,7 @@ impl Injector {
         whole.await.with_context(|| self.describe_copies())
     }
 
-    fn stores(&self) -> impl Iterator<Item = &Machine> {
+    pub(super) fn stores(&self) -> impl Iterator<Item = &Machine> {
         self.machines.iter().filter(|machine| machine.is_store() && !machine.conditions().retired)
     }
 
@@ -122,17 +121,6 @@ impl Injector {
         let level = until("all copies to apply the same entries", async || self.compare_copies());
         level.await.with_context(|| self.describe_copies())?;
         self.copies().iter().try_for_each(Copies::check_for_strays)
-    }
-
-    /// Skips past the retention, after which no key or outcome may be left.
-    pub async fn demand_expiry(&self) -> Result<()> {
-        let has_history = |store: &Copies| store.rows.tables().0.keys().any(|row| row.0 == Table::History);
-        let expired = until("keys and outcomes to expire", async || {
-            // Again and again, because a new leader goes on from the last age that was written down.
-            self.stores().for_each(|store| store.conditions().aged += 2 * RETENTION);
-            Ok(!self.copies().iter().any(has_history))
-        });
-        expired.await
     }
 
     fn describe_copies(&self) -> String {

@@ -1,6 +1,7 @@
 //! Faults that begin and end at random and overlap, within the fault model: any number of nodes may be
 //! down or cut off, but only one store at a time has a disk that is damaged. Only `restore` goes beyond that.
 
+mod aging;
 mod clocks;
 mod disks;
 mod healing;
@@ -23,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 
 use self::healing::Cure;
-use super::machine::{Disk, Machine};
+use super::machine::{Disk, Machine, RETENTION};
 use super::world::World;
 use super::world::fault_kinds::Kind;
 use super::world::trap::Trap;
@@ -46,6 +47,8 @@ pub struct Injector {
     calm_at: Millis,
     /// Each setting of a wall clock: its machine, when, and its error.
     clock_settings: Vec<(usize, Millis, i64)>,
+    /// How much further the stores may age before the first key may expire.
+    age_left: Millis,
     /// Requests that the injector has made.
     errands: JoinSet<()>,
     /// How many of each kind were done.
@@ -67,6 +70,7 @@ impl Injector {
             leaving,
             calm_at,
             clock_settings: Vec::new(),
+            age_left: RETENTION,
             errands,
             done,
         }
@@ -132,6 +136,7 @@ impl Injector {
             Kind::Retire => self.retire(),
             Kind::LoseStore => self.lose_store(store).await,
             Kind::StopControlGroup => self.stop_control_group().await,
+            Kind::Age => self.age(),
             Kind::Reunion => self.reunite_former_members().await?,
         }
         Ok(())

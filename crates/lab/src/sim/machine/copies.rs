@@ -32,7 +32,8 @@ impl Copies {
             CONTROL_GROUP => (&[Table::Control][..], Bytes::new()),
             _ => (&Table::OF_SHARDS[..], Bytes::copy_from_slice(&range.first.to_be_bytes())),
         };
-        tables.iter().flat_map(move |&table| {
+        let periods = self.rows.tables().periods().into_iter().filter(move |_| group != CONTROL_GROUP);
+        tables.iter().copied().chain(periods.map(Table::Period)).flat_map(move |table| {
             let rows = self.rows.tables().0.range((table, start.clone())..);
             rows.take_while(move |(row, _)| {
                 row.0 == table && (group == CONTROL_GROUP || range.contains(hash_in(&row.1)))

@@ -28,6 +28,7 @@ pub enum Kind {
     LoseStore,
     StopControlGroup,
     Reunion,
+    Age,
 }
 
 impl Kind {
@@ -59,5 +60,6 @@ impl Kind {
         (Self::LoseStore, 2),
         (Self::StopControlGroup, 1),
         (Self::Reunion, 1),
+        (Self::Age, 2),
     ];
 }

@@ -2,10 +2,11 @@
 
 mod keys;
 mod new_file;
+mod periods;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use rocksdb::{
     DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, properties,
 };
-use tidewell_model::storage::{HashRange, ReadError, Scan, Table, View};
+use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
 use self::keys::{RECORDS, bounded, end_key, row_key};
@@ -48,6 +49,7 @@ pub struct Rocks {
     /// Measuring searches every file, and an idle store asks several times a second. So the answers are kept,
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
+    periods: Mutex<BTreeSet<Period>>,
 }
 
 impl Rocks {
@@ -58,9 +60,10 @@ impl Rocks {
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
         let compaction = Leisure::default();
         options.set_compaction_filter_factory(compaction.clone());
-        let db = DB::open(&options, folder.state_path());
+        let db = DB::open(&options, folder.state_path()).map_err(open_error)?;
         let rocks = Rocks {
-            db: db.map_err(open_error)?,
+            periods: periods::read_list(&db).map_err(open_error)?.into(),
+            db,
             folder: folder.clone(),
             compaction,
             write_back: Leisure::default(),
@@ -87,7 +90,18 @@ impl Rocks {
             fs::remove_file(&path).map_err(io_error)?;
         }
         let mut stints = self.write_back.start_work();
-        write_file(&path, writes, &mut stints).map_err(|error| self.write_error(error))?;
+        let mut expired = Vec::new();
+        let writes = writes.inspect(|write| {
+            if let EngineWrite::Expire { period, start, end } = *write {
+                expired.push((period, start, end));
+            }
+        });
+        write_file(&path, writes, &self.encode_periods(), &mut stints)
+            .map_err(|error| self.write_error(error))?;
+        // Before the new file joins them, since it may hold rows that were written after the expiry.
+        for (period, start, end) in expired {
+            self.drop_files(period, start, end).map_err(|error| self.write_error(error))?;
+        }
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
         read_into_page_cache(&path, &mut stints).map_err(io_error)?;
         self.wait_for_compaction();
@@ -199,9 +213,10 @@ impl Rocks {
 
     fn measure(&self, range: HashRange) -> u64 {
         let end = [range.last.to_be_bytes(), [0xff; 8]].concat();
-        let spans =
-            Table::OF_SHARDS.map(|table| (row_key(table, &range.first.to_be_bytes()), row_key(table, &end)));
-        let ranges = spans.each_ref().map(|(start, end)| rocksdb::Range::new(start, end));
+        let tables = Table::OF_SHARDS.into_iter().chain(self.periods().into_iter().map(Table::Period));
+        let spans: Vec<_> =
+            tables.map(|table| (row_key(table, &range.first.to_be_bytes()), row_key(table, &end))).collect();
+        let ranges: Vec<_> = spans.iter().map(|(start, end)| rocksdb::Range::new(start, end)).collect();
         self.db.get_approximate_sizes(&ranges).into_iter().sum()
     }
 
@@ -246,12 +261,13 @@ impl View for RocksSnapshot {
             return Ok(());
         }
         let mut rows = self.borrow_owner().db.raw_iterator_opt(bounded(self.options(), &start, &end));
+        let section = start.len() - scan.start.len();
         if scan.reverse {
             rows.seek_to_last()
         } else {
             rows.seek(start)
         }
-        while rows.item().is_some_and(|(key, value)| visit(&key[1..], value)) {
+        while rows.item().is_some_and(|(key, value)| visit(&key[section..], value)) {
             if scan.reverse { rows.prev() } else { rows.next() }
         }
         // An iterator that fails just looks exhausted.

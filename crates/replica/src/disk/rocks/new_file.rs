@@ -5,8 +5,9 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use rocksdb::SstFileWriter;
+use tidewell_model::storage::Table;
 
-use super::keys::{RECORDS, end_key, row_key, stored_key};
+use super::keys::{PERIOD_LIST, RECORDS, end_key, row_key, stored_key};
 use crate::EngineWrite;
 use crate::disk::leisure::Stints;
 use crate::disk::tuning;
@@ -24,24 +25,36 @@ pub fn read_into_page_cache(path: &Path, stints: &mut Stints) -> io::Result<()> 
 }
 
 pub fn is_empty_range(write: &EngineWrite<'_>) -> bool {
-    matches!(*write, EngineWrite::DeleteRange { start, end: Some(end), .. } if end <= start)
+    use EngineWrite::{DeleteRange, Expire};
+    matches!(*write, DeleteRange { start, end: Some(end), .. } | Expire { start, end: Some(end), .. } if end <= start)
 }
 
 pub fn write_file<'a>(
     path: &Path,
     writes: impl Iterator<Item = EngineWrite<'a>>,
+    period_list: &[u8],
     stints: &mut Stints,
 ) -> Result<(), rocksdb::Error> {
     let options = tuning::new_file();
     let mut file = SstFileWriter::create(&options);
     file.open(path)?;
+    let mut period_list = Some(period_list);
     for write in writes {
+        if let EngineWrite::Put { table: Table::Period(_), .. }
+        | EngineWrite::Delete { table: Table::Period(_), .. } = write
+            && let Some(list) = period_list.take()
+        {
+            file.put([PERIOD_LIST], list)?;
+        }
         stints.count(if let EngineWrite::Put { value, .. } = write { value.len() } else { 0 });
         match write {
             EngineWrite::Put { table, key, value } => file.put(row_key(table, key), value),
             EngineWrite::Delete { table, key } => file.delete(row_key(table, key)),
             EngineWrite::DeleteRange { table, start, end } => {
                 file.delete_range(row_key(table, start), end_key(table, end))
+            }
+            EngineWrite::Expire { period, start, end } => {
+                file.delete_range(row_key(Table::Period(period), start), end_key(Table::Period(period), end))
             }
             EngineWrite::Record { group, record } => {
                 file.put(stored_key(RECORDS, &group.to_be_bytes()), record)

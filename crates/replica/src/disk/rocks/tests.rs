@@ -105,3 +105,35 @@ fn it_can_be_crowded_again_after_a_compaction_has_failed_and_recovered() {
     write_files(&rocks, tuning::CROWDED_FIRST_LEVEL_FILES + 1);
     assert!(rocks.is_crowded());
 }
+
+#[test]
+fn an_expired_period_loses_its_files_without_a_compaction_and_later_rows_stay() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rocks, [old, new]) = (Arc::new(open(dir.path())), [1, 2].map(Period::from));
+    let write = |period, writes: &[EngineWrite<'_>]| {
+        rocks.admit([period].into_iter());
+        rocks.write(writes.iter().copied()).unwrap();
+    };
+    let keys: Vec<_> = (0..4_000u64).map(|number| [number.to_be_bytes(), [1; 8]].concat()).collect();
+    let put = |period, key| EngineWrite::Put { table: Table::Period(period), key, value: &[7; 100] };
+    for period in [old, new] {
+        write(period, &keys.iter().map(|key| put(period, key)).collect::<Vec<_>>());
+    }
+    let small = [("target_file_size_base", "16384"), ("disable_auto_compactions", "true")];
+    rocks.db.set_options(&small).unwrap();
+    rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+    let whole = rocks.size(HashRange::ALL);
+
+    let middle = 2_000u64.to_be_bytes();
+    write(
+        old,
+        &[EngineWrite::Expire { period: old, start: &[0; 8], end: Some(&middle) }, put(old, &keys[9])],
+    );
+    assert!((70..80).contains(&(100 * rocks.size(HashRange::ALL) / whole)));
+    let has = |period, at: usize| rocks.snapshot().get(Table::Period(period), &keys[at]).unwrap().is_some();
+    assert!((0..keys.len()).all(|at| has(new, at) && has(old, at) == (at == 9 || at >= 2_000)));
+
+    write(new, &[EngineWrite::Expire { period: old, start: &[0; 8], end: None }]);
+    write(new, &[put(new, &keys[0])]);
+    assert_eq!(periods::read_list(&rocks.db).unwrap(), [new].into());
+}

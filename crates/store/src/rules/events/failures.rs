@@ -126,7 +126,7 @@ impl Edit<'_> {
                 self.next_seq()
             }
             Again::Request { seq, request } => {
-                self.delete(&RECEIPTS, &id);
+                self.forget_outcome(&id)?;
                 let EventId::Local { leadership, .. } = id else { return Err(FAILURES.malformed()) };
                 self.add_request((seq, leadership), program, *request, Hops::NONE, attempt);
                 self.next_seq()
@@ -138,6 +138,7 @@ impl Edit<'_> {
     /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.
     fn requeue(&mut self, event: Event) -> Result<Seq> {
         let (seq, user) = (event.seq, user_of(&event.source));
+        self.forget_outcome(&event.id)?;
         self.put(&RECEIPTS, &event.id, &Receipt { stamp: Millis::MAX, seq, user, finished: None });
         self.accept(event).map(|()| seq)
     }

@@ -8,13 +8,16 @@ use tidewell_model::{ErrorCode, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::rows::{FirstAnswer, KEYS, KeyUse};
+use crate::format::rows::{FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 /// A user's key, and the request that it came with.
 pub(in crate::rules) struct Claim {
-    row_key: (u16, (Text, Text)),
+    user: Text,
+    key: Text,
+    /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
+    digest: [u8; 16],
     fingerprint: u64,
     made_at: Option<UnixMs>,
 }
@@ -27,11 +30,10 @@ impl Claim {
     }
 
     pub fn with_fingerprint(user: &Text, key: &Text, fingerprint: u64) -> Self {
-        Self {
-            row_key: (user.len() as u16, (user.clone(), key.clone())),
-            fingerprint,
-            made_at: uuid_v7_time(key),
-        }
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&(user.len() as u16).to_be_bytes()).update(user.as_bytes()).update(key.as_bytes());
+        let digest = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Self { user: user.clone(), key: key.clone(), digest, fingerprint, made_at: uuid_v7_time(key) }
     }
 }
 
@@ -43,21 +45,21 @@ fn uuid_v7_time(key: &str) -> Option<UnixMs> {
 
 impl Edit<'_> {
     /// The seq that an earlier request with this key got.
-    pub(in crate::rules) fn earlier_answer(&self, claim: Option<&Claim>) -> Result<Option<Seq>> {
+    pub(in crate::rules) fn earlier_answer(&mut self, claim: Option<&Claim>) -> Result<Option<Seq>> {
         match self.first_answer(claim)? {
             None => Ok(None),
             Some(FirstAnswer::Seq(seq)) => Ok(Some(seq)),
             Some(FirstAnswer::Mismatch(message)) => {
                 Err(Problem::refused(ErrorCode::VersionMismatch, message))
             }
-            Some(_) => Err(KEYS.malformed()),
+            Some(_) => Err(STAMPED_KEYS.malformed()),
         }
     }
 
-    pub(in crate::rules) fn first_answer(&self, claim: Option<&Claim>) -> Result<Option<FirstAnswer>> {
+    pub(in crate::rules) fn first_answer(&mut self, claim: Option<&Claim>) -> Result<Option<FirstAnswer>> {
         let Some(claim) = claim else { return Ok(None) };
         let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
-        match self.stored.get(&KEYS, &claim.row_key)? {
+        match self.earlier_use(claim)? {
             Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(Problem::refused(
                 ErrorCode::KeyReused,
                 "this idempotency key has been used for a different request",
@@ -71,6 +73,16 @@ impl Edit<'_> {
         }
     }
 
+    fn earlier_use(&mut self, Claim { user, key, digest, .. }: &Claim) -> Result<Option<KeyUse>> {
+        let periods = self.periods()?;
+        let found = self.stored.find(&KEYS, &periods, digest)?;
+        if found.is_some() || self.header.oldest_stamp.is_none() {
+            return Ok(found);
+        }
+        let stamped = self.stored.get(&STAMPED_KEYS, &(user.len() as u16, (user.clone(), key.clone())))?;
+        Ok(stamped.map(|(_, earlier)| earlier))
+    }
+
     pub(in crate::rules) fn remember_answer(
         &mut self,
         claim: Option<Claim>,
@@ -80,10 +92,10 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn keep_first_answer(&mut self, claim: Option<Claim>, answer: FirstAnswer) {
-        let Some(Claim { row_key, fingerprint, made_at }) = claim else { return };
+        let Some(Claim { digest, fingerprint, made_at, .. }) = claim else { return };
         // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
         let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.wall));
-        let stamp = self.stamp().saturating_add(ahead.min(self.setting.retention));
-        self.put(&KEYS, &row_key, &KeyUse { stamp, fingerprint, answer });
+        let period = self.enter_period(ahead.min(self.setting.retention));
+        self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
     }
 }

@@ -1,12 +1,13 @@
 //! An event, in the order of its life: `post` and `idempotency`, `queue`, `lease`, `wave`, then
-//! `outcomes`, `failures`, `logs` and `expiry`.
+//! `outcomes`, `failures`, `logs`, `periods` and `sweep`.
 
-pub mod expiry;
 mod failures;
 pub mod idempotency;
 mod lease;
 mod logs;
 pub mod outcomes;
+pub mod periods;
 pub mod post;
 pub mod queue;
+pub mod sweep;
 pub mod wave;

@@ -6,7 +6,7 @@ use tidewell_model::{EventError, EventErrorCode, Name, Seq, Text};
 
 use super::queue::{malformed_row_error, stand_in};
 use crate::format::Reader;
-use crate::format::rows::{EVENTS, RECEIPTS, Receipt};
+use crate::format::rows::{Conclusion, EVENTS, OUTCOMES, RECEIPTS, Receipt};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -30,15 +30,20 @@ pub fn find_event(stored: Reader<'_>, id: &EventId, only_for: Option<&Text>) -> 
     if is_foreign(id, stored.space) {
         return Ok(None);
     }
-    let found = match (stored.get(&RECEIPTS, id)?, id) {
+    let periods = stored.periods()?;
+    let receipt_of = |id: &EventId| -> Result<Option<Receipt>> {
+        match stored.find(&OUTCOMES, &periods, id)? {
+            Some(conclusion) => Ok(Some(conclusion.into_receipt(id))),
+            None => stored.get(&RECEIPTS, id),
+        }
+    };
+    let found = match (receipt_of(id)?, id) {
         (Some(receipt), _) => Some((receipt.seq, receipt.user, receipt.finished)),
         (None, EventId::Local { seq, .. }) => match stored.get(&EVENTS, seq)?.filter(|event| event.id == *id)
         {
             Some(event) => Some((event.seq, user_of(&event.source), None)),
             // A malformed event has lost the leadership in its id.
-            None => stored
-                .get(&RECEIPTS, &stand_in(stored.space, *seq).id)?
-                .map(|it| (it.seq, it.user, it.finished)),
+            None => receipt_of(&stand_in(stored.space, *seq).id)?.map(|it| (it.seq, it.user, it.finished)),
         },
         (None, EventId::Effect { .. }) => None,
     };
@@ -60,6 +65,9 @@ impl Edit<'_> {
                 self.list_failed_event(&event, error)
             }
             _ => self.counters.events_done += 1,
+        }
+        if event.attempt > 1 {
+            self.delete(&RECEIPTS, &event.id);
         }
         self.write_receipt(event.id, event.seq, user_of(&event.source), (outcome, commit_seq));
         Ok(())
@@ -84,8 +92,16 @@ impl Edit<'_> {
         user: Option<Text>,
         finished: (Outcome, Seq),
     ) {
-        let receipt = Receipt { stamp: self.stamp(), seq, user, finished: Some(finished) };
-        self.put(&RECEIPTS, &id, &receipt);
-        self.finished.push(EventStatus { id, seq, finished: receipt.finished });
+        let (period, conclusion) = (self.enter_period(0), Conclusion::new(&id, seq, user, finished));
+        self.put(&OUTCOMES.of(period), &id, &conclusion);
+        let finished = conclusion.into_receipt(&id).finished;
+        self.finished.push(EventStatus { id, seq, finished });
+    }
+
+    /// For a retry, so that no id has more than one outcome.
+    pub(super) fn forget_outcome(&mut self, id: &EventId) -> Result<()> {
+        self.periods()?.into_iter().for_each(|period| self.delete(&OUTCOMES.of(period), id));
+        self.delete(&RECEIPTS, id);
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use tidewell_model::seniority::Ticket;
 use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, limits, mark};
 
 use super::idempotency::Claim;
-use crate::format::rows::{FirstAnswer, KEYS};
+use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, find_event};
 
@@ -26,7 +26,7 @@ impl Edit<'_> {
             let (seq, leadership) = match first {
                 FirstAnswer::Posted(seq, leadership) => (seq, leadership),
                 FirstAnswer::Seq(seq) => (seq, Leadership::NONE),
-                _ => return Err(KEYS.malformed()),
+                _ => return Err(STAMPED_KEYS.malformed()),
             };
             let id = EventId::Local { space: self.space().clone(), seq, leadership };
             let status = find_event(self.stored, &id, None)?;

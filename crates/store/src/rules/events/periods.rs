@@ -1,0 +1,120 @@
+//! Keeping idempotency keys and outcomes by age, and dropping them a period at a time.
+//!
+//! Time is the shard's age clock, never the wall clock. A leader starts that clock at the highest reading in
+//! any header and advances it with its own monotonic clock. So it never runs faster than real time, and nothing
+//! expires early, whatever any wall clock does.
+//!
+//! A row goes into a table of the period in which it is written, and needs no stamp. A period is named by its
+//! end, so it stays safe to drop a retention later, whichever retention it was begun under. Each space lists the
+//! periods that it has rows in, and a look-up asks only those.
+
+use smallvec::SmallVec;
+use tidewell_model::storage::Period;
+use tidewell_model::{Millis, mark};
+
+use super::sweep::Sweep;
+use crate::format::rows::PERIODS;
+use crate::format::{Aging, Header, KeyPart, Reader, Row, Span, period_around};
+use crate::problem::Result;
+use crate::rules::Edit;
+
+/// With more, expired rows would go sooner, and a new key would be looked for in more tables.
+const PERIODS_PER_RETENTION: Millis = 4;
+/// Lanes start their age clocks a moment apart, and one drops the rows of all. So it waits this part of a retention.
+const MARGIN_PARTS: Millis = 64;
+
+/// Newest first.
+pub type Periods = SmallVec<[Period; 8]>;
+
+/// Some or all of a space's list.
+#[derive(Debug, Default)]
+pub struct CachedPeriods {
+    known: Periods,
+    is_whole: bool,
+}
+
+impl CachedPeriods {
+    fn add(&mut self, period: Period) {
+        if let Err(at) = self.known.binary_search_by(|known| period.cmp(known)) {
+            self.known.insert(at, period);
+        }
+    }
+}
+
+fn due(period: Period, retention: Millis) -> Millis {
+    period.end().saturating_add(retention).saturating_add(retention / MARGIN_PARTS)
+}
+
+/// The age at which a space next has something to forget.
+pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
+    let of_period = header.periods.map(|(oldest, _)| due(oldest, retention));
+    of_period.into_iter().chain(header.oldest_stamp.map(|stamp| Sweep::due(stamp, retention))).min()
+}
+
+impl Reader<'_> {
+    pub(in crate::rules) fn periods(&self) -> Result<Periods> {
+        let mut periods = Periods::new();
+        self.scan(&PERIODS, &Span::all(), |key, _| {
+            periods.insert(0, Period(key.try_into().map_err(|_| PERIODS.malformed())?));
+            Ok(true)
+        })?;
+        Ok(periods)
+    }
+
+    pub(super) fn find<K: KeyPart, R: Row>(
+        &self,
+        family: &Aging<K, R>,
+        periods: &[Period],
+        key: &K,
+    ) -> Result<Option<R>> {
+        periods.iter().find_map(|&period| self.get(&family.of(period), key).transpose()).transpose()
+    }
+}
+
+impl Edit<'_> {
+    pub(in crate::rules) fn periods(&mut self) -> Result<Periods> {
+        let cached = &mut self.cache.periods;
+        if !cached.is_whole {
+            match self.header.periods {
+                None => {}
+                Some((oldest, newest)) if oldest == newest => cached.add(newest),
+                Some(_) => self.stored.periods()?.into_iter().for_each(|period| cached.add(period)),
+            }
+            cached.is_whole = true;
+        }
+        Ok(cached.known.clone())
+    }
+
+    /// The period for a row whose retention begins this much later than now. It reads nothing.
+    pub(super) fn enter_period(&mut self, delay: Millis) -> Period {
+        let length = self.setting.retention / PERIODS_PER_RETENTION;
+        let period = period_around(self.setting.age.saturating_add(delay), length);
+        let is_an_end = |(oldest, newest)| period == oldest || period == newest;
+        if !self.header.periods.is_some_and(is_an_end) && !self.cache.periods.known.contains(&period) {
+            let (oldest, newest) = self.header.periods.unwrap_or((period, period));
+            self.header.periods = Some((oldest.min(period), newest.max(period)));
+            self.cache.periods.add(period);
+            self.put(&PERIODS, &period, &());
+        }
+        period
+    }
+
+    /// Takes the periods that are due off the space's list. The caller must expire them in the same entry.
+    pub fn leave_periods(&mut self) -> Result<Periods> {
+        let (age, retention) = (self.setting.age, self.setting.retention);
+        let (over, kept): (Periods, Periods) =
+            self.periods()?.into_iter().partition(|&period| due(period, retention) <= age);
+        for period in &over {
+            mark!("a space leaves a period");
+            self.delete(&PERIODS, period);
+        }
+        self.header.periods = kept.last().copied().zip(kept.first().copied());
+        self.cache.periods.known = kept;
+        Ok(over)
+    }
+
+    /// Writes the age clock down, so that the next leader need not start from an old reading.
+    pub fn record_age(&mut self) {
+        self.header.age = self.setting.age;
+    }
+}
