@@ -87,7 +87,8 @@ fn every_shape_answers_rightly_at_both_sizes() {
 }
 
 fn start() -> (LocalCluster, Client, Arc<Counter>) {
-    let cluster = LocalCluster::start(Options { binary: Some(BINARY.into()), ..Options::default() }).unwrap();
+    let cluster =
+        LocalCluster::start(Options { binary: Some(BINARY.into()), ..Options::default().apart() }).unwrap();
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
     (cluster, client, Arc::new(Counter::new(&Shape::scaled(0.0005), false)))
 }

@@ -18,7 +18,8 @@ fn with_cluster(stores: usize, test: impl AsyncFnOnce(&mut LocalCluster) -> Resu
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     let flags = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
     let binary = Some(env!("CARGO_BIN_EXE_tidewell").into());
-    let mut cluster = LocalCluster::start(Options { binary, flags, stores, ..Options::default() }).unwrap();
+    let mut cluster =
+        LocalCluster::start(Options { binary, flags, stores, ..Options::default().apart() }).unwrap();
     runtime.block_on(test(&mut cluster)).unwrap();
     cluster.check_health().unwrap();
 }

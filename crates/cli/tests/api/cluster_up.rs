@@ -126,7 +126,7 @@ fn a_node_that_cannot_start_is_reported_with_its_log() {
 
 #[test]
 fn commands_pass_over_a_dead_node() {
-    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let mut cluster = LocalCluster::start(options("").apart()).unwrap();
     cluster.kill("store-1").unwrap();
     stdout(&run(&cluster.dir, "put --space s a 1"));
     eventually("the node to be shown as down", || {

@@ -16,8 +16,8 @@ fn deploy_then_post_then_get() {
     assert_eq!(shell.prints("post counter/add 5 --key k"), "5\n");
     assert_eq!(shell.json(&format!("post {}/counter/add -2", shell.space.name))["result"], 3);
     assert_eq!(shell.prints("get count"), "3\n");
-    assert_eq!(shell.json("status")["nodes"].as_array().unwrap().len(), 5);
-    assert_contains(shell.prints(&format!("status --space {}", shell.space.name)), "store-");
+    assert_eq!(shell.json("status")["nodes"].as_array().unwrap().len(), 3);
+    assert_contains(shell.prints(&format!("status --space {}", shell.space.name)), "node-");
 
     shell.write("broken.ts", "\nconst a = ;");
     assert_contains(stderr(&shell.run("deploy broken.ts")), "broken.ts:2:11");
@@ -168,7 +168,7 @@ fn the_environment_names_a_cluster_and_its_absence_is_explained() {
         command.current_dir(&shell.folder).env_clear().envs(variables.iter().copied());
         command.args(["get", "a", "--space", &shell.space.name]).output().unwrap()
     };
-    let url = ("TIDEWELL_URL", shell.space.cluster.nodes[4].url.as_str());
+    let url = ("TIDEWELL_URL", shell.space.cluster.nodes[2].url.as_str());
     assert_eq!(stdout(&get(&[url, ("TIDEWELL_TOKEN", &shell.space.cluster.token)])), "1\n");
     assert_contains(stderr(&get(&[url, ("TIDEWELL_TOKEN", "wrong")])), "unauthorized");
     assert_contains(stderr(&get(&[url])), "TIDEWELL_TOKEN");

@@ -11,7 +11,7 @@ use crate::watches::metric;
 
 /// A space with a counter, on a cluster whose one handler thread all spaces must share.
 fn bystander() -> Space {
-    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--memory 256MiB") });
+    let cluster = LocalCluster::start(Options { stores: 1, ..options("--memory 256MiB") });
     let space = Space::on(Arc::new(cluster.unwrap()), "bystander");
     space.deploy("p", COUNTER);
     space
@@ -123,7 +123,7 @@ fn a_run_sees_nothing_that_another_spaces_run_of_the_same_code_left_behind() {
 
 #[test]
 fn a_stuck_space_shows_in_its_status_and_the_metrics_until_it_moves_again() {
-    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--allow-faults") });
+    let cluster = LocalCluster::start(Options { stores: 1, ..options("--allow-faults") });
     let space = Space::on(Arc::new(cluster.unwrap()), "stuck");
     space.deploy("p", COUNTER);
     let outage = json!({ "kind": "load", "space": "stuck", "prefix": "", "mode": "flaky", "ms": 3_600_000 });
@@ -147,15 +147,15 @@ fn a_store_whose_spaces_are_stuck_for_lack_of_a_majority_is_not_ready() {
     let cluster = LocalCluster::start(options("")).unwrap();
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let is_ready = || agent.get(format!("{}/readyz", cluster.nodes[0].url)).call().is_ok();
-    ["store-2", "store-3"].iter().for_each(|store| cluster.pause(store));
+    cluster.nodes[1..].iter().for_each(|store| cluster.pause(&store.name));
     eventually("the store not to be ready", || (!is_ready()).then_some(()));
-    ["store-2", "store-3"].iter().for_each(|store| cluster.resume(store));
+    cluster.nodes[1..].iter().for_each(|store| cluster.resume(&store.name));
     eventually("the store to be ready", || is_ready().then_some(()));
 }
 
 #[test]
 fn a_program_that_stores_without_end_is_stopped_until_room_is_made() {
-    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--space-size 8MiB") });
+    let cluster = LocalCluster::start(Options { stores: 1, ..options("--space-size 8MiB") });
     let bystander = Space::on(Arc::new(cluster.unwrap()), "bystander");
     bystander.deploy("p", COUNTER);
     let hoarder = Space::on(bystander.cluster.clone(), "hoarder");
@@ -185,7 +185,7 @@ fn a_program_that_stores_without_end_is_stopped_until_room_is_made() {
 
 #[test]
 fn a_small_space_that_overwrites_much_never_becomes_full() {
-    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--space-size 4MiB") });
+    let cluster = LocalCluster::start(Options { stores: 1, ..options("--space-size 4MiB") });
     let space = Space::on(Arc::new(cluster.unwrap()), "busy");
     for round in 0..100 {
         space.send("PUT docs/one", json!([round, "x".repeat(500_000)])).is(200);

@@ -13,8 +13,8 @@ fn a_spaces_status_names_its_nodes() {
     assert!(status["seq"].as_u64() >= done["commitSeq"].as_u64() && status["epoch"].as_u64() > Some(0));
     let mut replicas: Vec<String> = serde_json::from_value(status["replicas"].clone()).unwrap();
     replicas.sort();
-    assert_eq!(replicas, ["store-1", "store-2", "store-3"]);
-    assert_contains(&status["leader"], "store-");
+    assert_eq!(replicas, ["node-1", "node-2", "node-3"]);
+    assert_contains(&status["leader"], "node-");
     assert_eq!(
         json!(["pendingEvents", "pendingEffects", "oldestPendingMs"].map(|name| &status[name])),
         json!([0, 0, 0])
@@ -27,12 +27,12 @@ fn the_cluster_lists_its_nodes() {
     let cluster = eventually("three copies", || {
         Some(space.get("/v1/cluster").is(200)).filter(|it| it["underReplicated"] == 0)
     });
-    let names = json!(["executor-1", "executor-2", "store-1", "store-2", "store-3"]);
+    let names = json!(["node-1", "node-2", "node-3"]);
     assert_eq!((each(&cluster["nodes"], "name"), each(&cluster["nodes"], "machine")), (names.clone(), names));
     let store = &cluster["nodes"][2];
     assert_eq!(
         json!([store["role"], store["up"], store["shards"]]),
-        json!(["store", true, cluster["shards"]])
+        json!(["both", true, cluster["shards"]])
     );
 }
 
@@ -71,7 +71,7 @@ fn injected_faults_hold_up_or_fail_loads_until_they_are_ended() {
     space.send("POST programs/q/streams/add?wait=90", 1).is(200);
     let status = space.send("GET", "").is(200);
     assert!(status["pendingEvents"] == 1 && status["oldestPendingMs"].as_u64() > Some(0), "{status}");
-    assert_contains(&status["executor"], "executor-");
+    assert_contains(&status["executor"], "node-");
 
     space.delete("/v1/faults").is(200);
     assert_eq!(space.get(&format!("events/{}?wait=90", parked["id"].as_str().unwrap())).is(200)["result"], 2);

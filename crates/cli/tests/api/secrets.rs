@@ -61,7 +61,7 @@ fn restart_with(space: Space, secret: &str, old_secret: Option<&str>) -> Space {
 }
 
 fn wait_until_all_is_encrypted(space: &Space) {
-    for node in space.cluster.nodes.iter().enumerate().filter(|(_, node)| node.name.starts_with("store")) {
+    for node in space.cluster.nodes.iter().enumerate().filter(|(_, node)| node.role.stores()) {
         eventually("the secrets to be encrypted", || {
             let metrics = std::io::read_to_string(space.stream(node.0, "/metrics")).unwrap();
             metrics.contains("tidewell_store_spaces_to_reencrypt 0\n").then_some(())
@@ -98,8 +98,10 @@ fn a_secret_that_format_1_stored_works_and_is_encrypted_unasked() {
     let (server, dir) = (Server::start(vec!["200 OK".into()]), tempfile::tempdir().unwrap());
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1-secret.tar.gz");
     assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&dir).status().unwrap().success());
-    let options =
-        Options { dir: Some(dir.path().into()), ..options(&format!("--allow-host {}", server.address)) };
+    let options = Options {
+        dir: Some(dir.path().into()),
+        ..options(&format!("--allow-host {}", server.address)).apart()
+    };
     let space = caller_on(LocalCluster::start(options).unwrap());
     space.run("call", json!({ "url": server.url(), "secret": "api" }));
     assert_contains(&space.wait_for_items("replies", 1)[0]["body"], "authorization: [secret]");

@@ -71,7 +71,7 @@ fn a_space_can_be_watched_before_its_first_write() {
 #[test]
 fn derived_values_match_the_documents_in_every_update() {
     let space = Space::running(TASKS);
-    let (mut events, mut mirror) = (Events::open(&space, 3, "prefix=@p/&prefix=tasks/"), Mirror::default());
+    let (mut events, mut mirror) = (Events::open(&space, 2, "prefix=@p/&prefix=tasks/"), Mirror::default());
     std::thread::scope(|scope| {
         scope.spawn(|| (0..60).for_each(|n| drop(space.run("add", json!(format!("tasks/posted/{n}"))))));
         scope.spawn(|| (0..60).for_each(|n| assert!(space.put(&format!("tasks/put/{n}"), n) > 0)));
@@ -100,7 +100,7 @@ fn a_write_that_no_derived_value_reads_is_shown_beside_them() {
 fn a_watcher_that_reconnects_under_heavy_writes_misses_nothing() {
     let space = Space::running(TASKS);
     let query = "id=@p/total&prefix=tasks/";
-    let _stayers = [0, 3].map(|node| Events::open(&space, node, query));
+    let _stayers = [0, 2].map(|node| Events::open(&space, node, query));
     std::thread::scope(|scope| {
         let writers = [0, 1, 2].map(|writer| {
             let space = &space;
@@ -110,7 +110,7 @@ fn a_watcher_that_reconnects_under_heavy_writes_misses_nothing() {
         for round in 0.. {
             let is_last = writers.iter().all(|writer| writer.is_finished());
             let acknowledged = space.put("tasks/mine", round);
-            let (mut events, mut mirror) = (Events::open(&space, round % 5, query), Mirror::default());
+            let (mut events, mut mirror) = (Events::open(&space, round % 3, query), Mirror::default());
             events.follow(&mut mirror);
             assert!(mirror.seq >= Some(seen.max(acknowledged)) && mirror.value("tasks/mine") == round);
             assert_eq!(mirror.value("@p/total"), mirror.docs.len() - 1);

@@ -7,13 +7,14 @@ use tidewell_lab::client::{Carrier, Client, Method, Request};
 use tidewell_lab::local::Role;
 use tokio::time::Instant;
 
+use crate::Layout::Apart;
 use crate::ledger::Ledger;
 use crate::with_cluster;
 
 /// Its patience would end them too, but much later and for another reason.
 #[test]
 fn a_node_that_is_cut_off_refuses_requests_and_serves_again_afterwards() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let everyone = Client::new(&cluster.urls(), &cluster.token)?;
         let ledger = Ledger::install(&everyone, "cut").await?;

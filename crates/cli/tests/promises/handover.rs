@@ -10,6 +10,7 @@ use tidewell_lab::client::Client;
 use tidewell_lab::local::{LocalCluster, Role};
 use tokio::time::sleep;
 
+use crate::Layout::{Apart, Together};
 use crate::ledger::Ledger;
 use crate::loads::OUTAGE;
 use crate::with_cluster;
@@ -20,7 +21,7 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// target has them. It is paused, and its successor empties that same outbox. Then it wakes.
 #[test]
 fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let client = client_of_stores(cluster)?;
         let source = Ledger::install(&client, "source").await?;
@@ -76,7 +77,7 @@ fn two_executors_drain_one_outbox_and_each_effect_is_applied_once_and_in_order()
 /// pending, so the late wave has the next number and a pending event, and only its epoch is wrong.
 #[test]
 fn a_wave_that_arrives_after_its_lease_has_moved_does_not_commit() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let ledger = Ledger::install(&client_of_stores(cluster)?, "fenced").await?;
         ledger.write(json!({ "cold/a": "a", "b": "b" })).await?;
@@ -101,7 +102,7 @@ fn a_wave_that_arrives_after_its_lease_has_moved_does_not_commit() {
 /// The reads wait in the old leader's sockets, and it has heard nothing of its successor when it wakes.
 #[test]
 fn a_replaced_leader_answers_no_read_from_its_old_state() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let everyone = Client::new(&cluster.urls(), &cluster.token)?;
         everyone.commit("quiet", &json!({ "set": { "doc": "old" } }), "first").await?;
@@ -128,12 +129,12 @@ fn a_replaced_leader_answers_no_read_from_its_old_state() {
 }
 
 /// Its requests pass through no executor, which may be paused or cut off.
-fn client_of_stores(cluster: &LocalCluster) -> Result<Client> {
-    let stores = cluster.nodes.iter().filter(|node| node.role == Role::Store);
+pub fn client_of_stores(cluster: &LocalCluster) -> Result<Client> {
+    let stores = cluster.nodes.iter().filter(|node| node.role.stores());
     Client::new(&stores.map(|node| &node.url).collect::<Vec<_>>(), &cluster.token)
 }
 
-async fn target_with_another_leader(source: &Ledger) -> Result<Ledger> {
+pub async fn target_with_another_leader(source: &Ledger) -> Result<Ledger> {
     let mut number = 0;
     until("a space that another store leads", async || {
         number += 1;

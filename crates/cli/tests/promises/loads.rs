@@ -6,6 +6,7 @@ use tidewell_lab::chaos::{LoadMode, disturb_loads, end_load_faults, evict};
 use tidewell_lab::client::{Client, EventState, Method, Request};
 use tidewell_lab::local::{LocalCluster, Role};
 
+use crate::Layout::{Apart, Together};
 use crate::ledger::Ledger;
 use crate::with_cluster;
 
@@ -26,7 +27,7 @@ async fn cold_ledger(cluster: &LocalCluster, mode: LoadMode) -> Result<Ledger> {
 
 #[test]
 fn a_handler_waits_for_slow_loads_also_through_a_derived_value_and_of_absent_documents() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let ledger = cold_ledger(cluster, LoadMode::Delay { ms: 700 }).await?;
         for id in ["@main/pointed", "warm", "cold/a", "cold/missing", "cold/a"] {
             ledger.look("main", id).await?;
@@ -38,7 +39,7 @@ fn a_handler_waits_for_slow_loads_also_through_a_derived_value_and_of_absent_doc
 
 #[test]
 fn an_event_sees_a_write_that_overtook_a_load_before_its_acceptance() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let ledger = cold_ledger(cluster, LoadMode::Delay { ms: 2_000 }).await?;
         ledger.look("other", "cold/a").await?;
         ledger.outcome(&ledger.look("main", "warm").await?).await?;
@@ -52,7 +53,7 @@ fn an_event_sees_a_write_that_overtook_a_load_before_its_acceptance() {
 /// Other events, and the loss of every executor, must neither release a parked event nor drop it.
 #[test]
 fn an_outage_parks_only_the_program_that_needs_the_document_until_it_ends() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let ledger = cold_ledger(cluster, OUTAGE).await?;
         let parked = [ledger.look("main", "@main/pointed").await?, ledger.look("main", "warm").await?];
         for round in 0..40 {
@@ -72,7 +73,7 @@ fn an_outage_parks_only_the_program_that_needs_the_document_until_it_ends() {
 
 #[test]
 fn a_permanent_load_failure_fails_every_waiter_visibly_and_cannot_be_caught() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let ledger = cold_ledger(cluster, OUTAGE).await?;
         let mut waiters = Vec::new();
         for _ in 0..20 {

@@ -16,15 +16,28 @@ use tidewell_lab::local::{LocalCluster, Options};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
-fn start_cluster() -> Result<LocalCluster> {
+/// Each test names one, so that both are covered without running all tests twice.
+#[derive(Clone, Copy)]
+enum Layout {
+    /// Three nodes, each a store and an executor.
+    Together,
+    /// Three stores and two executors.
+    Apart,
+}
+
+fn start_cluster(layout: Layout) -> Result<LocalCluster> {
     let flags = ["--allow-faults", "--allow-host", "127.0.0.1"].map(String::from).into();
-    LocalCluster::start(Options { binary: Some(BINARY.into()), flags, ..Options::default() })
+    let options = Options { binary: Some(BINARY.into()), flags, ..Options::default() };
+    LocalCluster::start(match layout {
+        Layout::Together => options,
+        Layout::Apart => options.apart(),
+    })
 }
 
 /// Runs a test, and panics on an error while the cluster still stands, so that its logs are shown.
-fn with_cluster(test: impl AsyncFnOnce(&mut LocalCluster) -> Result<()>) {
+fn with_cluster(layout: Layout, test: impl AsyncFnOnce(&mut LocalCluster) -> Result<()>) {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    let mut cluster = start_cluster().unwrap();
+    let mut cluster = start_cluster(layout).unwrap();
     runtime.block_on(test(&mut cluster)).unwrap();
     cluster.check_health().unwrap();
 }

@@ -9,6 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
+use crate::Layout::{Apart, Together};
 use crate::with_cluster;
 
 const SPACE: &str = "near";
@@ -62,7 +63,7 @@ async fn relay_with_no_client(cluster: &mut LocalCluster, client: Client) -> Res
 
 #[test]
 fn work_goes_on_with_no_client_in_a_space_whose_holder_has_died() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let client = install(cluster, &RELAYS).await?;
         kill_executors(cluster)?;
         relay_with_no_client(cluster, client).await
@@ -71,7 +72,7 @@ fn work_goes_on_with_no_client_in_a_space_whose_holder_has_died() {
 
 #[test]
 fn work_goes_on_with_no_client_in_a_space_that_found_no_executor() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let client = install(cluster, &[]).await?;
         kill_executors(cluster)?;
         let are_gone = async || Ok(client.cluster().await?.running(Role::Executor).next().is_none());
@@ -83,7 +84,7 @@ fn work_goes_on_with_no_client_in_a_space_that_found_no_executor() {
 
 #[test]
 fn delayed_sends_are_kept_and_can_still_be_replaced_cancelled_or_removed_with_their_program() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let client = install(cluster, &[(SPACE, "main"), (SPACE, "removed")]).await?;
         let arm = async |program, key, delay_ms: u64| {
             client.post_and_wait(&event(program, "arm", json!({ "key": key, "delayMs": delay_ms }))).await
@@ -113,7 +114,7 @@ fn delayed_sends_are_kept_and_can_still_be_replaced_cancelled_or_removed_with_th
 
 #[test]
 fn a_key_stays_taken_a_dismissal_stands_and_a_retry_draws_the_same_numbers() {
-    with_cluster(async |cluster| {
+    with_cluster(Together, async |cluster| {
         let client = install(cluster, &[(SPACE, "main")]).await?;
         let send = async |method, failure: &EventReply, rest| -> Result<u16> {
             let request = Request::in_space(method, SPACE, format_args!("failures/{}{rest}", failure.id));

@@ -10,6 +10,7 @@ use tidewell_lab::client::{Client, Mirror, Request};
 use tidewell_lab::local::{LocalCluster, Role};
 use tokio::time::timeout;
 
+use crate::Layout::Apart;
 use crate::under_load::keeps_every_promise;
 use crate::with_cluster;
 
@@ -31,7 +32,7 @@ fn restore(cluster: &mut LocalCluster) -> Result<()> {
 
 #[test]
 fn work_accepted_after_a_restore_from_staggered_snapshots_keeps_every_promise() {
-    keeps_every_promise(async |scene| {
+    keeps_every_promise(Apart, async |scene| {
         let since = scene.clients.recorder.now();
         for store in scene.injector.cluster.names(Role::Store) {
             scene.injector.cluster.save(&store)?;
@@ -60,7 +61,7 @@ async fn add(client: &Client, item: &str) -> Result<(String, Value)> {
 
 #[test]
 fn a_restore_repeats_no_id_leaves_no_lost_value_on_show_and_is_reported() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let client = Client::new(&[&cluster.node(&cluster.names(Role::Executor)[0]).url], &cluster.token)?;
         for space in ["source", "target"] {
             client.deploy(space, "p", &json!({ "source": PROGRAM, "acceptFrom": ["*"] })).await?;

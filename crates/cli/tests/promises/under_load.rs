@@ -7,6 +7,8 @@ use tidewell_lab::chaos::{Clients, Fault, Injector, Load, Mock, Recorder, Round,
 use tidewell_lab::check::check;
 use tidewell_lab::client::{Client, SpaceStatus};
 
+use crate::Layout;
+
 const LOAD: Load = Load { seed: 1, spaces: 4, rate: 150 };
 /// How many requests must be answered before each fault, and after the last.
 const ANSWERS_BETWEEN: u64 = 200;
@@ -43,8 +45,8 @@ impl Scene<'_> {
 }
 
 /// Plays the faults, then demands that everything drains and that the checker finds nothing.
-pub fn keeps_every_promise(faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
-    crate::with_cluster(async |cluster| {
+pub fn keeps_every_promise(layout: Layout, faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
+    crate::with_cluster(layout, async |cluster| {
         let client = Client::new(&cluster.urls(), &cluster.token)?;
         let mut mock = Mock::bind().await?;
         let trial = mock.start_trial(client, LOAD, Recorder::in_memory()).await?;

@@ -6,6 +6,7 @@ use tidewell_lab::chaos::{Links, until};
 use tidewell_lab::client::{Client, Mirror, Socket};
 use tidewell_lab::local::{LocalCluster, Role};
 
+use crate::Layout::Apart;
 use crate::with_cluster;
 
 const SPACE: &str = "watched";
@@ -73,7 +74,7 @@ impl Watch {
 
 #[test]
 fn the_last_write_arrives_though_the_executor_is_paused_or_killed() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let mut watch = Watch::at(cluster, "store-1").await?;
         let first = watch.client.status(SPACE).await?.executor.unwrap();
         cluster.pause(&first);
@@ -87,7 +88,7 @@ fn the_last_write_arrives_though_the_executor_is_paused_or_killed() {
 
 #[test]
 fn the_last_write_arrives_though_the_leader_is_paused_or_killed() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let mut watch = Watch::at(cluster, "executor-1").await?;
         let first = watch.client.status(SPACE).await?.leader;
         cluster.pause(&first);
@@ -103,7 +104,7 @@ fn the_last_write_arrives_though_the_leader_is_paused_or_killed() {
 /// The old leader still hears the watcher's node, and has nothing to tell it.
 #[test]
 fn a_leader_that_is_cut_off_from_the_other_stores_leaves_no_watcher_waiting() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let mut watch = Watch::at(cluster, "executor-1").await?;
         let leader = watch.client.status(SPACE).await?.leader;
@@ -119,7 +120,7 @@ fn a_leader_that_is_cut_off_from_the_other_stores_leaves_no_watcher_waiting() {
 
 #[test]
 fn a_node_that_is_cut_off_tells_its_watchers_and_serves_them_again_afterwards() {
-    with_cluster(async |cluster| {
+    with_cluster(Apart, async |cluster| {
         let links = Links::interpose(cluster).await?;
         let mut watch = Watch::at(cluster, "executor-1").await?;
         for store in cluster.names(Role::Store) {

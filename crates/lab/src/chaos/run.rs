@@ -35,10 +35,16 @@ pub struct Args {
     /// The faults to draw from, separated by commas [default: all]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Kind>,
+    /// How many nodes, each a store and an executor
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..))]
-    pub stores: u16,
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
-    pub executors: u16,
+    #[arg(conflicts_with_all = ["stores", "executors"])]
+    pub nodes: u16,
+    /// How many stores, if they and the executors are to be separate nodes [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    pub stores: Option<u16>,
+    /// How many executors, likewise [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub executors: Option<u16>,
     /// Each node's budget for caches and buffers. A small one keeps them full
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     pub memory: String,
@@ -47,7 +53,7 @@ pub struct Args {
     pub binary: Option<PathBuf>,
     /// A node of a running cluster whose faults come from elsewhere; repeat it. No fault is injected
     #[arg(long = "url", value_delimiter = ',', requires = "token")]
-    #[arg(conflicts_with_all = ["faults", "stores", "executors", "memory", "binary", "beside"])]
+    #[arg(conflicts_with_all = ["faults", "nodes", "stores", "executors", "memory", "binary", "beside"])]
     pub urls: Vec<String>,
     /// That cluster's admin token
     #[arg(long, env = "TIDEWELL_TOKEN", hide_env_values = true)]
@@ -93,8 +99,8 @@ async fn run_locally(args: &Args, dir: PathBuf, recorder: Recorder) -> Result<Ve
     let mut cluster = LocalCluster::start(local::Options {
         binary: args.binary.clone(),
         dir: Some(dir),
-        stores: args.stores.into(),
-        executors: args.executors.into(),
+        stores: args.stores.unwrap_or(args.nodes).into(),
+        executors: args.executors.or(args.stores.and(Some(2))).unwrap_or(0).into(),
         flags: flags.into(),
         cores: None,
     })?;

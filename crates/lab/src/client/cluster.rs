@@ -41,7 +41,7 @@ impl ClusterView {
     }
 
     pub fn running(&self, role: Role) -> impl Iterator<Item = &NodeView> + Clone {
-        self.nodes.iter().filter(move |node| node.up && node.role == role)
+        self.nodes.iter().filter(move |node| node.up && node.role.includes(role))
     }
 }
 

@@ -12,9 +12,8 @@ use super::{ClusterFile, LAUNCHER, LocalCluster, Role};
 impl LocalCluster {
     /// Runs `tidewell cluster add`, and returns the new node's name.
     pub fn add(&mut self, role: Role) -> Result<String> {
-        let role = if role == Role::Store { "store" } else { "executor" };
         let (binary, dir) = (self.binary.display().to_string(), self.dir.display().to_string());
-        let words = [&binary, "cluster", "add", "--dir", &dir, "--role", role].map(String::from);
+        let words = [&binary, "cluster", "add", "--dir", &dir, "--role", role.name()].map(String::from);
         let (known, command) = (self.nodes.len(), self.spawn(LAUNCHER, &words)?);
         wait_for("`cluster add` to end", || Ok(has_ended(command).then_some(())))?;
         self.reread_nodes()?;

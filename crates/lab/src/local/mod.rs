@@ -37,6 +37,7 @@ pub struct Options {
     /// A folder that is kept afterwards. By default, a temporary one.
     pub dir: Option<PathBuf>,
     pub stores: usize,
+    /// With none, each store is an executor too, and has the role `both`.
     pub executors: usize,
     /// More flags for `tidewell cluster up`, such as `--allow-faults`.
     pub flags: Vec<String>,
@@ -46,7 +47,14 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { binary: None, dir: None, stores: 3, executors: 2, flags: Vec::new(), cores: None }
+        Self { binary: None, dir: None, stores: 3, executors: 0, flags: Vec::new(), cores: None }
+    }
+}
+
+impl Options {
+    /// The same stores, and two executors in processes of their own.
+    pub fn apart(self) -> Self {
+        Self { executors: 2, ..self }
     }
 }
 
@@ -109,10 +117,12 @@ impl LocalCluster {
         };
         fs::create_dir_all(&dir)?;
         let ports = Ports::reserve(PORTS_PER_NODE * (options.stores + options.executors))?;
-        let counts =
-            format!("--stores {} --executors {} --port {}", options.stores, options.executors, ports.first);
+        let counts = match (options.stores, options.executors) {
+            (nodes, 0) => format!("--nodes {nodes}"),
+            (stores, executors) => format!("--stores {stores} --executors {executors}"),
+        };
         let mut words = vec![binary.display().to_string(), "cluster".into(), "up".into()];
-        words.extend(["--dir".into(), dir.display().to_string()]);
+        words.extend(["--dir".into(), dir.display().to_string(), "--port".into(), ports.first.to_string()]);
         words.extend(counts.split(' ').map(String::from).chain(options.flags));
         let mut cluster = Self {
             token: String::new(),
@@ -156,8 +166,9 @@ impl LocalCluster {
         self.nodes.iter().map(|node| node.url.clone()).collect()
     }
 
+    /// The nodes that do this role's work, alone or beside the other's.
     pub fn names(&self, role: Role) -> Vec<String> {
-        self.nodes.iter().filter(|node| node.role == role).map(|node| node.name.clone()).collect()
+        self.nodes.iter().filter(|node| node.role.includes(role)).map(|node| node.name.clone()).collect()
     }
 
     pub fn node(&self, name: &str) -> &Node {

@@ -56,6 +56,10 @@ impl Role {
         self != Self::Store
     }
 
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::Both
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Store => "store",
