@@ -3,6 +3,7 @@
 mod crashes;
 mod cut_off;
 mod disks;
+mod gate;
 mod handover;
 mod ledger;
 mod loads;
