@@ -47,6 +47,26 @@ Each was applied to 37e8533 behind a switch, since on later commits the seed mea
 One seed proves little, as any change moves all that follows it. So each cause has a scripted test in
 `crates/lab/tests/scheduler/fairness.rs`, and all three failed before.
 
+## Turns that never ended
+
+With an index in the simulator's program, seed 117 of 932e66b waited two minutes for an event. A line of log every 100 ms
+showed a turn that was always held and a wave that was never allowed, with up to 4,096 reads under way.
+
+- A wave in a turn waited until no job had a shield. Among hundreds of reads, one always had. After 2 s the turn lapsed, and
+  the direct writes withdrew every run.
+- A new shield also called off a closing that had begun, and handlers then spoiled the reads that were ready for it.
+- A shield was renewed whenever any reader was ready, even if its own job waited for a load that hung.
+- A handler gave way to every shielded read, also those that came after it.
+- The gateway gave a read up after 700 ms and asked again, while the executor kept the first. 50 reads a second became 1,400.
+
+Now a turn waits for one reader, the one that has lost most often, and runs it first. A closing in a turn is not called off.
+A shield is renewed only while its own chain of waits can run. A handler gives way only to readers older than itself.
+Each try of a read gets as much longer as the earlier ones took.
+
+Two scripted guesses did not reproduce it. It took reads of several values that handlers and a client both keep changing, on
+a thread that is nearly full. There, with 300 to 500 reads a second on a thread that does 2,500 steps, events waited over 1.9 s
+before, and under 0.4 s in samples afterwards. At 2,000 reads a second they still wait up to 3.3 s, behind the 4,096 that are let in.
+
 ## Not chosen
 
 - **Making reads wait for one of the 16 jobs.** A read that waits for a slow load would then hold up other reads.

@@ -82,9 +82,10 @@ impl Calls {
     }
 
     /// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
-    /// that does not answer may have lost the lease, so the store is asked anew.
+    /// that does not answer may have lost the lease, so the store is asked anew. Or it may be busy with the very
+    /// reads that were given up, so it then gets longer.
     pub async fn select(&self, space: &Name, selection: Selection) -> Result<Docs, ApiError> {
-        let deadline = self.deadline();
+        let (deadline, mut holder_took) = (self.deadline(), 0);
         loop {
             let read = Call::Space(space.clone(), Request::Read(selection.clone()));
             let turn = self.reads.take(space, "the space has too many reads under way").await?;
@@ -92,7 +93,13 @@ impl Calls {
             drop(turn);
             let answer = match response {
                 Response::AskExecutor(holder) => {
-                    self.call(Call::Query(space.clone(), holder, selection.clone()), deadline).await
+                    let (query, began) = (
+                        Call::Query(space.clone(), holder, selection.clone(), holder_took),
+                        self.backend.now().mono,
+                    );
+                    let answer = self.call(query, deadline).await;
+                    holder_took += self.backend.now().mono - began;
+                    answer
                 }
                 response => Ok(response),
             };

@@ -95,3 +95,51 @@ fn reads_that_the_thread_cannot_keep_up_with_are_refused_before_the_line_grows_l
     assert!(reads.iter().all(|read| world.answers.contains_key(read)));
     assert!(reads.iter().rev().take(5_000).any(|read| world.answers[read].is_ok()));
 }
+
+/// One of them always had a shield, for which the wave waited, until the turn lapsed and all lost again.
+#[test]
+fn a_crowd_of_reads_that_lose_to_direct_writes_does_not_keep_every_wave_from_going() {
+    for (reads, delay) in [(5, 20), (3, 40)] {
+        let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+        let programs: Vec<_> = (0..6).map(|n| format!("p{n}")).collect();
+        for program in &programs {
+            world.deploy(program, vec![("chase", vec![get("direct"), get(program), Op::Follow("cold/")])]);
+        }
+        world.fault("cold/", LoadFault::Delay(delay));
+        let mut events = Vec::new();
+        for round in 0..1_000 {
+            let program = &programs[round % programs.len()];
+            let all: Vec<_> = programs.iter().map(|program| format!("@{program}/chase")).collect();
+            (0..reads).for_each(|_| _ = world.start_read(SPACE, read_of(&all)));
+            if round % 2 == 0 {
+                world.put("direct", world.now * 1_000);
+            }
+            events.push((world.now, world.post(program, [vec![get("direct")], increment(program)].concat())));
+            world.run_for(10);
+            events.retain(|(_, event)| !world.is_done(event));
+            assert!(events.first().is_none_or(|(at, _)| world.now - at < 1_900), "in round {round}");
+        }
+        world.finish();
+    }
+}
+
+/// Its shield was renewed for as long as any other reader was ready.
+#[test]
+fn a_shielded_value_whose_load_hangs_holds_up_no_wave_for_long_on_a_busy_thread() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.deploy("p", vec![("chase", vec![get("direct"), Op::Follow("cold/")]), ("still", vec![Op::Add(1)])]);
+    world.settle();
+    world.fault("cold/", LoadFault::Delay(20));
+    world.fault("cold/4", LoadFault::Flaky(60_000));
+    for step in 1..=4 {
+        world.put("direct", step);
+        world.run_for(if step == 1 { 10 } else { 22 });
+    }
+    let event = world.post("p", increment("other"));
+    for _ in 0..1_000 {
+        (0..4).for_each(|_| _ = world.start_read(SPACE, read_of(&["@p/still".into()])));
+        world.step();
+    }
+    assert!(world.total(|stats| stats.turns_taken) > 0 && world.is_done(&event));
+    world.finish();
+}

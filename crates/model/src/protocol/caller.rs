@@ -36,7 +36,8 @@ pub enum Call {
     Space(Name, Request),
     ClearFaults(SpaceHash),
     /// Ends with `Unavailable` if the holder does not answer: ask the store again.
-    Query(Name, Holder, Selection),
+    /// With how much longer than usual it waits for the answer.
+    Query(Name, Holder, Selection, Millis),
     /// Ends with `Unavailable` if the holder does not answer.
     Inspect(Name, Holder),
 }
@@ -65,7 +66,7 @@ impl Call {
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
             Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
-            Self::Query(space, holder, selection) => {
+            Self::Query(space, holder, selection, _) => {
                 Message::Query { id, space: space.clone(), holder: *holder, selection: selection.clone() }
             }
         }
@@ -273,7 +274,8 @@ impl<T> Caller<T> {
         let (target, wait) = match &pending.call {
             Call::Space(space, request) => (self.target(now, space.space_hash(), &pending), request.wait()),
             Call::ClearFaults(hash) => (self.target(now, *hash, &pending), 0),
-            Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
+            Call::Query(_, holder, _, wait) => (Some(holder.node), *wait),
+            Call::Inspect(_, holder) => (Some(holder.node), 0),
         };
         let Some(target) = target else {
             pending.attempts += 2;

@@ -3,8 +3,9 @@
 //! A job that has lost a few times gets a shield: a handler whose writes would spoil it is put off until
 //! it has finished. If it lost to clients, the space also takes its turn, during which the store holds
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
-//! while its job runs, but only so long while it waits, and twice as long after each further loss. So a
+//! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss. So a
 //! slow load holds others up for a bounded time, and the job still gets through in the end.
+//! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the worst loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
 //! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
@@ -60,6 +61,8 @@ pub struct Contention {
     /// How long the last turn took to get.
     pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
+    /// The job that only reads for which the turn waits, after its losses.
+    favourite: Option<(u32, JobId)>,
 }
 
 impl Contention {
@@ -132,6 +135,36 @@ impl Space {
         if losses.to_clients {
             self.contention.want_turn();
         }
+        let may_change = !self.contention.holds_turn();
+        let is_worse = |(most, other)| may_change && (losses.count > most || !self.jobs.contains_key(&other));
+        if !self.jobs[&id].is_writer() && self.contention.favourite.is_none_or(is_worse) {
+            self.contention.favourite = Some((losses.count, id));
+        }
+    }
+
+    /// Whether the turn's favourite has yet to get as far as the wave.
+    pub(in crate::space) fn is_favourite_busy(&self) -> bool {
+        self.contention
+            .favourite
+            .and_then(|(_, id)| self.jobs.get(&id))
+            .is_some_and(|job| job.wait != Wait::Wave)
+    }
+
+    /// The job itself, or the one that it waits for in the end, if that can run.
+    fn ready_for(&self, id: JobId) -> Option<JobId> {
+        let last = std::iter::successors(Some(id), |id| self.awaited_by(*id)).last()?;
+        (self.jobs.get(&last)?.wait == Wait::Nothing).then_some(last)
+    }
+
+    /// Behind a crowd of reads, it would not finish before the turn lapses.
+    pub(in crate::space) fn put_favourite_first(&mut self) {
+        let favourite = self.contention.favourite.filter(|_| self.contention.holds_turn());
+        if let Some(next) = favourite.and_then(|(_, id)| self.ready_for(id))
+            && let Some(at) = self.ready_readers.iter().position(|id| *id == next)
+        {
+            self.ready_readers.remove(at);
+            self.ready_readers.push_front(next);
+        }
     }
 
     fn shield(&mut self, id: JobId, until: Millis) {
@@ -148,7 +181,7 @@ impl Space {
 
     pub(in crate::space) fn lift_shields(&mut self, now: Millis) {
         while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
-            if self.job(id).wait == Wait::Nothing || !self.ready_readers.is_empty() {
+            if self.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
             } else {
                 self.lift_shield(id);
@@ -166,7 +199,8 @@ impl Space {
     }
 
     /// Puts a finished handler off if its writes would spoil a shielded job. Of two shielded handlers,
-    /// the earlier event wins. A job that is put off has read nothing, so none can wait for it in turn.
+    /// the earlier event wins. It gives way to no reader that began after it, since there is no end of those.
+    /// A job that is put off has read nothing, so none can wait for it in turn.
     pub(super) fn yields_to_starved(&mut self, id: JobId) -> bool {
         if self.contention.shields.is_empty() {
             return false;
@@ -178,7 +212,8 @@ impl Space {
         };
         let mut first = id;
         downstream(&self.cache, self.jobs[&id].attempt.writes.keys(), |reader| {
-            if self.jobs[&reader].shield.is_some() && rank(reader) < rank(first) {
+            let job = &self.jobs[&reader];
+            if job.shield.is_some() && (job.is_writer() || reader < id) && rank(reader) < rank(first) {
                 first = reader;
             }
         });
@@ -230,12 +265,18 @@ impl Space {
         }
     }
 
-    pub(in crate::space) fn turn_allows_wave(&self) -> bool {
+    pub(in crate::space) fn turn_allows_wave(&self, is_closing: bool) -> bool {
         match self.contention.turn {
             Turn::Unwanted => true,
             Turn::Wanted | Turn::Asked => false,
+            Turn::Held(_) if is_closing => true,
             Turn::Held(seq) => {
-                let all_in = self.ready_writers.is_empty() && self.contention.shields.is_empty();
+                let is_awaited = |(_, id): &(Millis, JobId)| {
+                    let is_favourite =
+                        self.contention.favourite.is_some_and(|(_, favourite)| favourite == *id);
+                    self.jobs[id].is_writer() || (is_favourite && self.is_favourite_busy())
+                };
+                let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);
                 seq <= self.seq && (all_in || self.journal.is_full())
             }
         }
@@ -243,6 +284,7 @@ impl Space {
 
     /// True if there was one.
     pub(super) fn end_turn(&mut self) -> bool {
+        self.contention.favourite = None;
         self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
         self.contention.last_wave_had_turn
     }

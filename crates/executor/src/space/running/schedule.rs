@@ -97,6 +97,7 @@ impl Space {
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
         let closing_for = self.update_phase(cx);
+        self.put_favourite_first();
         if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.must_use_turn() {
             return self.end_closing(cx);
         }
@@ -145,12 +146,13 @@ impl Space {
             Some(*id) > self.pace.closes_after
                 && self.jobs.get(id).is_some_and(|job| matches!(job.task, Task::Answer(_)))
         };
-        self.contention.holds_turn() && !self.ready_readers.front().is_some_and(is_new_read)
+        let has_served = !self.queries.parked.is_empty() && !self.is_favourite_busy();
+        self.contention.holds_turn() && !has_served && !self.ready_readers.front().is_some_and(is_new_read)
     }
 
     /// How long the space has been closing, if it is.
     fn update_phase(&mut self, cx: &Context) -> Option<Millis> {
-        if self.waves.in_flight() || !self.turn_allows_wave() {
+        if self.waves.in_flight() || !self.turn_allows_wave(self.pace.closing_since.is_some()) {
             self.pace.closing_since = None;
         } else if self.pace.closing_since.is_none() && self.has_wave_work(cx) {
             let in_turn = (2 * self.contention.round_trip).clamp(LEAST_BATCH_IN_TURN, MOST_BATCH_IN_TURN);

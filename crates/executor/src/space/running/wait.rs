@@ -200,7 +200,7 @@ impl Space {
         }
     }
 
-    fn awaited_by(&self, id: JobId) -> Option<JobId> {
+    pub(in crate::space) fn awaited_by(&self, id: JobId) -> Option<JobId> {
         if let Wait::Job(next) = self.jobs.get(&id)?.wait { Some(next) } else { None }
     }
 
