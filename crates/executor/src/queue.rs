@@ -4,7 +4,7 @@
 //! The events themselves are kept only up to a bound, and the rest are fetched when their turn nears.
 //! An event enters once: `known_through` only rises, and nothing at or below it is taken in.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewell_model::event::Event;
@@ -67,6 +67,8 @@ pub enum Next {
 pub struct Queue {
     lines: HashMap<Name, Line>,
     turns: VecDeque<Name>,
+    /// Programs whose next events must wait.
+    held: BTreeSet<Name>,
     known_through: Seq,
     tail: Option<Tail>,
     event_bytes: usize,
@@ -195,7 +197,8 @@ impl Queue {
     }
 
     pub fn next_of(&mut self, program: &Name, Arrival { now, frugal }: Arrival) -> Option<Next> {
-        let line = self.lines.get_mut(program).filter(|line| line.job.is_none())?;
+        let line =
+            self.lines.get_mut(program).filter(|line| line.job.is_none() && !self.held.contains(program))?;
         let head = line.waiting.front_mut()?;
         let Some(event) = head.event.take() else {
             let first = head.seq;
@@ -217,6 +220,20 @@ impl Queue {
     pub fn last_seqs(&self, program: &Name, limit: usize) -> Vec<Seq> {
         let Some(Line { waiting, .. }) = self.lines.get(program) else { return Vec::new() };
         waiting.range(waiting.len().saturating_sub(limit)..).map(|queued| queued.seq).collect()
+    }
+
+    pub fn hold(&mut self, program: &Name) {
+        self.held.insert(program.clone());
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = &Name> {
+        self.held.iter()
+    }
+
+    pub fn release_held(&mut self) {
+        while let Some(program) = self.held.pop_first() {
+            self.release(&program);
+        }
     }
 
     pub fn job_of(&self, program: &Name) -> Option<JobId> {

@@ -232,7 +232,7 @@ impl Space {
             self.waves.next_timer(),
             self.contention.next_timer(),
             self.graph.retry_at,
-            self.growth.rests_until,
+            self.growth.pays_at,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -244,7 +244,7 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
-        self.growth.rests_until.take_if(|until| *until <= cx.now);
+        self.pay_for_growth(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }

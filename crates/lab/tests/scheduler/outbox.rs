@@ -123,6 +123,25 @@ fn long_chains_and_wide_scatters_are_not_slowed() {
     world.finish();
 }
 
+#[test]
+fn a_job_that_pages_through_notifications_runs_at_full_speed_and_holds_up_no_other_program() {
+    for inbox in ["inbox", "job"] {
+        let mut world = World::default();
+        world.deploy_plain(&["job", "inbox", "other"]);
+        let notifications = vec![world.send_op(inbox, increment("notified")); 1_000];
+        let page = |next| [vec![world.send_op("job", next)], notifications.clone()].concat();
+        let job = (0..30).fold(Vec::new(), |next, _| page(next));
+        world.post("job", job);
+        while world.history.outcomes.len() < 30_000 {
+            let began = world.now;
+            world.run("other", Vec::new());
+            assert!(world.now - began < 50 && world.now < 2_000, "{} ms at {}", world.now - began, world.now);
+            world.run_for(20);
+        }
+        world.finish();
+    }
+}
+
 /// Steps that send `width` events, each of which sets a timer of a second for the next of `rounds`.
 fn relay(world: &World, width: usize, rounds: usize) -> Vec<Op> {
     (0..rounds).fold(increment("leaves"), |next, _| {

@@ -6,14 +6,17 @@
 //! allowance for those. A chain of any length pays nothing, nor does a wide scatter near its client, nor
 //! a space that keeps up.
 //!
+//! Only growth counts: an event that causes none pays one back. And only the programs that have run up the debt
+//! wait for it. So a job that makes its work a page at a time is held just until that page has been worked off.
+//!
 //! A delay starts a new count of hops, so events that multiply through timers never seem far. Instead
 //! each timer that fires in a space lets the events that descend from timers set one for nothing. So periodic
 //! jobs pay nothing either, by however many steps they set themselves again, unless their number grows.
 
-use tidewell_model::Millis;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Effect;
+use tidewell_model::{Millis, limits};
 
 use crate::context::Context;
 use crate::space::Space;
@@ -21,21 +24,23 @@ use crate::space::Space;
 const FAR_HOPS: u32 = 4;
 /// The queued events of a space that is behind.
 const BEHIND: usize = 256;
-const SURPLUS_PER_MS: usize = 1;
+const SURPLUS_PER_MS: isize = 1;
 /// How much unused allowance is kept.
 const BURST: Millis = 1_000;
 /// A space pays in parts of this size, so that its waves are neither large nor many.
-const INSTALMENT: usize = 32;
+const INSTALMENT: isize = 32;
+/// Events that have ended may pay for one run's effects that come later.
+const MAX_CREDIT: isize = limits::RUN_EFFECTS as isize;
 /// Timers that never set another must not pay for a runaway that comes hours later.
 const MAX_FREE_TIMERS: usize = 100_000;
 
 #[derive(Default)]
 pub struct Growth {
-    unpaid: usize,
+    debt: isize,
     /// Timers that have fired and that no other has replaced yet.
     free_timers: usize,
-    /// It starts no handler before this.
-    pub rests_until: Option<Millis>,
+    /// When the allowance pays the next instalment.
+    pub pays_at: Option<Millis>,
 }
 
 impl Growth {
@@ -66,16 +71,34 @@ impl Space {
         effects: &[Effect],
         writes: usize,
     ) {
-        let surplus = self.growth.surplus(event, effects, writes);
-        if self.queue.len() < BEHIND {
-            return;
+        let surplus = self.growth.surplus(event, effects, writes) as isize;
+        if surplus > 0 && self.queue.len() >= BEHIND {
+            self.growth.debt += surplus;
+            if self.growth.debt >= INSTALMENT {
+                self.queue.hold(&event.program);
+            }
+        } else if effects.is_empty() && matches!(event.source, Source::Effect { .. } | Source::Reply) {
+            self.growth.debt = (self.growth.debt - 1).max(-MAX_CREDIT);
         }
-        self.growth.unpaid += surplus;
-        if self.growth.unpaid >= INSTALMENT {
-            let cost = (std::mem::take(&mut self.growth.unpaid) / SURPLUS_PER_MS) as Millis;
+        self.pay_for_growth(cx);
+    }
+
+    pub(in crate::space) fn pay_for_growth(&mut self, cx: &mut Context) {
+        let growth = &mut self.growth;
+        loop {
+            if growth.pays_at.take_if(|at| *at <= cx.now).is_some() {
+                growth.debt -= INSTALMENT;
+            }
+            if growth.pays_at.is_some() || growth.debt < INSTALMENT {
+                break;
+            }
+            let cost = (INSTALMENT / SURPLUS_PER_MS) as Millis;
             cx.growth_paid_until = cx.growth_paid_until.max(cx.now.saturating_sub(BURST)) + cost;
-            self.growth.rests_until = Some(cx.growth_paid_until).filter(|until| *until > cx.now);
-            cx.stats.growth_rests += u64::from(self.growth.rests_until.is_some());
+            growth.pays_at = Some(cx.growth_paid_until);
+            cx.stats.growth_rests += u64::from(cx.growth_paid_until > cx.now);
+        }
+        if growth.debt < INSTALMENT {
+            self.queue.release_held();
         }
     }
 }

@@ -24,10 +24,13 @@ impl Space {
         });
         let holds_up_all =
             |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
-        let rest = || self.growth.rests_until.map(|_| "the allowance for events that multiply".to_owned());
+        let held = self
+            .queue
+            .held()
+            .map(|program| (program.clone(), "the allowance for events that multiply".into()));
         Waits {
-            others: self.loader.failing().find(holds_up_all).map(load).or_else(rest),
-            programs: programs.chain(unfetched).take(ENTRIES).collect(),
+            others: self.loader.failing().find(holds_up_all).map(load),
+            programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),
             targets: targets.take(ENTRIES).collect(),
         }
     }

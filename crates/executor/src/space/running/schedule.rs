@@ -181,7 +181,7 @@ impl Space {
     }
 
     fn can_run_handler(&self, cx: &Context) -> bool {
-        let may_start = self.growth.rests_until.is_none() && may_add_to(self.queue.busy, cx);
+        let may_start = may_add_to(self.queue.busy, cx);
         let has_work = !self.ready_writers.is_empty() || (self.queue.has_turns() && may_start);
         has_work && self.has_room_for_a_run()
     }
@@ -197,7 +197,7 @@ impl Space {
     /// A program that has waited for loads gets its next turn at once, while what it loaded is still cached.
     pub(in crate::space) fn follow_up(&mut self, cx: &mut Context, program: &Name) {
         // Direct writes are held until no run is ready.
-        if self.growth.rests_until.is_none() && !self.contention.wants_or_holds_turn() {
+        if !self.contention.wants_or_holds_turn() {
             let (next, waiting) = (self.queue.next_of(program, arrival(cx)), self.ready_writers.len());
             self.start_handler(cx, next, Losses::default());
             self.ready_writers.rotate_right(self.ready_writers.len() - waiting);
