@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, Seq};
+use tidewell_model::{DocId, Millis, Seq};
 
 use super::readers::Readers;
 use crate::size::Size;
@@ -146,6 +146,8 @@ pub struct Node {
     /// The fewest hops of the writers that made it dirty.
     pub hops: Option<Hops>,
     pub logs: Vec<LogLine>,
+    /// Until then it runs only for a reader.
+    pub rests_until: Millis,
     /// How many documents an index takes at a time. 0 for a derived value.
     pub batch: u16,
 }

@@ -103,6 +103,7 @@ pub struct Space {
     ready_readers: VecDeque<JobId>,
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
+    resting: deriving::resting::Resting,
     dropped_runs: Vec<RunKey>,
     withdrawn_runs: u64,
 
@@ -145,6 +146,7 @@ impl Space {
             ready_writers: Default::default(),
             ready_readers: Default::default(),
             preempted: Default::default(),
+            resting: Default::default(),
             dropped_runs: Default::default(),
             withdrawn_runs: 0,
             journal: Default::default(),
@@ -232,6 +234,7 @@ impl Space {
             self.waves.next_timer(),
             self.contention.next_timer(),
             self.graph.retry_at,
+            self.resting.next_timer(),
             self.growth.pays_at,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
@@ -244,6 +247,7 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
+        self.end_rests(cx.now);
         self.pay_for_growth(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();

@@ -1,8 +1,12 @@
 //! Handlers, clients' reads and derived values share a space, and none of them may starve another.
 
+use std::sync::Arc;
+
 use tidewell_executor::Config;
+use tidewell_model::Json;
 use tidewell_model::Message;
 use tidewell_model::request::{LoadFault, Request, Response, Selection};
+use tidewell_model::wave::{DerivedUpdate, Wave};
 
 use crate::language::{Op, get, id, increment, name};
 use crate::user::SPACE;
@@ -142,4 +146,81 @@ fn a_shielded_value_whose_load_hangs_holds_up_no_wave_for_long_on_a_busy_thread(
     }
     assert!(world.total(|stats| stats.turns_taken) > 0 && world.is_done(&event));
     world.finish();
+}
+
+/// The longest that any of a hundred events took, each of which must commit with its own cheap derived value.
+fn longest_unrelated_event(world: &mut World) -> u64 {
+    let took = |_| {
+        let began = world.now;
+        let count = world.run("cheap", increment("count"));
+        let took = world.now - began;
+        let has_both = |wave: &&Arc<Wave>| {
+            wave.writes.iter().any(|write| write.value == Some(Json::of(&count)) && *write.id == *"count")
+                && wave
+                    .derived
+                    .iter()
+                    .filter_map(DerivedUpdate::written)
+                    .any(|(id, ..)| **id == *"@cheap/copy")
+        };
+        assert!(count < 3 || world.history.waves.values().rev().take(3).any(|wave| has_both(&wave)));
+        took
+    };
+    (0..100).map(took).max().unwrap()
+}
+
+#[test]
+fn unrelated_events_go_on_while_one_write_dirties_ten_thousand_values_or_a_few_costly_ones() {
+    for (values, ops) in [(10_000, vec![get("source")]), (2, vec![get("source"), Op::Spin(2_000)])] {
+        let mut world = World::new(Setup { steps_per_ms: 5, ..Setup::default() });
+        let names: Vec<_> = (0..values).map(|n| format!("d{n}")).collect();
+        world.deploy("many", names.iter().map(|name| (&**name, ops.clone())).collect());
+        world.deploy("cheap", vec![("copy", vec![get("count")])]);
+        world.settle();
+        world.run_for(30_000);
+        world.post("many", increment("source"));
+        world.run_for(5);
+        let longest = longest_unrelated_event(&mut world);
+        assert!(longest <= 50, "an event took {longest} ms beside {values} values");
+        world.settle();
+        assert_eq!(world.value("@many/d1"), 1);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_costly_value_leaves_most_time_to_the_writers_of_its_input_and_can_still_be_read() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.deploy("p", vec![("costly", vec![get("count"), Op::Spin(300)])]);
+    let (mut event, mut read) = (world.post("p", increment("count")), None);
+    while world.now < 10_000 {
+        if world.is_done(&event) {
+            event = world.post("p", increment("count"));
+        }
+        if world.now > 8_000 && read.is_none() {
+            read = Some(world.start_read(SPACE, read_of(&["@p/costly".into()])));
+        }
+        world.step();
+    }
+    assert!(world.answers[&read.unwrap()].is_ok());
+    assert!(world.value("count") > 1_000, "{} writes", world.value("count"));
+    world.finish();
+}
+
+#[test]
+fn a_read_of_a_costly_value_gets_through_writers_that_never_pause() {
+    for max_delay in [1, 40] {
+        let mut world = World::new(Setup { steps_per_ms: 1, max_delay, ..Setup::default() });
+        world.deploy(
+            "p",
+            vec![("costly", vec![get("count"), Op::Spin(300)]), ("last", vec![get("@p/costly")])],
+        );
+        world.run_for(200);
+        let read = world.start_read(SPACE, read_of(&["@p/last".into()]));
+        while !world.answers.contains_key(&read) {
+            assert!(world.now < 5_000);
+            world.post("p", increment("count"));
+            world.run_for(2);
+        }
+        world.finish();
+    }
 }

@@ -167,6 +167,10 @@ impl Space {
         }
     }
 
+    pub(in crate::space) fn shield_until_cut(&mut self, id: JobId, now: Millis) {
+        self.shield(id, now + MAX_SHIELD);
+    }
+
     fn shield(&mut self, id: JobId, until: Millis) {
         self.unshield(id);
         self.job(id).shield = Some(until);

@@ -42,7 +42,9 @@ pub struct Graph {
     pub dirty_count: u64,
     /// Nodes to bring up to date before the next wave.
     pub outdated: VecDeque<CellIx>,
-    /// The jobs that were started from that line.
+    /// Those that a wave has gone without.
+    pub deferred: VecDeque<CellIx>,
+    /// The jobs that were started from those lines.
     pub unasked: BTreeSet<JobId>,
     /// Cells that the next wave must look at, and the size of what they have to tell.
     pub unsent: Vec<CellIx>,
@@ -160,9 +162,11 @@ impl Space {
         }
     }
 
-    /// Starts on the next node that is out of date. False if there is none.
-    pub(in crate::space) fn derive_next(&mut self) -> bool {
-        while let Some(ix) = self.graph.outdated.pop_front() {
+    /// Starts on the next node in one of the two lines. False if there is none.
+    pub(in crate::space) fn derive_next(&mut self, deferred: bool) -> bool {
+        while let Some(ix) =
+            if deferred { &mut self.graph.deferred } else { &mut self.graph.outdated }.pop_front()
+        {
             let Some(node) = self.cache.node(ix) else { continue };
             node.queued = false;
             if node.status != Status::Clean && node.job.is_none() && !node.stuck {

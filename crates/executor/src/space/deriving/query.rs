@@ -91,6 +91,10 @@ impl Space {
             self.answer(cx, &query, docs);
         } else {
             self.park_query(id);
+            // Were it spoiled, it would miss the next wave too.
+            if self.jobs[&id].is_long {
+                self.shield_until_cut(id, cx.now);
+            }
         }
     }
 
@@ -165,6 +169,7 @@ impl Space {
     pub(in crate::space) fn board_queries(&mut self, cx: &mut Context) {
         for id in std::mem::take(&mut self.queries.parked) {
             if self.job(id).spoiled {
+                self.lift_shield(id);
                 self.wake(id, false);
                 continue;
             }

@@ -37,7 +37,7 @@ impl Space {
 
     fn describe_wait(&self, job: &Job) -> Option<String> {
         match &job.wait {
-            Wait::Nothing | Wait::Wave => None,
+            Wait::Nothing | Wait::Wave | Wait::Rest(_) => None,
             Wait::Loads { wants, left } => {
                 let want = wants.iter().find(|want| self.loader.is_pending(want))?;
                 let more = if *left > 1 { format!(" and {} more", left - 1) } else { String::new() };

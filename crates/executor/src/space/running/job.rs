@@ -39,8 +39,9 @@ pub enum Wait {
         left: usize,
     },
     Job(JobId),
-    /// A query that has seen something uncommitted.
+    /// A query that has seen something uncommitted, or an index whose rows must go first.
     Wave,
+    Rest(Millis),
 }
 
 /// How often a job's work has been thrown away.
@@ -107,6 +108,8 @@ pub struct Job {
     pub shield: Option<Millis>,
     pub paused: Option<RunKey>,
     pub slices: u64,
+    /// It, or one that it has waited for, has taken more than one slice or batch.
+    pub is_long: bool,
     /// What must be up to date, in this order, before the run goes on.
     pub needs: VecDeque<Edge>,
     /// `needs` is a suspect node's inputs, and it need not run if none has changed.
@@ -162,6 +165,7 @@ impl Space {
             shield: None,
             paused: None,
             slices: 0,
+            is_long: false,
             needs: VecDeque::new(),
             verifying: false,
             code: None,
@@ -184,8 +188,12 @@ impl Space {
         self.line_up(id, self.jobs[&id].is_writer(), true);
     }
 
-    pub(in crate::space) fn line_up_last(&mut self, id: JobId) {
-        self.line_up(id, self.jobs[&id].is_writer(), false);
+    /// For a job that has had a slice or a batch, and needs more. Those that only read take turns.
+    pub(in crate::space) fn line_up_as_long(&mut self, id: JobId) {
+        let job = self.job(id);
+        job.is_long = true;
+        let is_writer = job.is_writer();
+        self.line_up(id, is_writer, is_writer);
     }
 
     fn line_up(&mut self, id: JobId, is_writer: bool, first: bool) {
@@ -196,7 +204,8 @@ impl Space {
     /// Ends a job's wait, whatever it was for. Unless it is to be first, it goes before younger jobs, so
     /// that in a burst a few finish while their documents are still in the processor's caches.
     pub(in crate::space) fn wake(&mut self, id: JobId, first: bool) {
-        let job = self.job(id);
+        let job = self.jobs.get_mut(&id).expect("the job has not ended");
+        self.resting.forget(id, &job.wait);
         if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
             job.ticket += 1;
             let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
@@ -270,6 +279,7 @@ impl Space {
     pub(in crate::space) fn remove_job(&mut self, id: JobId) -> Box<Job> {
         self.unshield(id);
         let mut job = self.jobs.remove(&id).expect("a job ends once");
+        self.resting.forget(id, &job.wait);
         self.dropped_runs.extend(job.paused.take());
         self.preempted.retain(|other| *other != id);
         for edge in &job.attempt.reads {

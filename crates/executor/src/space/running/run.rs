@@ -8,7 +8,7 @@ use tidewell_model::program::{Code, Program};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Name, mark};
 
-use super::job::Task;
+use super::job::{Job, Task};
 use super::schedule::Progress;
 use super::view::Lacks;
 use crate::cache::{CellIx, Edge, JobId, Status};
@@ -39,7 +39,11 @@ impl Space {
     ) -> Progress {
         let Some(job) = self.jobs.get_mut(&id) else { return Progress::Little };
         self.preempted.retain(|other| *other != id);
-        if std::mem::take(&mut job.spoiled) {
+        if job.spoiled {
+            if self.rests_if_costly(id, cx.now) {
+                return Progress::Little;
+            }
+            self.job(id).spoiled = false;
             self.begin_attempt(cx, id);
         }
         if self.ends_as_needless(id) || !self.meet_needs(cx, id) {
@@ -130,6 +134,17 @@ impl Space {
     pub(in crate::space) fn end_deriving(&mut self, id: JobId, cell: CellIx) {
         let job = self.remove_job(id);
         self.mark_clean(cell);
+        self.hand_over(*job);
+    }
+
+    /// Those who have waited for a costly value get to read it before a handler can change it again.
+    fn hand_over(&mut self, job: Job) {
+        for waiter in job.waiters.iter().filter(|_| job.is_long) {
+            if let Some(reader) = self.claim(*waiter).filter(|waiter| !waiter.is_writer()) {
+                reader.is_long = true;
+                self.pace.let_readers_go_first();
+            }
+        }
         self.wake_all(job.waiters);
     }
 
@@ -282,7 +297,7 @@ impl Space {
                 let job = self.job(id);
                 job.paused = Some(engine.keep_preempted(paused));
                 job.slices += 1;
-                self.line_up_first(id);
+                self.line_up_as_long(id);
                 self.preempted.push_back(id);
                 return Progress::Preempted;
             }
@@ -323,8 +338,9 @@ impl Space {
             Task::Derive(cell) => {
                 let mut job = self.remove_job(id);
                 self.set_derived(cell, output.outcome, std::mem::take(&mut job.attempt.reads), output.logs);
+                self.note_cost(cell, &job, cx.now);
                 self.mark_clean(cell);
-                self.wake_all(job.waiters);
+                self.hand_over(*job);
             }
             Task::Private { owner, cell } => {
                 let job = self.remove_job(id);

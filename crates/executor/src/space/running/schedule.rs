@@ -3,7 +3,11 @@
 //! It goes round in two phases. Handlers run for a short while, or for as long as a wave is in flight.
 //! Then the space *closes*: it brings derived values and queries up to date, once for all those runs,
 //! and cuts the wave. Handlers get at least as long as the last closing took, so neither starves.
+//! A closing that others wait for has a budget. What it leaves is marked stale and follows in later waves, each
+//! of which gives the first half of its budget to the values that its own runs have changed.
 //! Between closings, jobs that only read go first, but for no longer than handlers then get.
+
+use std::time::Duration;
 
 use tidewell_model::run::Runner;
 use tidewell_model::{Millis, Name};
@@ -23,13 +27,21 @@ const LEAST_BATCH: Millis = 2;
 const LEAST_BATCH_IN_TURN: Millis = 25;
 /// Handlers mostly stand still between two turns. Where round trips are slow, a turn lasts as long as two, up to this.
 const MOST_BATCH_IN_TURN: Millis = 100;
-/// After this, what is still out of date is marked stale and follows in a later wave.
+/// The time for runs that a closing has while others wait, and how much more for each handler's run in its wave.
+const CLOSING_BUDGET: Duration = Duration::from_millis(10);
+const BUDGET_PER_RUN: Duration = Duration::from_micros(100);
+/// The least that a run counts for, and one that is preempted, where the runner cannot tell the time.
+const SHORT_RUN: Duration = Duration::from_micros(20);
+pub const SLICE: Duration = Duration::from_millis(2);
+/// With as many preempted runs, a closing starts no other.
+const LONG_RUNS: usize = 4;
+/// The end of any closing.
 const MAX_CLOSING: Millis = 250;
 /// One turn on the thread, where a run costs eight times what bookkeeping does.
 const TURN_COST: u32 = 20;
 const RUN_COST: u32 = 8;
 /// Any run may lose a slice or two, to the kernel or to compiling its code.
-const LONG_RUN_SLICES: u64 = 3;
+pub const LONG_RUN_SLICES: u64 = 3;
 /// How long jobs that only read may keep a handler waiting.
 const READERS_FIRST_FOR: Millis = 2;
 /// Handlers and the derived values that nobody waits for each have this many, so neither can be crowded out.
@@ -53,6 +65,14 @@ pub struct Pace {
     closes_after: Option<JobId>,
     readers_since: Option<Millis>,
     handlers_until: Millis,
+    /// What this closing's runs have taken.
+    spent: Duration,
+}
+
+impl Pace {
+    pub fn let_readers_go_first(&mut self) {
+        (self.readers_since, self.handlers_until) = (None, 0);
+    }
 }
 
 impl Space {
@@ -63,12 +83,17 @@ impl Space {
         while cost < TURN_COST && progress != Progress::None && self.opening.is_none() {
             // Room that has been given up must be free before another run asks for it.
             self.dropped_runs.drain(..).for_each(|run| drop(engine.take(run)));
+            let before = engine.runner.time_spent();
             progress = self.step(cx, engine);
-            cost += match progress {
-                Progress::None | Progress::Little => 1,
-                Progress::Ran => RUN_COST,
-                Progress::Preempted => TURN_COST,
+            let (step_cost, least) = match progress {
+                Progress::None | Progress::Little => (1, Duration::ZERO),
+                Progress::Ran => (RUN_COST, SHORT_RUN),
+                Progress::Preempted => (TURN_COST, SLICE),
             };
+            cost += step_cost;
+            if self.pace.closing_since.is_some() {
+                self.pace.spent += least.max(engine.runner.time_spent() - before);
+            }
         }
         cx.stats.withdrawn_runs += std::mem::take(&mut self.withdrawn_runs);
         progress != Progress::None && self.opening.is_none()
@@ -98,11 +123,20 @@ impl Space {
         self.ask_for_turn_if_wanted(cx);
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
-        if closing_for.is_some_and(|time| time >= MAX_CLOSING) && !self.must_use_turn() {
-            return self.end_closing(cx);
+        if let Some(time) = closing_for {
+            if (time >= MAX_CLOSING || self.keeps_others_waiting(cx)) && !self.must_use_turn() {
+                return self.end_closing(cx);
+            }
+            let is_long = |id| self.jobs.get(id).is_some_and(|job| job.is_long);
+            let is_free = self.ready_readers.front().is_none_or(is_long) && self.preempted.len() < LONG_RUNS;
+            if is_free && self.pace.spent < self.budget() / 2 && self.may_derive_now(cx) {
+                self.derive_next(false);
+            }
         }
         // A preempted run may be waiting for the memory of another, so none may be left standing.
-        if self.preempted.len() > usize::from(self.has_room_for_a_run()) {
+        if self.preempted.len() > usize::from(self.has_room_for_a_run())
+            && self.preempted.iter().any(|id| self.jobs[id].is_writer())
+        {
             return self.resume_preempted(cx, engine);
         }
         if (closing_for.is_some() || self.readers_go_first(cx))
@@ -111,8 +145,8 @@ impl Space {
             return self.step_job(cx, engine, job);
         }
         if closing_for.is_some() {
-            let may_derive = self.graph.unsent_bytes < cx.config.derived_bytes && self.may_derive_more(cx);
-            let more_to_do = (may_derive && self.derive_next()) || self.wake_parked_queries(true);
+            let derives = self.may_derive_now(cx) && (self.derive_next(true) || self.derive_next(false));
+            let more_to_do = derives || self.wake_parked_queries(true);
             return if more_to_do { Progress::Little } else { self.end_closing(cx) };
         }
         if !self.can_run_handler(cx) {
@@ -140,14 +174,29 @@ impl Space {
         cx.now >= self.pace.handlers_until
     }
 
+    fn budget(&self) -> Duration {
+        CLOSING_BUDGET + BUDGET_PER_RUN * self.journal.open.len() as u32
+    }
+
+    /// A read that is ready for the wave is not left behind.
+    fn keeps_others_waiting(&self, cx: &Context) -> bool {
+        self.pace.spent >= self.budget()
+            && (!self.journal.open.is_empty() || !self.queries.parked.is_empty() || self.can_run_handler(cx))
+            && self
+                .next_read()
+                .is_none_or(|id| Some(id) > self.pace.closes_after || self.jobs[&id].slices > 0)
+    }
+
     /// A turn is for the work that lost to direct writes, and not for reads that have come since.
     fn must_use_turn(&self) -> bool {
-        let is_new_read = |id: &JobId| {
-            Some(*id) > self.pace.closes_after
-                && self.jobs.get(id).is_some_and(|job| matches!(job.task, Task::Answer(_)))
-        };
         let has_served = !self.queries.parked.is_empty() && !self.is_favourite_busy();
-        self.contention.holds_turn() && !has_served && !self.ready_readers.front().is_some_and(is_new_read)
+        self.contention.holds_turn() && !has_served && self.next_read() <= self.pace.closes_after
+    }
+
+    /// The first of the ready readers, if it is a client's.
+    fn next_read(&self) -> Option<JobId> {
+        let is_read = |id: &JobId| self.jobs.get(id).is_some_and(|job| matches!(job.task, Task::Answer(_)));
+        self.ready_readers.front().copied().filter(is_read)
     }
 
     /// How long the space has been closing, if it is.
@@ -161,6 +210,7 @@ impl Space {
             if !self.can_run_handler(cx) || self.pace.batch_since.is_some_and(|since| cx.now >= since + least)
             {
                 (self.pace.closing_since, self.pace.closes_after) = (Some(cx.now), Some(self.last_job));
+                self.pace.spent = Duration::ZERO;
                 self.wake_parked_queries(false);
             }
         }
@@ -168,7 +218,12 @@ impl Space {
     }
 
     fn end_closing(&mut self, cx: &mut Context) -> Progress {
-        let last_closing = self.pace.closing_since.map_or(0, |since| cx.now - since);
+        let mut last_closing = self.pace.closing_since.map_or(0, |since| cx.now - since);
+        if self.pace.spent >= self.budget() {
+            // For the rest of that time nothing waited.
+            last_closing = last_closing.min(self.budget().as_millis() as Millis);
+        }
+        self.graph.deferred.append(&mut self.graph.outdated);
         self.pace = Pace { last_closing, ..Pace::default() };
         self.cut_wave(cx);
         Progress::Little
@@ -176,7 +231,8 @@ impl Space {
 
     pub(in crate::space) fn has_wave_work(&self, cx: &Context) -> bool {
         let marks_to_time = !self.graph.unsent.is_empty() && self.waves.is_quiet();
-        let to_derive = !self.graph.outdated.is_empty() && self.may_derive_more(cx);
+        let to_derive =
+            !(self.graph.outdated.is_empty() && self.graph.deferred.is_empty()) && self.may_derive_more(cx);
         self.must_send_wave(cx.now) || to_derive || marks_to_time
     }
 
@@ -188,6 +244,10 @@ impl Space {
 
     fn has_room_for_a_run(&self) -> bool {
         !self.journal.is_full() && !self.expects_held_writes()
+    }
+
+    fn may_derive_now(&self, cx: &Context) -> bool {
+        self.graph.unsent_bytes < cx.config.derived_bytes && self.may_derive_more(cx)
     }
 
     fn may_derive_more(&self, cx: &Context) -> bool {

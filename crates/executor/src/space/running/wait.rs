@@ -195,6 +195,7 @@ impl Space {
                 Wait::Loads { wants, .. } => {
                     wants.iter().for_each(|want| self.loader.promote(want.clone(), job.priority(id)));
                 }
+                Wait::Rest(_) => self.wake(id, true),
                 Wait::Nothing | Wait::Wave => {}
             }
         }

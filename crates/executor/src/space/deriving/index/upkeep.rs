@@ -240,7 +240,7 @@ impl Space {
             self.list_unsent(index);
             self.end_deriving(id, index);
         } else {
-            self.line_up_last(id);
+            self.line_up_as_long(id);
         }
     }
 
