@@ -55,6 +55,27 @@ paths:
         "422": *event
         default: *error
 
+  /v1/spaces/{space}/programs/{program}/queries/{name}:
+    parameters:
+      - $ref: "#/components/parameters/space"
+      - $ref: "#/components/parameters/program"
+      - { name: name, in: path, required: true, schema: *name }
+    post:
+      operationId: query
+      summary: Ask a program's query
+      requestBody: { description: The arguments; none means null, content: *any }
+      responses:
+        "200": &answer
+          description: What the query gave at `seq`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, seq]
+                properties: { status: { enum: [done, failed] }, seq: { type: integer }, result: {}, error: { type: object } }
+        "422": *answer
+        default: *error
+
   /v1/spaces/{space}/events/{id}:
     parameters: &eventPath [$ref: "#/components/parameters/space", $ref: "#/components/parameters/id"]
     get:
@@ -559,6 +580,7 @@ components:
         streams: *texts
         derived: *texts
         onChange: *texts
+        queries: *texts
         indexes:
           type: array
           items: { type: object, required: [name, prefix], properties: { name: *text, prefix: *text } }

@@ -12,7 +12,7 @@ import { type Doc, type Snapshot, snapshotAt, valueIn } from "./snapshot.js";
 import type { WebSocketClass } from "./socket.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
-import { type Selection, Watch, type WatchOptions } from "./watch.js";
+import { type Selection, Watch, type WatchedQuery, type WatchOptions } from "./watch.js";
 
 export interface ClientOptions {
   /** One or more nodes, as an array or separated by commas. The client finds the space's leader among them. */
@@ -84,7 +84,15 @@ export class Client {
       post: (stream, payload, options) => this.#post(name, stream, payload, options),
       from: (snapshot, derived) => derivedIn(snapshot, id(derived)),
       get: async (derived, options) => derivedIn(await this.read([id(derived)], options), id(derived)),
-      watch: (derived, listener, options) => this.#watchDerived(id(derived), listener, options),
+      watch: (derived, listener, options) =>
+        this.#watchValue(id(derived), { ids: [id(derived)] }, listener, options),
+      query: async (query, args, options = {}) => {
+        const request = { path: `programs/${name}/queries/${checkedName(query)}`, body: stringify(args) };
+        const { result, error } = await this.#request(request, options);
+        return valueIn({ id: `${name}/${query}`, version: 0, value: result, error });
+      },
+      watchQuery: (query, args, listener, options) =>
+        this.#watchValue(`${name}/${query}`, { program: name, query, args }, listener, options),
     };
     return remote as RemoteProgram<Untyped>;
   }
@@ -154,6 +162,14 @@ export class Client {
     listener: (snapshot: Snapshot) => void,
     options: WatchOptions = {},
   ): () => void {
+    return this.#watch(selection, listener, options);
+  }
+
+  #watch(
+    selection: Selection | WatchedQuery,
+    listener: (snapshot: Snapshot) => void,
+    options: WatchOptions,
+  ): () => void {
     const live = this.#live;
     if (!live) {
       throw new TypeError('watches need a WebSocket: give the client `WebSocket` from the package "ws"');
@@ -221,7 +237,12 @@ export class Client {
     throw new (state.error.code === "rejected" ? RejectedError : EventFailedError)(id, state.error);
   }
 
-  #watchDerived(id: string, listener: (value: Untyped) => void, options: WatchOptions = {}): () => void {
+  #watchValue(
+    id: string,
+    selection: Selection | WatchedQuery,
+    listener: (value: Untyped) => void,
+    options: WatchOptions = {},
+  ): () => void {
     const show = (snapshot: Snapshot) => {
       let value: unknown;
       try {
@@ -232,7 +253,7 @@ export class Client {
       }
       listener(value);
     };
-    return this.watch({ ids: [id] }, show, options);
+    return this.#watch(selection, show, options);
   }
 }
 

@@ -44,6 +44,14 @@ export interface ListOptions {
   reverse?: boolean;
 }
 
+/** A query reads whatever it likes, so it must decide what its caller may see. */
+export interface QueryContext<Config = Untyped> extends Context<Config> {
+  /** The user of the caller's token. */
+  readonly user: string;
+  /** Ends the run as a refusal: the caller gets the error `rejected`. */
+  reject(code: string, data?: unknown): never;
+}
+
 /** All of a run's writes and effects commit together, or none do. */
 export interface HandlerContext<Config = Untyped> extends Context<Config> {
   readonly event: EventInfo;

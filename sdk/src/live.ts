@@ -5,7 +5,7 @@
 // the next connection has it too, since the space has then been rolled back.
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
-import { parse } from "./json.js";
+import { parse, stringify } from "./json.js";
 import type { Nodes } from "./nodes.js";
 import { refusal } from "./refusal.js";
 import { BAD_TOKEN, openSocket, type WebSocketClass } from "./socket.js";
@@ -120,7 +120,7 @@ export class Live {
     this.#watches.get(watch)?.stopWaiting?.();
     this.#watches.set(watch, { id });
     link.sent.set(id, watch);
-    link.socket?.send(JSON.stringify({ id, watch: { space: this.space, ...watch.selection } }));
+    link.socket?.send(stringify({ id, watch: { space: this.space, ...watch.selection } }));
   }
 
   #receive(link: Link, text: string): void {

@@ -1,4 +1,4 @@
-import type { Context, HandlerContext, Key, Untyped } from "./context.js";
+import type { Context, HandlerContext, Key, QueryContext, Untyped } from "./context.js";
 
 /**
  * Runs exactly once for each event. What it returns is the event's result. If it throws, the event
@@ -8,6 +8,9 @@ export type Handler<Payload = Untyped> = (ctx: HandlerContext, payload: Payload)
 
 /** A function of documents and other derived values. It has no clock and no randomness. */
 export type Derivation = (ctx: Context) => unknown;
+
+/** A function of documents, its arguments and its caller. It runs only while someone asks or watches. */
+export type Query<Args = Untyped> = (ctx: QueryContext, args: Args) => unknown;
 
 /** What one commit did to a document. `undefined` is absence. */
 export interface Change<Value = Untyped> {
@@ -32,6 +35,8 @@ export interface Definition {
   derive?: Record<string, Derivation>;
   /** Documents in the order of a key, with counts and sums, for `ctx.index`. */
   indexes?: Record<string, IndexDefinition>;
+  /** What clients with the right `query` can ask. */
+  query?: Record<string, Query>;
   /** By prefix of ids, a handler that runs once for each commit that changes such a document. */
   onChange?: Record<string, Handler<Change>>;
 }

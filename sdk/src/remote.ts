@@ -40,13 +40,20 @@ export type DerivedName<Program> = keyof Section<Program, "derive"> & string;
 
 export type Derived<Program, Name extends DerivedName<Program>> = Returned<Section<Program, "derive">[Name]>;
 
+export type QueryName<Program> = keyof Section<Program, "query"> & string;
+
+export type Answer<Program, Name extends QueryName<Program>> = Returned<Section<Program, "query">[Name]>;
+
 /** A handler that takes no payload, or an optional one, may be given none. */
-type Arguments<Handler> = Handler extends (ctx: never, ...payload: infer Rest) => unknown
+type Arguments<Handler, Options = WriteOptions> = Handler extends (
+  ctx: never,
+  ...payload: infer Rest
+) => unknown
   ? Rest extends []
-    ? [payload?: null, options?: WriteOptions]
+    ? [payload?: null, options?: Options]
     : undefined extends Rest[0]
-      ? [payload?: Rest[0], options?: WriteOptions]
-      : [payload: Rest[0], options?: WriteOptions]
+      ? [payload?: Rest[0], options?: Options]
+      : [payload: Rest[0], options?: Options]
   : never;
 
 /** An event that is durable, and runs exactly once. */
@@ -81,6 +88,20 @@ export interface RemoteProgram<Program = Definition> {
   watch<Name extends DerivedName<Program>>(
     name: Name,
     listener: (value: Derived<Program, Name>) => void,
+    options?: WatchOptions,
+  ): () => void;
+
+  /** Asks one of its queries. If that throws or rejects, so does this, with a `DerivedError`. */
+  query<Name extends QueryName<Program>>(
+    name: Name,
+    ...rest: Arguments<Section<Program, "query">[Name], CallOptions>
+  ): Promise<Answer<Program, Name>>;
+
+  /** Follows one of its queries. `onError` also hears of each error that the query gives. */
+  watchQuery<Name extends QueryName<Program>>(
+    name: Name,
+    args: Arguments<Section<Program, "query">[Name]>[0],
+    listener: (answer: Answer<Program, Name>) => void,
     options?: WatchOptions,
   ): () => void;
 

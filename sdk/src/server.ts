@@ -2,7 +2,13 @@
 import { SignJWT } from "jose";
 
 export type Right =
-  "read" | "write" | "post" | "deploy" | "operate" | `${"read" | "write" | "post"}:${string}`;
+  | "read"
+  | "write"
+  | "post"
+  | "query"
+  | "deploy"
+  | "operate"
+  | `${"read" | "write" | "post" | "query"}:${string}`;
 
 export interface Grant {
   /** What `tidewell token --signing-key` prints. */

@@ -5,6 +5,12 @@ export interface Selection {
   prefixes?: readonly string[];
 }
 
+export interface WatchedQuery {
+  program: string;
+  query: string;
+  args: unknown;
+}
+
 export interface WatchOptions {
   /** The watch has ended for good. Without this, the error is an unhandled rejection. */
   onError?(error: Error): void;
@@ -24,7 +30,7 @@ export class Watch {
   #isLive = false;
 
   constructor(
-    readonly selection: Selection,
+    readonly selection: Selection | WatchedQuery,
     private readonly listener: (snapshot: Snapshot) => void,
     private readonly options: WatchOptions,
   ) {}

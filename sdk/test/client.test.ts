@@ -37,6 +37,18 @@ function lossy(lose: (url: string) => boolean): typeof fetch {
   };
 }
 
+test("a query can be asked and watched", async (t) => {
+  const { sample } = await open({ WebSocket });
+  const seen: number[] = [];
+  t.after(sample.watchQuery("times", { by: 10 }, (answer) => seen.push(answer)));
+  await sample.call("add", { by: 2 });
+  assert.equal(await sample.query("times", { by: 3 }), 6);
+  await assert.rejects(sample.query("times", { by: -1 }), (error) => {
+    return error instanceof DerivedError && error.cause.reason === "negative";
+  });
+  await eventually("the new answer", () => seen.at(-1) === 20);
+});
+
 test("results, derived values and failures arrive as their types say", async () => {
   const { client, sample } = await open();
   assert.equal(await sample.call("add", { by: 2 }), 2);

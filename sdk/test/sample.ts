@@ -27,4 +27,8 @@ export default program({
     },
     missing: (ctx) => ctx.get<string>("missing"),
   },
+  query: {
+    times: (ctx, { by }: { by: number }) =>
+      by < 0 ? ctx.reject("negative") : (ctx.get<number>("count") ?? 0) * by,
+  },
 });

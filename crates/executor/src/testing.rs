@@ -10,6 +10,7 @@ use tidewell_model::event::{Event, LogLine};
 use tidewell_model::index::IndexQuery;
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
+use tidewell_model::request::QueryCall;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, EventError, Json, Name};
@@ -45,6 +46,7 @@ pub enum Entrance {
     Handler(Box<Event>),
     Derived(Name),
     Index(Name, Vec<DocId>),
+    Query(QueryCall),
 }
 
 #[derive(Clone)]
@@ -177,6 +179,7 @@ impl Runner for ScriptedRunner {
             Entry::Handler(event) => Entrance::Handler(Box::new(event.clone())),
             Entry::Derived(name) => Entrance::Derived(name.clone()),
             Entry::Index(name, ids) => Entrance::Index(name.clone(), ids.to_vec()),
+            Entry::Query(call) => Entrance::Query(call.clone()),
         };
         let (space, program) = (spec.space.clone(), spec.program.clone());
         let spec = Spec { space, program, config: spec.config.clone(), code: spec.code.clone(), entry };

@@ -85,7 +85,7 @@ impl Calls {
     /// that does not answer may have lost the lease, so the store is asked anew. Or it may be busy with the very
     /// reads that were given up, so it then gets longer.
     pub async fn select(&self, space: &Name, selection: Selection) -> Result<Docs, ApiError> {
-        let (deadline, mut holder_took) = (self.deadline(), 0);
+        let (deadline, mut holder_took) = (self.deadline() + selection.wait(), 0);
         loop {
             let read = Call::Space(space.clone(), Request::Read(selection.clone()));
             let turn = self.reads.take(space, "the space has too many reads under way").await?;

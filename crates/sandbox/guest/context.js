@@ -30,6 +30,7 @@ class Secret {
 }
 
 const askEvent = host(Call.Event);
+const askUser = host(Call.User);
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
 const send = host(Call.Send);
@@ -44,6 +45,9 @@ let event;
 const ctx = {
   get event() {
     return (event ??= askEvent());
+  },
+  get user() {
+    return askUser();
   },
   get: host(Call.Get),
   getMany: (ids) => getMany(ids),

@@ -51,7 +51,7 @@ enum { HookAdopt, HookDescribe, HookFollow, HookFinish, HookFail, HookRaise, Hoo
 static JSValue hooks[HookCount];
 
 // What `adopt` gave for each.
-static JSValue sections[4];
+static JSValue sections[5];
 static bool has_promises;
 
 static struct { uint8_t *bytes; size_t capacity; } reply;

@@ -3,7 +3,7 @@
 const threw = host(Call.Threw);
 
 /** The host names a section by its place here. */
-const SECTIONS = ["on", "derive", "onChange", "indexes"];
+const SECTIONS = ["on", "derive", "onChange", "indexes", "query"];
 
 /** Rejected promises that nothing has handled, with their reasons. */
 const unhandled = new Map();

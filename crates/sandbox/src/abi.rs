@@ -120,6 +120,7 @@ numbered! {
         Program,
         Config,
         Event,
+        User,
         Get,
         GetMany,
         List,

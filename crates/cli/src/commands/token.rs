@@ -23,7 +23,7 @@ pub struct Token {
     /// Who holds it. Handlers see this as ctx.event.source.user
     #[arg(long, conflicts_with_all = ["admin", "signing_key"])]
     user: Option<String>,
-    /// read, write, post, deploy or operate, separated by commas. The first three take a :PREFIX
+    /// read, write, post, query, deploy or operate, separated by commas. The first four take a :PREFIX
     #[arg(long, value_name = "RIGHTS", conflicts_with_all = ["admin", "signing_key"])]
     can: Option<Rights>,
     /// A token that may do everything, in every space

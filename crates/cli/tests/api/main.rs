@@ -19,6 +19,7 @@ mod neighbours;
 mod operations;
 mod outsiders;
 mod programs;
+mod queries;
 mod queue;
 mod replies;
 mod requests;

@@ -9,6 +9,7 @@ mod graph;
 mod handshake;
 mod operations;
 mod programs;
+pub mod queries;
 mod queue;
 mod reads;
 mod route;
@@ -185,6 +186,7 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
     match route {
         SpaceRoute::Status => status::space(scope).await,
         SpaceRoute::Post { program, stream } => events::post(scope, program, stream, body).await,
+        SpaceRoute::Query { program, name } => queries::ask(scope, program, name, body).await,
         SpaceRoute::Event(id) => events::get(scope, id).await,
         SpaceRoute::Programs => programs::list(scope).await,
         SpaceRoute::Program(program) => programs::get(scope, program).await,

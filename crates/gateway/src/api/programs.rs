@@ -58,6 +58,8 @@ struct Shown<'a> {
     on_change: &'a [Text],
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     indexes: &'a [IndexSpec],
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    queries: &'a [Name],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "str::is_empty")]
@@ -75,6 +77,7 @@ impl<'a> Shown<'a> {
             derived: &program.manifest.derived,
             on_change: &program.manifest.triggers,
             indexes: &program.manifest.indexes,
+            queries: &program.manifest.queries,
             source: None,
             annotation: "",
         }

@@ -31,6 +31,10 @@ pub enum SpaceRoute<'a> {
         program: &'a str,
         stream: &'a str,
     },
+    Query {
+        program: &'a str,
+        name: &'a str,
+    },
     Event(&'a str),
     Programs,
     Program(&'a str),
@@ -158,6 +162,7 @@ impl<'a> SpaceRoute<'a> {
         let parts: SmallVec<[&str; 5]> = path.splitn(5, '/').collect();
         Some(match (method, parts.as_slice()) {
             ("POST", &["programs", program, "streams", stream]) => Self::Post { program, stream },
+            ("POST", &["programs", program, "queries", name]) => Self::Query { program, name },
             ("GET", [""]) => Self::Status,
             ("GET", ["events", id]) => Self::Event(id),
             ("GET", ["programs"]) => Self::Programs,
@@ -186,6 +191,7 @@ impl<'a> SpaceRoute<'a> {
             Self::Status | Self::Queue => "status",
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => crate::metrics::POST,
+            Self::Query { .. } => "read",
             Self::Event(_) => "event",
             Self::Programs | Self::Program(_) | Self::Graph => "programs",
             Self::Deploy(_) | Self::RemoveProgram(_) | Self::Upgrade => "deploy",

@@ -15,18 +15,21 @@ pub enum Right {
     Write,
     /// Its prefix is of `program/stream`.
     Post,
+    /// Its prefix is of `program/query`.
+    Query,
     Deploy,
     Operate,
 }
 
 impl Right {
-    const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Post, Self::Deploy, Self::Operate];
+    const ALL: [Self; 6] = [Self::Read, Self::Write, Self::Post, Self::Query, Self::Deploy, Self::Operate];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Read => "read",
             Self::Write => "write",
             Self::Post => "post",
+            Self::Query => "query",
             Self::Deploy => "deploy",
             Self::Operate => "operate",
         }
@@ -47,7 +50,7 @@ impl FromStr for Grant {
         let (name, prefix) = text.split_once(':').map_or((text, None), |(name, rest)| (name, Some(rest)));
         let Some(right) = Right::ALL.into_iter().find(|right| right.name() == name.trim()) else {
             let name = excerpt(name);
-            return Err(format!("{name:?} is not a right: use read, write, post, deploy or operate"));
+            return Err(format!("{name:?} is not a right: use read, write, post, query, deploy or operate"));
         };
         match (right, prefix) {
             (Right::Deploy | Right::Operate, Some(_)) => Err(format!("{} takes no prefix", right.name())),

@@ -11,6 +11,7 @@
 //! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls.
 
 mod hub;
+mod query_watcher;
 mod targets;
 mod topic;
 mod upkeep;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tidewell_model::NodeId;
 use tidewell_model::watch::Push;
 
+pub use query_watcher::QueryWatcher;
 pub use targets::{require_rights, targets};
 pub use upkeep::keep_up;
 pub use watcher::{Framing, HEARTBEAT, Watcher};

@@ -25,7 +25,7 @@ pub type ReaderId = u64;
 pub struct Entry {
     /// 0 if it is absent.
     version: Seq,
-    text: Bytes,
+    pub text: Bytes,
 }
 
 impl Entry {

@@ -50,10 +50,7 @@ impl Watcher {
                 taken.transpose().map_or(Poll::Pending, Poll::Ready)
             });
             let update = update.await?;
-            let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
-            let account = self.gateway.memory.account(&self.space);
-            if let Ok(text) = account.hold_made(bytes, || render(&update, framing, bytes)) {
-                self.gateway.metrics.count_update(update.reset);
+            if let Some(text) = hold_rendered(&self.gateway, &self.space, &update, framing) {
                 return Ok(text);
             }
             drop(update);
@@ -67,6 +64,19 @@ impl Drop for Watcher {
     fn drop(&mut self) {
         self.gateway.watches.0.lock().leave(self.topic, self.reader);
     }
+}
+
+/// `None` while slow clients hold the memory for it.
+pub(super) fn hold_rendered(
+    gateway: &Gateway,
+    space: &Name,
+    update: &Update,
+    framing: Framing,
+) -> Option<Bytes> {
+    let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
+    let text = gateway.memory.account(space).hold_made(bytes, || render(update, framing, bytes)).ok()?;
+    gateway.metrics.count_update(update.reset);
+    Some(text)
 }
 
 fn render(Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {

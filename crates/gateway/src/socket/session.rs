@@ -11,13 +11,15 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hyper::StatusCode;
 use hyper::header::HeaderValue;
+use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, ErrorCode, Name};
 
 use super::wire::{self, OwnedHead, Parsed, Wish};
+use crate::api::queries::require_query;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{bad_request, json_reply};
-use crate::live::{Framing, Watcher, require_rights};
+use crate::live::{Framing, QueryWatcher, Watcher, require_rights};
 use crate::{Gateway, api};
 
 const MAX_REQUESTS: usize = 1_024;
@@ -69,13 +71,35 @@ impl<'a, T: 'a, Note> Running<'a, T, Note> {
     }
 }
 
-type Watched = (Name, Arc<[Target]>);
+enum Watched {
+    Targets(Name, Arc<[Target]>),
+    Query(Name, Box<QueryCall>),
+}
+
+impl Watched {
+    fn require_rights(&self, claims: &Claims) -> Result<(), ApiError> {
+        match self {
+            Self::Targets(space, targets) => require_rights(claims, space, targets),
+            Self::Query(_, call) if call.user != *claims.user_name() => {
+                Err(ApiError::new(ErrorCode::Forbidden, "the query is watched for another user"))
+            }
+            Self::Query(space, call) => {
+                claims.require_space(space).and_then(|()| require_query(claims, &call.program, &call.name))
+            }
+        }
+    }
+}
+
+enum Source {
+    Targets(Watcher),
+    Query(Box<QueryWatcher>),
+}
 
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     token: Option<Arc<Claims>>,
     requests: Running<'a, Bytes, ()>,
-    watches: Running<'a, (Watcher, Result<Bytes, ApiError>), Watched>,
+    watches: Running<'a, (Source, Result<Bytes, ApiError>), Watched>,
     answers: VecDeque<Bytes>,
     /// Answers and updates take turns.
     last_was_answer: bool,
@@ -126,7 +150,11 @@ impl<'a> Session<'a> {
                 self.start_request(id, claims.clone(), head, body)
             }
             (Ok(Wish::Watch(space, targets)), Some(claims)) => {
-                require_rights(claims, &space, &targets).and_then(|()| self.start_watch(id, space, targets))
+                self.start_watch(id, &claims.clone(), Watched::Targets(space, targets))
+            }
+            (Ok(Wish::WatchQuery(space, mut call)), Some(claims)) => {
+                call.user = claims.user_name().clone();
+                self.start_watch(id, &claims.clone(), Watched::Query(space, call))
             }
             (Err(error), _) => Err(error),
         };
@@ -137,9 +165,10 @@ impl<'a> Session<'a> {
     fn on_token(&mut self, id: u64, header: HeaderValue) -> Result<Arc<Claims>, ApiError> {
         let claims = self.gateway.tokens.authenticate(Some(&header), self.gateway.backend.now().wall)?;
         self.answers.push_back(wire::message(id, json_reply(StatusCode::OK, &serde_json::json!({}))));
-        let uncovered = self.watches.by_id.iter().filter_map(|(&id, (_, (space, targets)))| {
-            require_rights(&claims, space, targets).err().map(|error| (id, error))
-        });
+        let uncovered =
+            self.watches.by_id.iter().filter_map(|(&id, (_, watched))| {
+                watched.require_rights(&claims).err().map(|error| (id, error))
+            });
         for (id, error) in uncovered.collect::<Vec<_>>() {
             self.watches.stop(id);
             self.answers.push_back(wire::refusal(id, &error));
@@ -164,16 +193,28 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn start_watch(&mut self, id: u64, space: Name, targets: Arc<[Target]>) -> Result<(), ApiError> {
+    fn start_watch(&mut self, id: u64, claims: &Claims, watched: Watched) -> Result<(), ApiError> {
+        watched.require_rights(claims)?;
         self.watches.check_room(MAX_WATCHES, "watches")?;
-        let watcher = Watcher::new(self.gateway, space.clone(), targets.clone())?;
-        self.await_update(id, (space, targets), watcher);
+        let watcher = match &watched {
+            Watched::Targets(space, targets) => {
+                Source::Targets(Watcher::new(self.gateway, space.clone(), targets.clone())?)
+            }
+            Watched::Query(space, call) => {
+                Source::Query(Box::new(QueryWatcher::new(self.gateway, space.clone(), (**call).clone())))
+            }
+        };
+        self.await_update(id, watched, watcher);
         Ok(())
     }
 
-    fn await_update(&mut self, id: u64, watched: Watched, watcher: Watcher) {
+    fn await_update(&mut self, id: u64, watched: Watched, mut watcher: Source) {
         self.watches.start(id, watched, async move {
-            let update = watcher.next(Framing::Message { id }).await;
+            let update = match &mut watcher {
+                Source::Targets(watcher) => watcher.next(Framing::Message { id }).await,
+                // Boxed, so that the other watches stay small.
+                Source::Query(watcher) => Box::pin(watcher.next(Framing::Message { id })).await,
+            };
             (watcher, update)
         });
     }

@@ -10,15 +10,18 @@ use hyper::header::{CONTENT_TYPE, ETAG, HeaderValue};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
+use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Json, Name, Text};
 
+use crate::api::queries::parse_arguments;
 use crate::auth::{Claims, unauthorized};
 use crate::http::{
     Credentials, Head, Header, Headers, JSON, LEADER, Reply, bad_request, error_reply, parse_object, present,
 };
 use crate::live::targets;
 
+const WATCHED_ARGUMENT_BYTES: usize = 4096;
 const HEAD_BYTES: usize = 64 * 1024;
 const ENVELOPE_BYTES: usize = 128;
 
@@ -27,6 +30,8 @@ pub enum Wish {
     Token(HeaderValue),
     Request(OwnedHead, Bytes),
     Watch(Name, Arc<[Target]>),
+    /// Its user is yet to be filled in.
+    WatchQuery(Name, Box<QueryCall>),
     Cancel,
 }
 
@@ -96,6 +101,9 @@ struct Watch {
     ids: Vec<Text>,
     #[serde(default)]
     prefixes: Vec<Text>,
+    program: Option<Text>,
+    query: Option<Text>,
+    args: Option<Box<RawValue>>,
 }
 
 pub fn is_array(text: &[u8]) -> bool {
@@ -173,7 +181,24 @@ fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, A
             Ok(Wish::Request(head, body.map(|body| keep(body.get().as_bytes())).unwrap_or_default()))
         }
         (None, None, Some(watch), None) => {
-            Ok(Wish::Watch(Name::new(&watch.space)?, targets(watch.ids, watch.prefixes)?))
+            let space = Name::new(&watch.space)?;
+            match (watch.program, watch.query, watch.args) {
+                (None, None, None) => Ok(Wish::Watch(space, targets(watch.ids, watch.prefixes)?)),
+                (Some(program), Some(name), args) if watch.ids.is_empty() && watch.prefixes.is_empty() => {
+                    let args = parse_arguments(args.as_deref().map_or("", RawValue::get).as_bytes())?;
+                    if args.byte_len() > WATCHED_ARGUMENT_BYTES {
+                        return Err(bad_request(format!(
+                            "a watched query's arguments have at most {WATCHED_ARGUMENT_BYTES} bytes"
+                        )));
+                    }
+                    let (program, name) = (Name::new(&program)?, Name::new(&name)?);
+                    let call = QueryCall { program, name, args, user: Text::default(), unless: None };
+                    Ok(Wish::WatchQuery(space, Box::new(call)))
+                }
+                _ => Err(bad_request(
+                    "a watch has either `ids` and `prefixes`, or `program`, `query` and `args`",
+                )),
+            }
         }
         (None, None, None, Some(true)) => Ok(Wish::Cancel),
         _ => {

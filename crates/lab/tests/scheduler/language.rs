@@ -140,6 +140,9 @@ impl Library {
                     let ops = library.derived.borrow()[number(&spec.config) as usize][name].clone();
                     (ops, format!("@{}/{name}", spec.program))
                 }
+                Entrance::Query(call) => {
+                    (library.steps.borrow()[number(&call.args) as usize].clone(), "query".to_owned())
+                }
                 Entrance::Index(name, _) => (Rc::default(), DocId::index(&spec.program, name).to_string()),
             };
             if notes_starts && run.is_start() {

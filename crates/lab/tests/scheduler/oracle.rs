@@ -9,7 +9,7 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
-use tidewell_model::run::Host;
+use tidewell_model::run::{Entry, Host};
 use tidewell_model::watch::Target;
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave};
 use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Name, NodeId, Seq};
@@ -231,6 +231,14 @@ impl Replay<'_> {
         // In the order of their ids, which keeps the recursion shallow in a long chain.
         self.state.all_derived();
         let ids = match selection {
+            Selection::Query(call) => {
+                let expected = self.state.run(&call.program, Entry::Query(call)).map(|output| output.outcome);
+                return assert_eq!(
+                    docs.docs[0].1.clone().map(|found| found.value),
+                    expected,
+                    "{place}: a query"
+                );
+            }
             Selection::Ids(ids) => ids.clone(),
             Selection::List { range, limit } => {
                 let ids = self.state.ids(&range.prefix).into_iter().filter(|id| range.contains(id));

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_executor::Config;
 use tidewell_model::index::{Ask, Key};
-use tidewell_model::request::{LoadFault, Request, Selection};
+use tidewell_model::request::{LoadFault, QueryCall, Request, Selection};
 use tidewell_model::run::ListQuery;
 use tidewell_model::watch::Target;
 use tidewell_model::wave::IdRange;
@@ -177,6 +177,18 @@ impl Dice {
                 world.try_post(self.pick(&PROGRAMS), ops);
             }
             50..78 => drop(world.commit(SPACE, self.writes())),
+            78..85 if self.has_indexes => {
+                let args = world.library.steps(self.several(3, Self::reads).concat());
+                let unless = (self.below(2) == 0).then(|| QueryCall::digest(&Ok(Json::of(&0))));
+                let call = QueryCall {
+                    program: name(self.pick(&PROGRAMS)),
+                    name: name("ask"),
+                    args,
+                    user: "ada".into(),
+                    unless,
+                };
+                world.start_read(SPACE, Selection::Query(Box::new(call)));
+            }
             78..92 => drop(world.start_read(SPACE, self.selection())),
             92..98 => {
                 let program = self.pick(&PROGRAMS);
@@ -208,7 +220,7 @@ fn results_reads_and_derived_values_equal_a_serial_replay_through_faults() {
 }
 
 #[test]
-fn indexes_equal_an_evaluation_from_scratch_through_faults() {
+fn indexes_and_queries_equal_an_evaluation_from_scratch_through_faults() {
     seeds(0..400).for_each(|seed| act_and_harm(seed, true));
 }
 

@@ -71,7 +71,7 @@ impl State {
         self.values.clear();
     }
 
-    fn run(&mut self, program: &Name, entry: Entry<'_>) -> Option<RunOutput> {
+    pub fn run(&mut self, program: &Name, entry: Entry<'_>) -> Option<RunOutput> {
         let (space, (code, config)) = (self.space.clone(), self.programs.get(program)?.clone());
         let mut runner = ScriptedRunner::new(1, self.script.clone());
         let mut step =

@@ -70,6 +70,7 @@ impl World {
                 .iter()
                 .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
                 .collect(),
+            queries: vec![name("ask")],
             ..Manifest::default()
         };
         let source = format!("{manifest:?}");

@@ -274,7 +274,7 @@ impl<T> Caller<T> {
         let (target, wait) = match &pending.call {
             Call::Space(space, request) => (self.target(now, space.space_hash(), &pending), request.wait()),
             Call::ClearFaults(hash) => (self.target(now, *hash, &pending), 0),
-            Call::Query(_, holder, _, wait) => (Some(holder.node), *wait),
+            Call::Query(_, holder, selection, wait) => (Some(holder.node), selection.wait() + wait),
             Call::Inspect(_, holder) => (Some(holder.node), 0),
         };
         let Some(target) = target else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::backlog::{Backlog, Waits};
-use crate::event::{EventId, EventStatus, ListedFailure, LogLine};
+use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::{Mark, OutboxRow, Place};
@@ -195,6 +195,33 @@ pub enum Selection {
     },
     /// The state of a watch, in no order. It stops with `more` once it is certain to be too large.
     Targets(Vec<Target>),
+    /// Only an executor answers it, with one value whose id is `program/name`.
+    Query(Box<QueryCall>),
+}
+
+impl Selection {
+    /// How long an executor may hold it on purpose.
+    pub fn wait(&self) -> Millis {
+        if matches!(self, Self::Query(call) if call.unless.is_some()) { 3_000 } else { 0 }
+    }
+}
+
+/// A call of one of a program's queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryCall {
+    pub program: Name,
+    pub name: Name,
+    pub args: Json,
+    pub user: Text,
+    /// The digest of an outcome that the asker has. It is held for a while, unless the outcome is another.
+    pub unless: Option<[u8; 32]>,
+}
+
+impl QueryCall {
+    pub fn digest(outcome: &Outcome) -> [u8; 32] {
+        let text = outcome.clone().unwrap_or_else(|error| error.to_json());
+        *blake3::Hasher::new().update(&[outcome.is_ok().into()]).update(text.as_bytes()).finalize().as_bytes()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

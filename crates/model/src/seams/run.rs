@@ -10,6 +10,7 @@ use crate::event::{Event, LogLine, Outcome};
 use crate::index::IndexQuery;
 use crate::outbox::Effect;
 use crate::program::Code;
+use crate::request::QueryCall;
 use crate::wave::DerivedValue;
 use crate::{CodeHash, DocId, Json, Name, Text};
 
@@ -28,6 +29,7 @@ pub enum Entry<'a> {
     /// The handler of the event's stream, or of its `onChange` prefix.
     Handler(&'a Event),
     Derived(&'a Name),
+    Query(&'a QueryCall),
     /// An index's functions. The result has an [`IndexEntry`](crate::index::IndexEntry) for each of the documents.
     Index(&'a Name, &'a [DocId]),
 }

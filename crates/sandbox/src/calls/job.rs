@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_model::event::Event;
 use tidewell_model::program::Code;
+use tidewell_model::request::QueryCall;
 use tidewell_model::run::{Entry, RunSpec};
 use tidewell_model::{DocId, Json, Name};
 
@@ -23,6 +24,7 @@ pub enum Task {
     Handle(Event),
     Derive(Name),
     Index(Name, Vec<DocId>),
+    Query(QueryCall),
     /// The result is the keys of the module's sections, and its indexes' prefixes.
     Describe,
 }
@@ -33,6 +35,7 @@ impl Job {
             Entry::Handler(event) => Task::Handle(event.clone()),
             Entry::Derived(name) => Task::Derive(name.clone()),
             Entry::Index(name, ids) => Task::Index(name.clone(), ids.to_vec()),
+            Entry::Query(call) => Task::Query(call.clone()),
         };
         Self {
             code: code.clone(),
@@ -47,7 +50,11 @@ impl Job {
         match &self.task {
             Task::Handle(event) => Ok(event),
             task => {
-                let place = if matches!(task, Task::Index(..)) { "an index" } else { "a derived value" };
+                let place = match task {
+                    Task::Index(..) => "an index",
+                    Task::Query(_) => "a query",
+                    _ => "a derived value",
+                };
                 Err(Refusal::Misuse(format!("{feature} can be used only in a handler, not in {place}")))
             }
         }

@@ -151,6 +151,11 @@ impl Run {
             Call::Event => {
                 put_json(reply, &ambient::describe(self.job.event("ctx.event")?), &mut self.views)?
             }
+            Call::User => {
+                if let Task::Query(call) = &self.job.task {
+                    reply.string(&call.user);
+                }
+            }
             Call::Get => self.get(args, reply).await?,
             Call::GetMany => self.get_many(args, reply).await?,
             Call::List => self.list(args, reply).await?,
@@ -221,6 +226,12 @@ impl Run {
                 reply.array(ids.len());
                 reply.array(3);
             }
+            Task::Query(call) => {
+                reply.int(4);
+                reply.string(&call.name);
+                put_json(reply, &call.args, &mut self.views)?;
+                reply.array(3);
+            }
             Task::Describe => {}
         }
         Ok(())
@@ -236,6 +247,7 @@ impl Run {
             Task::Handle(_) => Bound { what: &"the result", max_bytes: PAYLOAD_BYTES },
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
             Task::Index(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
+            Task::Query(_) => Bound { what: &"the result", max_bytes: DOC_BYTES },
             Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
         };
         self.result = args.json(bound, &self.views)?;
@@ -264,6 +276,7 @@ impl Run {
             Task::Handle(event) => ("stream", event.stream.as_str()),
             Task::Derive(name) => ("derived value", name.as_str()),
             Task::Index(name, _) => ("index", name.as_str()),
+            Task::Query(call) => ("query", call.name.as_str()),
             Task::Describe => ("entry", ""),
         };
         let message = format!("the program {} has no {kind} {key:?}", self.job.program);
@@ -271,7 +284,9 @@ impl Run {
     }
 
     fn rejection(&self, args: &mut Arguments<'_>) -> Result<Box<EventError>, Refusal> {
-        self.job.event("ctx.reject")?;
+        if !matches!(self.job.task, Task::Query(_)) {
+            self.job.event("ctx.reject")?;
+        }
         let reason = short_text(args, "the code of a rejection")?;
         let data =
             args.json(Bound { what: &"the data of the rejection", max_bytes: PAYLOAD_BYTES }, &self.views)?;

@@ -69,7 +69,7 @@ fn describe(sandbox: &Sandbox, code: Arc<Code>) -> Result<Json, CompileError> {
 }
 
 fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
-    let [streams, derived, triggers, indexes, prefixes]: [Vec<Text>; _] =
+    let [streams, derived, triggers, indexes, queries, prefixes]: [Vec<Text>; _] =
         serde_json::from_slice(keys.as_bytes()).map_err(|_| {
             CompileError::new("the module has changed built-ins that are needed to read its exports")
         })?;
@@ -92,7 +92,7 @@ fn manifest_of(keys: &Json) -> Result<Manifest, CompileError> {
     let indexes =
         indexes.into_iter().zip(prefixes).map(|(name, prefix)| IndexSpec { name, prefix }).collect();
     let (streams, derived) = (names(streams, "on")?, names(derived, "derive")?);
-    Ok(Manifest { streams, derived, triggers, indexes, queries: Vec::new() })
+    Ok(Manifest { streams, derived, triggers, indexes, queries: names(queries, "query")? })
 }
 
 /// A module is evaluated before it is given `ctx`.

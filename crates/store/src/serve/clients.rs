@@ -25,6 +25,7 @@ pub fn involves_derived_values(selection: &Selection) -> bool {
         Selection::Ids(ids) => ids.iter().any(DocId::is_derived),
         Selection::List { range, .. } => range.prefix.starts_with('@'),
         Selection::Targets(targets) => targets.iter().any(Target::is_derived),
+        Selection::Query(_) => true,
     }
 }
 
@@ -53,6 +54,7 @@ impl Snapshot<'_> {
                 read.docs.extend(page.items.into_iter().map(|(id, doc)| (id, Some(doc))));
                 read.more = page.more;
             }
+            Selection::Query(_) => return Ok(self.header.holder().map(Response::AskExecutor)),
             Selection::Targets(targets) => read.more = !self.gather(targets, &mut read)?,
         }
         Ok(Some(Response::Docs(read)))

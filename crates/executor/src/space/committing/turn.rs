@@ -123,6 +123,9 @@ impl Space {
             job.losses.count += 1;
             job.losses.to_clients |= cause == Cause::Client;
         }
+        if let Wait::Rest(until) = job.wait {
+            self.on_held_query_spoiled(id, until);
+        }
         self.withdrawn_runs += 1;
         self.spoil(id);
     }

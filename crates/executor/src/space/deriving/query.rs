@@ -1,4 +1,4 @@
-//! Clients' reads that involve derived values.
+//! Clients' reads that involve derived values, and their calls of programs' queries.
 //!
 //! An answer is the state at one seq, and leaves once that has committed. If the view holds nothing beyond the feed that matters, that
 //! is the space's own seq. Otherwise the answer is taken as a wave is cut and rides with it: it is the
@@ -6,10 +6,10 @@
 
 use tidewell_model::load::Versioned;
 use tidewell_model::message::CallId;
-use tidewell_model::request::{Docs, Refusal, Selection};
+use tidewell_model::request::{Docs, QueryCall, Refusal, Selection};
 use tidewell_model::run::{Blocked, Host};
 use tidewell_model::watch::Target;
-use tidewell_model::wave::IdRange;
+use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{
     ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
@@ -28,6 +28,8 @@ const QUERIES_AT_ONCE: usize = 4096;
 /// after a while and asks again, so a longer line would soon hold only queries that nobody waits for.
 const SHORT_LINE: usize = 16;
 const STANDING_LINE: Millis = 200;
+/// How long a held query lets changes gather before it runs again.
+const CHANGES_GATHER: Millis = 50;
 const PAGE_BYTES: usize = 4 * MIB;
 pub const ANSWER_BYTES: usize = 32 * MIB;
 /// Stands for the seq of the wave that a query rides with.
@@ -84,7 +86,48 @@ impl Space {
         }
     }
 
+    pub(in crate::space) fn finish_query(&mut self, cx: &mut Context, id: JobId, outcome: DerivedValue) {
+        let is_call = matches!(&self.jobs[&id].task, Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
+        match outcome {
+            Err(error)
+                if !is_call
+                    || matches!(error.code, EventErrorCode::LoadFailed | EventErrorCode::NoHandler) =>
+            {
+                self.fail_query(cx, id, &error);
+            }
+            outcome => {
+                self.job(id).attempt.outcome = Some(outcome);
+                self.step_query(cx, id);
+            }
+        }
+    }
+
+    /// Keeps a watcher's call while it has nothing new to tell. Such calls leave room for other reads.
+    fn holds_query(&mut self, id: JobId, now: Millis) -> bool {
+        let has_room = self.queries.count <= QUERIES_AT_ONCE / 2;
+        let job = self.job(id);
+        let Task::Answer(query) = &job.task else { unreachable!("the job is a query's") };
+        let Selection::Query(call) = &query.selection else { return false };
+        let is_old =
+            call.unless.is_some() && call.unless == job.attempt.outcome.as_ref().map(QueryCall::digest);
+        let until = *job.held_until.get_or_insert(now + query.selection.wait());
+        let holds = is_old && has_room && now < until;
+        if holds {
+            job.losses = Losses::default();
+            self.rest(id, until);
+            self.lift_shield(id);
+        }
+        holds
+    }
+
+    pub(in crate::space) fn on_held_query_spoiled(&mut self, id: JobId, until: Millis) {
+        self.rest(id, until.min(self.last_active + CHANGES_GATHER));
+    }
+
     pub(in crate::space) fn step_query(&mut self, cx: &mut Context, id: JobId) {
+        if self.holds_query(id, cx.now) {
+            return;
+        }
         let Some(docs) = self.evaluate_query(cx, id) else { return };
         if self.journal.is_empty() && !has_uncommitted(&docs) {
             let (query, _) = self.take_query(id);
@@ -108,6 +151,7 @@ impl Space {
     fn evaluate_query(&mut self, cx: &mut Context, id: JobId) -> Option<Docs> {
         let Task::Answer(query) = &self.jobs[&id].task else { unreachable!("the job is a query's") };
         let selection = query.selection.clone();
+        let (seq, outcome) = (self.seq, self.jobs[&id].attempt.outcome.clone());
         let mut view = self.view(id);
         let found = match selection {
             Selection::Ids(ids) => {
@@ -126,6 +170,12 @@ impl Space {
                 })
             }
             Selection::Targets(targets) => gather(&mut view, &targets),
+            Selection::Query(call) => {
+                let id =
+                    DocId::new(&format!("{}/{}", call.program, call.name)).expect("two names make an id");
+                let found = outcome.map(|value| Versioned { version: seq, value });
+                return Some(Docs { seq, docs: vec![(id, found)], more: false });
+            }
         };
         let lacks = view.lacks;
         let Ok::<(Vec<(DocId, Value)>, bool), _>((values, more)) = found else {
@@ -219,6 +269,7 @@ impl Space {
     pub(in crate::space) fn fail_query(&mut self, cx: &mut Context, id: JobId, error: &EventError) {
         let code = match error.code {
             EventErrorCode::LoadFailed => ErrorCode::LoadFailed,
+            EventErrorCode::NoHandler => ErrorCode::NotFound,
             _ => ErrorCode::LimitExceeded,
         };
         let (query, _) = self.take_query(id);

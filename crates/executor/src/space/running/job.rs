@@ -63,6 +63,8 @@ pub struct Attempt {
     pub write_count: u32,
     pub overlay: Option<Box<Overlay>>,
     pub indexing: Option<Box<Indexing>>,
+    /// What a program's query has given.
+    pub outcome: Option<DerivedValue>,
 }
 
 impl Attempt {
@@ -121,6 +123,8 @@ pub struct Job {
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: BTreeSet<Span>,
     pub has_waited: bool,
+    /// When a query that waits for another outcome is answered with the same.
+    pub held_until: Option<Millis>,
     /// How often it has waited for a single document, and for which last.
     pub lone_misses: u32,
     pub last_miss: Option<DocId>,
@@ -173,6 +177,7 @@ impl Space {
             held_cells: BTreeSet::new(),
             held_spans: BTreeSet::new(),
             has_waited: false,
+            held_until: None,
             lone_misses: 0,
             last_miss: None,
             tried_old_value: false,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::program::{Code, Program};
+use tidewell_model::request::{QueryCall, Selection};
 use tidewell_model::run::{Entry, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Name, mark};
 
@@ -24,6 +25,7 @@ enum Target {
     Handler(Arc<Event>),
     Derived(Name),
     Index(Name, Vec<DocId>),
+    Query(Box<QueryCall>),
 }
 
 pub fn failed(error: EventError) -> RunOutput {
@@ -71,10 +73,15 @@ impl Space {
                 let (program, name) = self.names_of(*cell);
                 (program, Target::Derived(name))
             }
-            Task::Answer(_) => {
-                self.step_query(cx, id);
-                return Progress::Ran;
-            }
+            Task::Answer(query) => match &query.selection {
+                Selection::Query(call) if self.jobs[&id].attempt.outcome.is_none() => {
+                    (call.program.clone(), Target::Query(call.clone()))
+                }
+                _ => {
+                    self.step_query(cx, id);
+                    return Progress::Ran;
+                }
+            },
         };
         self.start_run(cx, engine, id, program, target)
     }
@@ -185,6 +192,7 @@ impl Space {
             Target::Handler(event) => Entry::Handler(event),
             Target::Derived(name) => Entry::Derived(name),
             Target::Index(name, ids) => Entry::Index(name, ids),
+            Target::Query(call) => Entry::Query(call),
         };
         let space = self.name.clone();
         let spec = RunSpec { space: &space, program: &name, config: &config, code: &code, entry };
@@ -347,10 +355,7 @@ impl Space {
                 self.job(owner).attempt.remember(cell, output.outcome);
                 self.wake_all(job.waiters);
             }
-            Task::Answer(_) => {
-                let error = output.outcome.expect_err("a query runs no program");
-                self.fail_query(cx, id, &error);
-            }
+            Task::Answer(_) => self.finish_query(cx, id, output.outcome),
         }
     }
 

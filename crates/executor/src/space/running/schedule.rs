@@ -180,8 +180,13 @@ impl Space {
 
     /// A read that is ready for the wave is not left behind.
     fn keeps_others_waiting(&self, cx: &Context) -> bool {
-        self.pace.spent >= self.budget()
-            && (!self.journal.open.is_empty() || !self.queries.parked.is_empty() || self.can_run_handler(cx))
+        let is_awaited = !self.journal.open.is_empty() || !self.queries.parked.is_empty();
+        let is_over = if is_awaited {
+            self.pace.spent >= self.budget()
+        } else {
+            self.pace.spent >= SLICE && self.can_run_handler(cx)
+        };
+        is_over
             && self
                 .next_read()
                 .is_none_or(|id| Some(id) > self.pace.closes_after || self.jobs[&id].slices > 0)

@@ -37,6 +37,13 @@ impl Edit<'_> {
         self.program(name)?.ok_or_else(|| no_such_program(name))
     }
 
+    pub fn check_query(&mut self, program: &Name, query: &Name) -> Result<()> {
+        let exists = self.existing_program(program)?.program.manifest.queries.contains(query);
+        exists
+            .then_some(())
+            .ok_or_else(|| Problem::not_found(format!("the program {program:?} has no query {query:?}")))
+    }
+
     /// Returns the program's code and version.
     pub(super) fn deploy(
         &mut self,

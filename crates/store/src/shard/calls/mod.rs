@@ -171,15 +171,17 @@ impl Shard {
     }
 
     fn read(&mut self, call: &mut Call<'_, '_>, selection: Selection) -> Answer {
+        let query = if let Selection::Query(query) = &selection { Some(query) } else { None };
         if !involves_derived_values(&selection)
-            || self.header(call.context, call.space)?.derived_values_are_current()
+            || (query.is_none() && self.header(call.context, call.space)?.derived_values_are_current())
         {
             return self.pass_to_reader(call, Request::Read(selection));
         }
         self.run(call, |edit| {
+            query.into_iter().try_for_each(|query| edit.check_query(&query.program, &query.name))?;
             edit.ensure_holder();
             mark!("a read needs an executor");
-            let message = "derived values are out of date, and no executor is available to compute them";
+            let message = "no executor is available to compute the answer";
             let holder =
                 edit.header.holder().ok_or_else(|| Problem::refused(ErrorCode::Unavailable, message))?;
             Ok(Response::AskExecutor(holder))

@@ -1,0 +1,65 @@
+//! Programs' queries.
+
+use serde_json::{Value, json};
+use tidewell_lab::client::Client;
+
+use crate::support::{Space, assert_contains};
+
+const ISSUES: &str = "
+    indexes: { by: { prefix: 'issues/', key: (issue) => [issue.who] } },
+    on: { add: (ctx, id) => ctx.set('issues/' + id, { who: 'ada', user: ctx.user ?? null }) },
+    query: {
+        mine: (ctx, args) => ctx.index('by').list([ctx.user], args ?? {}).map((issue) => issue.id),
+        refuse: (ctx) => ctx.reject('not_yours', 1),
+        write: (ctx) => ctx.set('a', 1),
+    }";
+
+#[test]
+fn a_query_answers_its_caller_from_the_latest_state_and_needs_only_its_own_right() {
+    let space = Space::running(ISSUES);
+    let (ada, mine) = (space.as_user("ada", "query:p/mine"), "POST programs/p/queries/mine");
+    space.put("issues/0", json!({ "who": "bob" }));
+    for count in 1..20 {
+        let id = format!("issues/{count:02}");
+        let seq = space.put(&id, json!({ "who": "ada" }));
+        let answer = ada.send(mine, json!({ "limit": 1, "reverse": true })).is(200);
+        assert!(answer["result"] == json!([id]) && answer["seq"].as_u64() >= Some(seq), "{answer}");
+    }
+    assert_eq!(space.as_user("bob", "query").send(mine, "").is(200)["result"], json!(["issues/0"]));
+    ada.get("docs/issues/0").fails(403, "forbidden");
+    ada.send("POST programs/p/queries/refuse", "").fails(403, "forbidden");
+    space.as_user("ada", "read,post").send(mine, "").fails(403, "forbidden");
+    ada.send(mine, "{").fails(400, "invalid_json");
+}
+
+#[test]
+fn a_query_can_refuse_and_cannot_write() {
+    let space = Space::running(ISSUES);
+    let error =
+        |name: &str| space.send(&format!("POST programs/p/queries/{name}"), "").is(422)["error"].take();
+    assert_eq!(error("refuse")["reason"], "not_yours");
+    assert_contains(error("write"), "only in a handler, not in a query");
+    space.send("POST programs/p/queries/other", "").fails(404, "not_found");
+    space.send("POST programs/q/queries/mine", "").fails(404, "not_found");
+}
+
+#[tokio::test]
+async fn a_watched_query_gives_each_new_result_and_ends_with_its_program() {
+    let space = Space::running(ISSUES);
+    let token = space.token(&["--space", &space.name, "--user", "ada", "--can", "query"]);
+    let mut socket = Client::new(&space.cluster.urls(), &token).unwrap().connect(0).await.unwrap();
+    let watch = json!({ "space": space.name, "program": "p", "query": "mine", "args": { "limit": 2 } });
+    socket.send(&json!({ "id": 1, "watch": watch })).await.unwrap();
+    let mut next = async || socket.receive().await.unwrap();
+    let result = |message: tidewell_lab::client::Received| -> Value { message.docs[0].value.clone() };
+    assert_eq!(result(next().await), json!([]));
+    space.run("add", 1);
+    assert_eq!(result(next().await), json!(["issues/1"]));
+    space.put("issues/2", json!({ "who": "bob" }));
+    space.put("issues/3", json!({ "who": "ada" }));
+    assert_eq!(result(next().await), json!(["issues/1", "issues/3"]));
+    space.deploy("p", &ISSUES.replace("issue.id", "1"));
+    assert_eq!(result(next().await), json!([1, 1]));
+    space.delete("programs/p").is(200);
+    assert_eq!(next().await.status, Some(404));
+}
