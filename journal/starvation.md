@@ -59,7 +59,8 @@ showed a turn that was always held and a wave that was never allowed, with up to
 - A handler gave way to every shielded read, also those that came after it.
 - The gateway gave a read up after 700 ms and asked again, while the executor kept the first. 50 reads a second became 1,400.
 
-Now a turn waits for one reader, the one that has lost most often, and runs it first. A closing in a turn is not called off.
+Now a turn waits for one reader, the oldest with a shield, and runs it first. (The one with most losses was mostly a derived
+value, and left the reads to starve.) Derived values go before reads. A closing in a turn is not called off.
 A shield is renewed only while its own chain of waits can run. A handler gives way only to readers older than itself.
 Each try of a read gets as much longer as the earlier ones took.
 

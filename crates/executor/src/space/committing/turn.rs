@@ -5,7 +5,7 @@
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
 //! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss. So a
 //! slow load holds others up for a bounded time, and the job still gets through in the end.
-//! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the worst loser.
+//! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
 //! time takes its turn at once, and fills the wave for longer. The writes that waited come right after
@@ -61,8 +61,8 @@ pub struct Contention {
     /// How long the last turn took to get.
     pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
-    /// The job that only reads for which the turn waits, after its losses.
-    favourite: Option<(u32, JobId)>,
+    /// The job that only reads for which the turn waits.
+    favourite: Option<JobId>,
 }
 
 impl Contention {
@@ -138,19 +138,16 @@ impl Space {
         if losses.to_clients {
             self.contention.want_turn();
         }
-        let may_change = !self.contention.holds_turn();
-        let is_worse = |(most, other)| may_change && (losses.count > most || !self.jobs.contains_key(&other));
-        if !self.jobs[&id].is_writer() && self.contention.favourite.is_none_or(is_worse) {
-            self.contention.favourite = Some((losses.count, id));
+        let is_older =
+            |other| id < other || !(self.contention.holds_turn() || self.jobs.contains_key(&other));
+        if !self.jobs[&id].is_writer() && self.contention.favourite.is_none_or(is_older) {
+            self.contention.favourite = Some(id);
         }
     }
 
     /// Whether the turn's favourite has yet to get as far as the wave.
     pub(in crate::space) fn is_favourite_busy(&self) -> bool {
-        self.contention
-            .favourite
-            .and_then(|(_, id)| self.jobs.get(&id))
-            .is_some_and(|job| job.wait != Wait::Wave)
+        self.contention.favourite.and_then(|id| self.jobs.get(&id)).is_some_and(|job| job.wait != Wait::Wave)
     }
 
     /// The job itself, or the one that it waits for in the end, if that can run.
@@ -162,7 +159,7 @@ impl Space {
     /// Behind a crowd of reads, it would not finish before the turn lapses.
     pub(in crate::space) fn put_favourite_first(&mut self) {
         let favourite = self.contention.favourite.filter(|_| self.contention.holds_turn());
-        if let Some(next) = favourite.and_then(|(_, id)| self.ready_for(id))
+        if let Some(next) = favourite.and_then(|id| self.ready_for(id))
             && let Some(at) = self.ready_readers.iter().position(|id| *id == next)
         {
             self.ready_readers.remove(at);
@@ -279,8 +276,7 @@ impl Space {
             Turn::Held(_) if is_closing => true,
             Turn::Held(seq) => {
                 let is_awaited = |(_, id): &(Millis, JobId)| {
-                    let is_favourite =
-                        self.contention.favourite.is_some_and(|(_, favourite)| favourite == *id);
+                    let is_favourite = self.contention.favourite == Some(*id);
                     self.jobs[id].is_writer() || (is_favourite && self.is_favourite_busy())
                 };
                 let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);

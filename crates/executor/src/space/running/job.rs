@@ -213,6 +213,12 @@ impl Space {
         self.resting.forget(id, &job.wait);
         if std::mem::replace(&mut job.wait, Wait::Nothing) != Wait::Nothing {
             job.ticket += 1;
+            // A derived value goes before clients' reads, which would each take a step only to wait for it.
+            let first = match job.task {
+                Task::Derive(_) => first || self.queries.count > 0,
+                Task::Answer(_) => first && job.is_long,
+                Task::Handle(_) | Task::Private { .. } => first,
+            };
             let ready = if job.is_writer() { &mut self.ready_writers } else { &mut self.ready_readers };
             ready.insert(if first { 0 } else { ready.partition_point(|other| *other < id) }, id);
         }

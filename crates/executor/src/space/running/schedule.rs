@@ -28,7 +28,7 @@ const LEAST_BATCH_IN_TURN: Millis = 25;
 /// Handlers mostly stand still between two turns. Where round trips are slow, a turn lasts as long as two, up to this.
 const MOST_BATCH_IN_TURN: Millis = 100;
 /// The time for runs that a closing has while others wait, and how much more for each handler's run in its wave.
-const CLOSING_BUDGET: Duration = Duration::from_millis(10);
+const CLOSING_BUDGET: Duration = Duration::from_millis(6);
 const BUDGET_PER_RUN: Duration = Duration::from_micros(100);
 /// The least that a run counts for, and one that is preempted, where the runner cannot tell the time.
 const SHORT_RUN: Duration = Duration::from_micros(20);

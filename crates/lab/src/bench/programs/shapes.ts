@@ -45,6 +45,10 @@ export default program({
     scatter(ctx, { targets, each }: { targets: string[]; each: number }) {
       for (const target of targets) for (let i = 0; i < each; i++) ctx.send(`${target}/main/tally`, i);
     },
+    page(ctx, { left, each }: { left: number; each: number }) {
+      for (let i = 0; i < each; i++) ctx.send("inbox/tally", i);
+      if (left > 1) ctx.send("main/page", { left: left - 1, each });
+    },
     tally(ctx, token: number) {
       const { count, digest } = ctx.get<Tally>("tally") ?? { count: 0, digest: 0 };
       ctx.set("tally", { count: count + 1, digest: (Math.imul(digest, 16777619) + token) >>> 0 });

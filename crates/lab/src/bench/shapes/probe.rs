@@ -80,6 +80,11 @@ impl<'a> Probe<'a> {
         self.client.deploy(space, "main", &json!({ "source": HANDLERS, "acceptFrom": ["*"] })).await.map(drop)
     }
 
+    /// The same, as the program `inbox`.
+    pub async fn deploy_inbox(&self) -> Result<()> {
+        self.client.deploy(&self.space, "inbox", &json!({ "source": HANDLERS })).await.map(drop)
+    }
+
     /// Installs `sum.ts`, and returns its hash.
     pub async fn deploy_sum(&self, program: &str, config: Value) -> Result<String> {
         self.client.deploy(&self.space, program, &json!({ "source": SUM, "config": config })).await

@@ -13,6 +13,7 @@ use super::probe::{Probe, for_each, sum_below};
 const STRIDE: u64 = 7_919;
 /// A sparse loop reads one in this many of its space's items.
 const SPARSENESS: u64 = 20;
+const PAGES: u64 = 30;
 const EFFECT_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Has a handler write a new number to `source`, and returns it.
@@ -50,9 +51,14 @@ pub async fn fan(probe: &Probe<'_>) -> Result<Vec<Timing>> {
         let source = write_source(probe, &last).await?;
         probe.expect_value("@total/value", source * probe.size + sum_below(probe.size)).await
     };
+    let unrelated = async |round: u64| {
+        write_source(probe, &last).await?;
+        probe.expect_result("put", json!({ "id": "other", "value": round }), ()).await
+    };
     Ok(vec![
         probe.time("one write dirties all derived values", write).await?,
         probe.time_cold("one write dirties all derived values, cold", write).await?,
+        probe.time("such a write, and then an unrelated event", unrelated).await?,
     ])
 }
 
@@ -115,19 +121,26 @@ pub async fn effects(probe: &Probe<'_>) -> Result<Vec<Timing>> {
     for_each(0..probe.size + 1, async |n| probe.deploy_handlers(&targets[n as usize]).await).await?;
     let scatter = async |targets: &[String], each: u64, round: u64| {
         probe.expect_result("scatter", json!({ "targets": targets, "each": each }), ()).await?;
-        let tokens = (0..round).flat_map(|_| 0..each as u32);
-        let digest = tokens.fold(0u32, |digest, token| digest.wrapping_mul(16_777_619).wrapping_add(token));
-        let arrival = async |n| await_tally(probe, &targets[n as usize], round * each, digest).await;
+        let arrival = async |n| await_tally(probe, &targets[n as usize], round, each).await;
         for_each(0..targets.len() as u64, arrival).await
+    };
+    probe.deploy_inbox().await?;
+    let job = async |round| {
+        probe.expect_result("page", json!({ "left": PAGES, "each": probe.size }), ()).await?;
+        await_tally(probe, &probe.space, round * PAGES, probe.size).await
     };
     let (one, many) = targets.split_at(1);
     Ok(vec![
         probe.time("effects of one run: to one space", async |n| scatter(one, probe.size, n).await).await?,
         probe.time("effects of one run: each to its own space", async |n| scatter(many, 1, n).await).await?,
+        probe.time("effects of a job: 30 pages to its own space", job).await?,
     ])
 }
 
-async fn await_tally(probe: &Probe<'_>, space: &str, count: u64, digest: u32) -> Result<()> {
+async fn await_tally(probe: &Probe<'_>, space: &str, rounds: u64, each: u64) -> Result<()> {
+    let tokens = (0..rounds).flat_map(|_| 0..each as u32);
+    let digest = tokens.fold(0u32, |digest, token| digest.wrapping_mul(16_777_619).wrapping_add(token));
+    let count = rounds * each;
     let start = Instant::now();
     loop {
         let tally = probe.client.get(space, "tally").await?;
