@@ -19,7 +19,6 @@ pub struct Job {
     pub task: Task,
 }
 
-#[expect(clippy::large_enum_variant, reason = "most runs are handlers")]
 pub enum Task {
     Handle(Event),
     Derive(Name),
