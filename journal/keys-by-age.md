@@ -114,7 +114,7 @@ requests, which this machine was too busy to show.
 
 Its stores now skip hours during a run, so that repeats, splits and snapshots meet several periods. At the end they skip to just before the
 retention, when every row must be there, and then beyond. Counting the retention from a period's start was planted: 19 of 40 seeds
-caught it, and one test of the shard.
+caught it, and one test of the shard. So was a snapshot that leaves out its oldest period, and 33 of 40 seeds failed.
 
 ## Wrong guesses
 
