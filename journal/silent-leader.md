@@ -13,6 +13,10 @@ had two modes: most near 1.2 s, and some above 3 s. No timeout was shortened for
 | A node that has just started has no link to break. A post's timeout includes its `wait`, so it sat out the dial too. | `wait` counts only at a node that has answered before. | The same test: over 5 s, and now 0.7 s |
 | One follower always lags under load. If its timer ran out first it was refused, and the other went on waiting for its own. | A follower that refuses a shorter log stands at once. | 200 simulated failovers: a mean of 1,275 ms, and now 1,155. With level logs it is 1,146. |
 
+A wrong turn: to keep a post without a key from guessing at the dead node just after an election, no call guessed while a live copy
+was thought to lead. One seed in 300 then never found its leader. After a restore of all stores the known term outranks every redirect,
+and only a guess gets out of that. Now just the first attempt after news is no guess.
+
 Not built: handing a store's own knowledge of elections to its gateway. It would help only nodes that hold a copy of the shard.
 
 ## Measured

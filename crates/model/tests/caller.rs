@@ -261,3 +261,14 @@ fn a_slow_leader_whose_link_only_broke_is_scouted_until_it_has_answered_once() {
     (0..3).for_each(|_| post(&mut caller, 500));
     assert_eq!(Vec::from_iter(sent(&mut caller).into_iter().map(|(to, _)| to)), [1, 1, 1]);
 }
+
+/// After a restore the terms are lower than the one that is known, so no redirect is believed.
+#[test]
+fn a_leader_whose_link_once_broke_is_found_although_a_live_copy_is_thought_to_lead() {
+    let mut caller = after_link_broke(1);
+    caller.on_unreachable(0, NodeId(2));
+    caller.learn(&route(9, 3));
+    let answer = |_, node| if node == 1 { Some(Ok(Response::Done)) } else { redirect(route(4, 1)) };
+    let wait = longest_wait(caller, answer);
+    assert!(wait < 600, "{wait} ms");
+}

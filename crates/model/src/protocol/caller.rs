@@ -86,6 +86,8 @@ struct Pending<T> {
     timeouts: u32,
     /// Its last attempt went to a node whose link was down, so its next goes elsewhere.
     has_scouted: bool,
+    /// A leader has been elected since its last attempt, so its next is no guess.
+    has_news: bool,
     /// The last such node that it has tried.
     scouted: Option<NodeId>,
 }
@@ -152,9 +154,12 @@ impl<T> Caller<T> {
 
     /// Calls that wait for a shard's earlier leader go to a new one at the next tick, if they safely can.
     pub fn learn(&mut self, route: &Route) {
-        if !self.router.learn(route) {
-            return;
+        if self.router.learn(route) {
+            self.follow_election(route);
         }
+    }
+
+    fn follow_election(&mut self, route: &Route) {
         route.leader.inspect(|leader| self.note_reachable(*leader));
         let is_astray = |pending: &Pending<T>| {
             pending.call.hash().is_some_and(|hash| route.range.contains(hash))
@@ -163,7 +168,7 @@ impl<T> Caller<T> {
         };
         for number in self.numbers_where(is_astray) {
             let pending = self.take(number).expect("it was just listed");
-            self.put(Pending { sent_to: None, wake_at: 0, ..pending });
+            self.put(Pending { sent_to: None, wake_at: 0, has_news: true, ..pending });
         }
     }
 
@@ -183,6 +188,7 @@ impl<T> Caller<T> {
                 attempts: 0,
                 timeouts: 0,
                 has_scouted: false,
+                has_news: false,
                 scouted: None,
             },
         );
@@ -220,7 +226,7 @@ impl<T> Caller<T> {
         if result.is_err() && !self.pending.get(&number).is_some_and(|pending| is_awaited(pending)) {
             return;
         }
-        let Some(pending) = self.take(number) else { return };
+        let Some(mut pending) = self.take(number) else { return };
         let answerer = if is_awaited(&pending) { pending.sent_to } else { pending.scouted };
         answerer.inspect(|&node| self.note_reachable(node));
         self.has_answered.extend(answerer);
@@ -230,8 +236,9 @@ impl<T> Caller<T> {
             Err(Refusal::Unsure) => self.fate_unknown(now, pending),
             Err(Refusal::Elsewhere(_)) if pending.call.hash().is_none() => self.give_up(pending),
             Err(Refusal::Elsewhere(route)) => {
-                if let Some(route) = &route {
-                    self.learn(route);
+                if let Some(route) = route.as_ref().filter(|route| self.router.learn(route)) {
+                    self.follow_election(route);
+                    pending.has_news = true;
                 }
                 self.avoid_last_target(&pending);
                 // After a restore the true route is older than the known one, and may have other copies.
@@ -283,7 +290,7 @@ impl<T> Caller<T> {
         };
         let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
         let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
-        pending.sent_to = Some(target);
+        (pending.sent_to, pending.has_news) = (Some(target), false);
         pending.has_scouted = self.scout_at.contains_key(&target);
         pending.scouted = pending.has_scouted.then_some(target).or(pending.scouted);
         pending.wake_at = match pending.call.hash() {
@@ -302,8 +309,7 @@ impl<T> Caller<T> {
 
     fn target(&mut self, now: Millis, hash: SpaceHash, pending: &Pending<T>) -> Option<NodeId> {
         let Route { replicas, leader, .. } = self.router.route(hash)?;
-        let may_guess = pending.attempts >= ATTEMPTS_BEFORE_A_GUESS
-            && leader.is_none_or(|leader| self.scout_at.contains_key(&leader));
+        let may_guess = pending.attempts >= ATTEMPTS_BEFORE_A_GUESS && !pending.has_news;
         let is_worth_a_try = |copy: &&NodeId| {
             !pending.has_scouted
                 && (may_guess || *leader == Some(**copy) && pending.call.may_resend())
