@@ -79,7 +79,7 @@ waited for their results. Every count was right. Other work kept the 32 cores at
 
 | Fault | Runs | Result |
 |---|---|---|
-| One store is dead, and 0.5 to 7.5 s later another is killed and started at once | 8 | Served again 0.25 to 1.04 s after the kill |
+| One store is dead, and 0.5 to 7.5 s later another is killed and started at once | 13 | Served again 0.25 to 1.49 s after the kill |
 | The same, before the fixes for [a silent leader](silent-leader.md) were complete | 38 | 0.26 to 1.94 s, and once 3.43 s |
 | Power loss of all, and one store stays away | 6 | The status names it 1.1 to 1.2 s after the start. Served again 2.8 to 3.0 s after the command began, of which its survey is 2 s. |
 

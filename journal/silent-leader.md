@@ -28,7 +28,7 @@ As in [restarts](restarts.md#measured). "Served again" is when the last post was
 | A machine falls silent | Version 0.1.0, a store and an executor on each | 12 | Served again in 1.24 to 4.08 s; the median is 1.66 |
 | | The same layout, now | 8 | 1.18 to 1.56 s; the median is 1.35 |
 | | One node on each, without these changes | 5 | 1.13 to 1.20 s, and once 3.05 s |
-| | One node on each, now | 10 | 1.12 to 1.39 s |
+| | One node on each, now | 16 | 1.12 to 1.39 s, and once 1.53 s |
 | A machine pauses for 2 s, with clients connected to it too | One node on each | 8 | Longest wait 1.95 to 2.08 s, and nothing doubled |
 
 An earlier pause had 2.60 s, in a run whose p99 before the fault was already 209 ms.
