@@ -40,6 +40,34 @@ leaves it stuck and fails its readers, and a reader's footprint has the prefix, 
 - **Writers give way only at the end.** A batch watches the whole prefix only once it is the last, or someone waits. Then three
   losses shield it, like any derived value. During a scan nothing is held up.
 
+## Measured
+
+`bench shapes index`, once each, in a development build on a machine with a load of 90 on 32 cores. So only the CPU
+times of all nodes, and their ratios, mean much.
+
+| CPU ms | 1,000 documents | 10,000 | 100,000 | 1,000,000 |
+|---|---|---|---|---|
+| One write, and a read of the sum | 8.7 | 9.4 | 7.6 | 9.6 |
+| The same with a new lease | 18 | 19 | 18 | 20 |
+| 1,000 new documents | 393 | 412 | 400 | 390 |
+| 1,000 handlers that read and change one each | 427 | 2,777 | 2,633 | 3,490 |
+| A page of ten | 4.2 | 4.8 | 4.7 | 4.6 |
+| Building it, in seconds of wall time | 0.1 | 0.3 | 2.7 | 38 |
+
+The fourth row misses the aim of a factor of two. At 1,000 all its documents are cached, and beyond that none is, so
+one program's events each wait for a load and then go in a wave of their own. We did not measure how much of that is
+there without an index. Loading a document's entry along with it saves each such write a second wave, but its gain in CPU was
+within the noise: 2,697 and 3,617 before.
+
+## Queries
+
+A query is a client's read whose job runs a program first, so it parks and rides with a wave like any read of derived values.
+
+Watching one by pushes, as documents are, would need its inputs at the gateway, and for an index those are a whole prefix.
+So a watch is a chain of long polls. The executor keeps the job, which is still a reader, and runs it again 50 ms after it is
+spoiled. It answers once the result's digest differs, or after 3 s. Nothing outlives a poll, so a new lease or leader needs no
+code at all. The price is a run every 3 s for each idle watcher, and no sharing between equal watchers.
+
 ## What it costs
 
 - Any write under the prefix makes all the index's readers suspect. They are checked without running, but one by one.
@@ -48,6 +76,7 @@ leaves it stuck and fails its readers, and a reader's footprint has the prefix, 
 
 ## Checks
 
-`scheduler/random.rs` compares every answer with an evaluation from scratch, under random writes, deploys, evictions, lost
+`scheduler/random.rs` compares every answer, a query's too, with an evaluation from scratch, under random writes, deploys, evictions, lost
 messages and failing loads. In the simulator, one of the three editions of the checked program derives a value through an
 index, and the others through a listing, so releases build and remove one.
+Queries are not in the simulator.

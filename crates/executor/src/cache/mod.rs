@@ -149,6 +149,10 @@ impl Cache {
         self.find(id).into_iter().flat_map(|ix| self[ix].readers()).chain(self.range_readers.of(id))
     }
 
+    pub fn range_readers_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = Reader> + 'a {
+        self.range_readers.of(id)
+    }
+
     pub fn set_stored(&mut self, ix: CellIx, value: Value, version: Seq) {
         self.edit(ix, |cell| (cell.stored, cell.version) = (Some(value), version));
     }

@@ -118,3 +118,20 @@ fn more_writes_than_a_wave_can_note_start_a_scan() {
     assert_eq!(world.value("@p/all"), 12_000 * 101);
     world.finish();
 }
+
+#[test]
+fn a_handler_that_changes_a_cold_document_commits_in_one_wave_with_its_index() {
+    let mut world = World::default();
+    fill(&mut world, 100);
+    world.deploy_indexed("p", INDEX, vec![("all", vec![count()])]);
+    world.settle();
+    world.evict();
+    let raise = |doc| vec![get(doc), Op::Add(6), set(doc)];
+    world.run("p", raise("docs/0"));
+    world.settle();
+    let waves = world.history.waves.len();
+    world.run("p", raise("docs/6"));
+    world.settle();
+    assert_eq!(world.history.waves.len(), waves + 1);
+    world.finish();
+}

@@ -28,6 +28,9 @@ impl Space {
         let is_first_wait = !std::mem::replace(&mut job.has_waited, true);
         // A document that is asked for twice is counted twice, and wakes its waiter twice.
         wants.iter().for_each(|want| self.load(want.clone(), priority, Some(waiter)));
+        if wants.len() <= FEW_TO_GUESS_FROM && matches!(self.jobs[&id].task, Task::Handle(_)) {
+            wants.iter().for_each(|want| self.load_entries_with(want, priority));
+        }
         let job = self.job(id);
         job.wait = Wait::Loads { left: wants.len(), wants };
         match &job.task {

@@ -16,6 +16,7 @@ export default program({
       const issues = ctx.getMany<Issue>(ids);
       ids.forEach((id, at) => void ctx.set(id, { ...issues[at], points: (issues[at]?.points ?? 0) + 1 }));
     },
+    add: (ctx, id: string) => ctx.set<Issue>(id, { team: 0, open: true, points: 1 }),
     page: (ctx) => ctx.index("byTeam").list([3], { limit: 10, reverse: true }).length,
   },
   derive: {

@@ -15,9 +15,9 @@ use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, Json, Text, mark};
 
 use super::rows::{Rows, Section};
-use crate::cache::{CellIx, Edge, JobId};
+use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::context::Context;
-use crate::loader::Waiter;
+use crate::loader::{Priority, Waiter, Want};
 use crate::size::{MIB, Size};
 use crate::space::Space;
 use crate::space::deriving::graph::Cause;
@@ -83,6 +83,24 @@ impl Space {
         }
         let row = Rows::of(&self.cache[index].id).row(Section::Todo, id);
         self.graph.rows.todo_bytes += self.set_row(&row, Some(Json::NULL));
+    }
+
+    /// A handler that reads a document may well write it. With its old entries at hand, its indexes commit in the same wave.
+    pub(in crate::space) fn load_entries_with(&mut self, want: &Want, priority: Priority) {
+        let Want::Doc(doc) = want else { return };
+        let id = &self.cache[*doc].id;
+        let row_of = |reader| match reader {
+            Reader::Node(ix) if self.cache[ix].is_index() => {
+                Some(Rows::of(&self.cache[ix].id).row(Section::Entries, id))
+            }
+            _ => None,
+        };
+        for row in Vec::from_iter(self.cache.range_readers_of(id).filter_map(row_of)) {
+            let ix = self.cache.intern(&row);
+            if self.cache.document(ix).is_none() {
+                self.load(Want::Doc(ix), priority, None);
+            }
+        }
     }
 
     /// Gives the bytes that this adds to the next wave, or 0 if the row is so already.
