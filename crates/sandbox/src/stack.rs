@@ -1,6 +1,10 @@
 //! Turns the engine's stack traces into ones that speak of the source as its author wrote it.
 
+use std::cell::RefCell;
+
 use oxc_sourcemap::SourceMap;
+use quick_cache::unsync::Cache;
+use tidewell_model::CodeHash;
 use tidewell_model::ids::excerpt;
 use tidewell_model::program::Code;
 
@@ -10,8 +14,26 @@ use crate::abi::MODULE_NAME;
 pub const SOURCE_NAME: &str = "program.ts";
 const MAX_FRAMES: usize = 16;
 
+type Trace = (CodeHash, blake3::Hash);
+
+thread_local! {
+    /// A bundle's map takes milliseconds to read, and a program mostly fails in the same few places.
+    static RECENT: RefCell<Cache<Trace, Option<String>>> = RefCell::new(Cache::new(256));
+}
+
 /// Keeps the frames that are in the program. `None` if there are none.
 pub fn in_source(code: &Code, trace: &str) -> Option<String> {
+    let key = (code.hash, blake3::hash(trace.as_bytes()));
+    RECENT.with_borrow_mut(|recent| {
+        recent.get(&key).cloned().unwrap_or_else(|| {
+            let stack = translate(code, trace);
+            recent.insert(key, stack.clone());
+            stack
+        })
+    })
+}
+
+fn translate(code: &Code, trace: &str) -> Option<String> {
     let frames = trace.lines().filter_map(split);
     let frames = frames.filter_map(|(before, line, column, after)| {
         Some((before.strip_suffix(MODULE_NAME)?, line, column, after))
