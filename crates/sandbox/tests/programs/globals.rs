@@ -130,7 +130,8 @@ fn the_hosts_work_is_within_the_runs_limits() {
         ("'\\u0f71'.repeat(1000).localeCompare('a')", "combining marks"),
         ("for (;;) new TextDecoder().decode(Uint8Array.of(0xc3), { stream: true })", "decoders"),
     ] {
-        let error = Space::new().error(&format!("try {{ {body} }} catch {{}}"));
+        let mut space = if limit == "CPU time" { Space::new() } else { Space::unhurried() };
+        let error = space.error(&format!("try {{ {body} }} catch {{}}"));
         assert_eq!(error.code, EventErrorCode::LimitExceeded, "{body}");
         assert!(error.message.contains(limit), "{body}: {error:?}");
     }
