@@ -13,6 +13,7 @@ use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
 use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
+use crate::space::Window;
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
 
@@ -55,8 +56,7 @@ pub struct Context {
     pub litter: Vec<Chunk>,
     pub stats: Stats,
     pub waits: WaitMeter,
-    /// The allowance for events that multiply has been used up to this time.
-    pub growth_paid_until: Millis,
+    pub window: Window,
 }
 
 impl Context {
@@ -69,7 +69,7 @@ impl Context {
             litter: Vec::new(),
             stats: Stats::default(),
             waits: WaitMeter::default(),
-            growth_paid_until: 0,
+            window: Window::default(),
             config,
         }
     }

@@ -63,6 +63,8 @@ pub struct Standing {
     pub arrears: Millis,
     /// Its events that have yet to start.
     pub backlog: u64,
+    /// They are of its own making, so it is never new or behind.
+    pub is_yielding: bool,
 }
 
 #[derive(Default)]
@@ -111,14 +113,15 @@ impl Line {
         self.add(Turn { earlier: turn.earlier.saturating_add(1), ..turn }, standing);
     }
 
-    fn add(&mut self, mut turn: Turn, Standing { appetite, has_long_run, arrears, backlog }: Standing) {
-        turn.is_behind = arrears >= BEHIND && appetite.0 < SLOW_TURN && !has_long_run;
+    fn add(&mut self, mut turn: Turn, standing: Standing) {
+        let Standing { appetite, has_long_run, arrears, backlog, is_yielding } = standing;
+        turn.is_behind = arrears >= BEHIND && appetite.0 < SLOW_TURN && !has_long_run && !is_yielding;
         if has_long_run {
             self.long.turns.push_back(turn);
         } else if turn.is_behind {
             let place = self.place + MOST_WEIGHT / backlog.clamp(LEAST_WEIGHT, MOST_WEIGHT);
             self.behind.insert((place, turn.space), turn);
-        } else if turn.earlier >= FRESH_TURNS || appetite.0 >= SLOW_TURN {
+        } else if is_yielding || turn.earlier >= FRESH_TURNS || appetite.0 >= SLOW_TURN {
             self.busy.turns.push_back(turn);
         } else {
             self.fresh.push_back(turn);

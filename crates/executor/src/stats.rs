@@ -10,6 +10,8 @@ pub struct Stats {
     /// Programs whose next event waits for a load.
     pub parked_events: u64,
     pub cache_bytes: u64,
+    /// Spaces whose backlog runs on spare capacity.
+    pub yielding_spaces: u64,
     /// How long runnable events have lately waited for the thread.
     pub queue_wait: Millis,
 
@@ -25,8 +27,6 @@ pub struct Stats {
     /// Waves that the store refused.
     pub conflicts: u64,
     pub turns_taken: u64,
-    /// Times that a space was made to wait because its events multiply.
-    pub growth_rests: u64,
     pub loads: u64,
     /// Tries to load a space's own records that no copy could read.
     pub unreadable_loads: u64,

@@ -13,9 +13,9 @@ mod compiler;
 mod http;
 mod live;
 mod metrics;
+mod rest;
 mod roll_call;
 mod server;
-mod shedder;
 mod shown_doc;
 mod socket;
 mod turns;
@@ -40,7 +40,7 @@ use tokio_rustls::TlsAcceptor;
 pub use auth::{Claims, Rights, TokenKey};
 pub use backend::{Backend, CompileError};
 pub use http::AllowedOrigin;
-pub use shedder::rest_after_refusals;
+pub use rest::rest_after_refusals;
 
 /// Callers from this lane up are the gateway's. Replies to them go to [`Gateway::on_reply`].
 pub const FIRST_LANE: u16 = 0x8000;
@@ -58,7 +58,6 @@ pub struct Gateway {
     allow_faults: bool,
     tokens: auth::Verifier,
     calls: calls::Calls,
-    shedder: shedder::Shedder,
     memory: http::BodyMemory,
     compiler: compiler::Compiler,
     metrics: metrics::Metrics,
@@ -76,7 +75,6 @@ impl Gateway {
             allow_faults: config.allow_faults,
             tokens: auth::Verifier::new(config.token_key),
             calls: calls::Calls::new(config.boot, backend.clone()),
-            shedder: shedder::Shedder::default(),
             memory: http::BodyMemory::default(),
             compiler: compiler::Compiler::new(),
             metrics: metrics::Metrics::new(registry, watches.clone()),

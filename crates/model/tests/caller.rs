@@ -124,6 +124,26 @@ fn post(caller: &mut Caller<()>, now: Millis) {
     caller.call(now, Call::Space(name(), post), FOREVER, ());
 }
 
+#[test]
+fn a_busy_leader_is_waited_for_and_a_silent_one_gets_few_resends() {
+    // For two seconds, it gets ten calls in a millisecond, and answers the oldest five or none.
+    let resends = |answers: usize| {
+        let (mut caller, mut queue, mut count) = (Caller::new(7, 0), std::collections::VecDeque::new(), 0);
+        caller.learn(&route(1, 1));
+        for now in 0..2_000 {
+            (0..10).for_each(|_| post(&mut caller, now));
+            caller.tick(now);
+            let calls = sent(&mut caller);
+            count += calls.len() - 10;
+            queue.extend(calls);
+            queue.drain(..answers).for_each(|(_, id)| caller.on_reply(now, id, Ok(Response::Done)));
+        }
+        count
+    };
+    assert_eq!(resends(5), 0);
+    assert!((1..500).contains(&resends(0)), "{}", resends(0));
+}
+
 /// Posts each millisecond. Nodes answer as `answer` says, or not at all. Returns the longest wait.
 fn longest_wait(
     mut caller: Caller<()>,

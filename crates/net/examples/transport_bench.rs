@@ -17,8 +17,9 @@ const IDLE_PEERS: u64 = 2_000;
 struct Arrivals(Semaphore);
 
 impl Handler for Arrivals {
-    fn on_frame(&self, _: PeerId, frame: Vec<u8>) {
+    fn on_frame(&self, _: PeerId, frame: Vec<u8>) -> bool {
         self.0.add_permits(frame.len() / MESSAGE.len());
+        true
     }
 
     fn on_link_down(&self, peer: PeerId) {

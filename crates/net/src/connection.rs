@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Frames;
@@ -30,6 +30,7 @@ pub struct Connection {
     written_at: Mutex<Option<Instant>>,
     in_a_hurry: AtomicBool,
     closing: AtomicBool,
+    pub overflowed: Notify,
 }
 
 pub fn start(shared: &Arc<Shared>, session: Session) {
@@ -42,6 +43,7 @@ pub fn start(shared: &Arc<Shared>, session: Session) {
         written_at: Mutex::default(),
         in_a_hurry: AtomicBool::new(false),
         closing: AtomicBool::new(false),
+        overflowed: Notify::new(),
     });
     shared.counters.connections_made.add(1);
     shared.counters.open_connections.add(1);
@@ -74,6 +76,7 @@ impl Connection {
     async fn run(self: Arc<Self>, handshake_time: Duration, ours: watch::Receiver<Vec<u8>>, theirs: Vec<u8>) {
         let result = tokio::select! {
             biased;
+            () = self.overflowed.notified() => Err(Error::Overflow),
             error = self.judge_again(ours, &theirs) => Err(error),
             result = async { tokio::try_join!(self.read(), self.write()) } => result,
             error = self.watch(handshake_time) => Err(error),
@@ -105,7 +108,9 @@ impl Connection {
             self.pulse.heard_anything();
             if !frame.is_empty() {
                 self.shared.counters.bytes_received.add(frame.len());
-                self.shared.handler.on_frame(self.peer.id, frame);
+                if !self.shared.handler.on_frame(self.peer.id, frame) {
+                    return Err(Error::Overflow);
+                }
             }
         }
         self.close();

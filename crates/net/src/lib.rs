@@ -1,8 +1,8 @@
 //! Authenticated, batched transport between nodes.
 //!
 //! Peers are ids and messages are bytes. A message arrives whole, at most once, and in order with the
-//! others on its connection. It may be lost: when a queue is full or a peer cannot be reached, dropping
-//! is better than blocking the sender or delivering much later.
+//! others on its connection. It is lost only with that connection, which is reported. No sender ever
+//! blocks: a connection whose queue overflows, at either end, is reset.
 
 mod accept;
 mod connection;
@@ -63,7 +63,8 @@ pub trait Handler: Send + Sync + 'static {
     }
 
     /// `frame` is what one or more of the peer's calls of [`Transport::send`] appended, back to back.
-    fn on_frame(&self, from: PeerId, frame: Vec<u8>);
+    /// False if there was no room for some of it, which resets the connection.
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>) -> bool;
 
     /// The connection to `peer` broke or could not be made, so messages may have been lost. Repeated a few
     /// times a second at most while sends keep failing. Closing an idle connection is not reported.
@@ -94,6 +95,8 @@ pub enum Error {
     Greeting(#[from] postcard::Error),
     #[error("a frame of {0} bytes is over the limit")]
     FrameTooLarge(usize),
+    #[error("more was sent than a queue holds")]
+    Overflow,
     #[error("the peer does not answer")]
     Silent,
     #[error("the peer takes connections, but finishes no handshake: {0}")]

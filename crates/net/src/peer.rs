@@ -41,6 +41,8 @@ struct State {
     dialling: bool,
     /// One attempt to connect is wanted, though no message waits yet.
     is_expected: bool,
+    /// Messages have been dropped, so the queue takes no more, and goes with the next failure.
+    has_overflowed: bool,
     outage: Option<Outage>,
 }
 
@@ -114,8 +116,10 @@ impl Peer {
         let queued = state.queue.bytes().len();
         let full = queued >= QUEUE_BYTES
             || (queued >= SHORT_QUEUE_BYTES && counters.queued_bytes.get() >= ALL_QUEUES_BYTES);
-        if full {
+        if full || state.has_overflowed {
             counters.messages_dropped.add(messages);
+            state.has_overflowed = true;
+            state.reset_if_overflowed();
             return false;
         }
         add(&mut state.queue);
@@ -127,7 +131,11 @@ impl Peer {
     /// All that has gathered, if `connection` is the carrier.
     pub fn take(&self, shared: &Shared, connection: &Connection) -> Frames {
         let mut state = self.state.lock();
-        if state.is_carrier(connection) { state.take_queue(shared) } else { Frames::default() }
+        if state.is_carrier(connection) && !state.has_overflowed {
+            state.take_queue(shared)
+        } else {
+            Frames::default()
+        }
     }
 
     /// Makes a new connection the carrier, unless both sides have just dialled at once. Otherwise the peer
@@ -139,6 +147,7 @@ impl Peer {
             state.carrier =
                 Some(Carrier { connection: Arc::downgrade(connection), boot, since: Instant::now() });
             connection.wake_writer();
+            state.reset_if_overflowed();
         }
         state.outage = None;
         drop(state);
@@ -163,6 +172,7 @@ impl Peer {
             return;
         }
         state.carrier = None;
+        state.has_overflowed = false;
         shared.counters.link_failures.add(1);
         shared.counters.messages_dropped.add(state.take_queue(shared).messages());
         let address = state.outage.is_none().then(|| state.address.clone().unwrap_or_default());
@@ -199,6 +209,11 @@ impl Peer {
 impl State {
     fn is_carrier(&self, connection: &Connection) -> bool {
         self.carrier.as_ref().is_some_and(|carrier| std::ptr::eq(carrier.connection.as_ptr(), connection))
+    }
+
+    fn reset_if_overflowed(&self) {
+        let carrier = self.carrier.as_ref().filter(|_| self.has_overflowed);
+        carrier.and_then(|it| it.connection.upgrade()).inspect(|it| it.overflowed.notify_one());
     }
 
     fn is_stranded(&self) -> bool {

@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const NO_ROOM: &[u8] = b"no room for this";
 
 #[derive(Default)]
 struct Inbox {
@@ -30,9 +31,10 @@ impl Handler for Inbox {
         }
     }
 
-    fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>) -> bool {
         self.senders.lock().push(from);
-        self.bytes.lock().extend(frame);
+        self.bytes.lock().extend(&frame);
+        frame != NO_ROOM
     }
 
     fn on_link_down(&self, peer: PeerId) {
@@ -253,6 +255,18 @@ async fn a_full_queue_drops_and_an_unreachable_peer_gets_nothing_stale() {
     one.net.set_address(2, &two.address());
     one.reach(&two, 1).await;
     assert!(!two.has(7));
+}
+
+#[tokio::test]
+async fn a_live_link_whose_queue_overflows_at_either_end_is_reset() {
+    for messages in [vec![vec![7; 1 << 20]; 40], vec![NO_ROOM.to_vec()]] {
+        let (one, two) = pair();
+        one.send(2, &[1]);
+        until(|| two.has(1)).await;
+        messages.iter().for_each(|message| one.send(2, message));
+        until(|| one.saw_down(2) && two.saw_down(1)).await;
+        one.reach(&two, 2).await;
+    }
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// Beyond this, messages are dropped, as the network might have dropped them.
+/// Only a thread that is stuck lets this much gather.
 const MAX_BYTES: usize = 128 << 20;
 
 /// Whether items wake the thread, or wait until it looks for another reason.
@@ -49,15 +49,15 @@ impl<T> Mailbox<T> {
         self.add(items, 0, urgency, usize::MAX);
     }
 
-    /// Takes the items, which hold about `bytes` beyond their own size, or drops them if it is full.
-    pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency) {
-        self.add(items, bytes, urgency, MAX_BYTES);
+    /// Takes the items, which hold about `bytes` beyond their own size, unless it is full.
+    pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency) -> bool {
+        self.add(items, bytes, urgency, MAX_BYTES)
     }
 
-    fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) {
+    fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) -> bool {
         let mut contents = self.contents.lock();
         if contents.bytes + size_of_val(&contents.items[..]) >= limit {
-            return;
+            return false;
         }
         contents.bytes += bytes;
         contents.items.extend(items);
@@ -65,6 +65,7 @@ impl<T> Mailbox<T> {
             drop(contents);
             self.filled.notify_one();
         }
+        true
     }
 
     /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.
@@ -103,10 +104,10 @@ mod tests {
     }
 
     #[test]
-    fn a_full_mailbox_drops_what_is_offered_and_keeps_what_is_put() {
+    fn a_full_mailbox_refuses_what_is_offered_and_keeps_what_is_put() {
         let mailbox = Mailbox::default();
-        mailbox.offer([1], MAX_BYTES, Urgency::Now);
-        mailbox.offer([2], 0, Urgency::Now);
+        assert!(mailbox.offer([1], MAX_BYTES, Urgency::Now));
+        assert!(!mailbox.offer([2], 0, Urgency::Now));
         mailbox.put(3);
         assert_eq!(take(&mailbox, Duration::ZERO), [1, 3]);
         mailbox.offer([4], 0, Urgency::Now);

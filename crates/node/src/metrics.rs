@@ -91,7 +91,6 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
         ("waves_committed", "Waves committed", sum(|it| it.waves_committed)),
         ("conflicts", "Waves that the store refused", sum(|it| it.conflicts)),
         ("turns_taken", "Times that direct writers were made to wait", sum(|it| it.turns_taken)),
-        ("growth_rests", "Times that a space waited because its events multiply", sum(|it| it.growth_rests)),
         ("loads", "Documents, ranges and pages loaded", sum(|it| it.loads)),
         (
             "unreadable_loads",
@@ -106,6 +105,7 @@ fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -
         ("loads_in_flight", "Loads on their way from the store", sum(|it| it.loads_in_flight)),
         ("parked_events", "Programs whose next event waits for a load", sum(|it| it.parked_events)),
         ("cache_bytes", "Size of the cache", sum(|it| it.cache_bytes)),
+        ("yielding_spaces", "Spaces whose backlog runs on spare capacity", sum(|it| it.yielding_spaces)),
         ("queue_wait_milliseconds", "How long runnable events wait for the busiest thread", longest_wait),
     ];
     write_rows(out, "executor", &counters, &gauges)

@@ -96,10 +96,10 @@ impl Switchboard {
             return self.parts().transport.send(to.0, |frame| wire::encode(&message, frame));
         }
         let lanes = &self.parts().duty.lanes;
-        match Label::of(&message).lane(lanes.count()) {
+        _ = match Label::of(&message).lane(lanes.count()) {
             Some(lane) => lanes.deliver(lane, to, [Mail::Open(message)], 0),
             None => self.deliver(to, [Mail::Open(message)].into_iter(), 0),
-        }
+        };
     }
 
     /// Sends what a lane has gathered in a round, with the next tick.
@@ -134,8 +134,9 @@ impl Switchboard {
     }
 
     /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
-    fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) {
-        let Some(Parts { gateway, membership, duty, .. }) = self.parts.get() else { return };
+    /// False if one of them had no room.
+    fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) -> bool {
+        let Some(Parts { gateway, membership, duty, .. }) = self.parts.get() else { return true };
         let (mut for_lanes, mut for_store, mut count) = (Vec::new(), Vec::new(), 0);
         for mail in mail {
             count += 1;
@@ -161,14 +162,16 @@ impl Switchboard {
                 },
             }
         }
+        let mut has_room = true;
         if let Some(store) = duty.store.as_ref().filter(|_| !for_store.is_empty()) {
             let share = bytes * for_store.len() / count;
-            store.deliver(from, for_store, share);
+            has_room = store.deliver(from, for_store, share);
         }
         for (lane, mail) in for_lanes.into_iter().enumerate().filter(|(_, mail)| !mail.is_empty()) {
             let share = bytes * mail.len() / count;
-            duty.lanes.deliver(lane, from, mail, share);
+            has_room &= duty.lanes.deliver(lane, from, mail, share);
         }
+        has_room
     }
 }
 
@@ -180,15 +183,15 @@ impl Handler for Switchboard {
         }
     }
 
-    fn on_frame(&self, from: PeerId, frame: Vec<u8>) {
+    fn on_frame(&self, from: PeerId, frame: Vec<u8>) -> bool {
         if self.parts.get().is_none_or(|parts| parts.membership.is_fenced()) {
-            return;
+            return true;
         }
         let (from, bytes) = (NodeId(from), frame.len());
         let sealed = wire::split(frame.into()).filter_map(|sealed| {
             sealed.inspect_err(|error| tracing::warn!(?from, %error, "dropped the rest of a frame")).ok()
         });
-        self.deliver(from, sealed.map(Mail::Sealed), bytes);
+        self.deliver(from, sealed.map(Mail::Sealed), bytes)
     }
 
     fn on_link_down(&self, peer: PeerId) {

@@ -112,6 +112,7 @@ fn main() -> Result<(), ReadError> {
     let mut shard = Shard::open(config, Leadership::NONE, range, &sink, now)?;
     let route = Route { shard: 1, range, generation: 1, replicas: vec![node], term: 1, leader: Some(node) };
     let (executors, mut out) = (one_executor(node), Output::default());
+    let mut admission = tidewell_store::Admission::default();
     let spaces: Vec<Name> = (0..SPACES).map(|number| name(&format!("space-{number}"))).collect();
     let mut send_to_all = |sink: &mut Sink, request: Request| {
         for space in &spaces {
@@ -120,6 +121,7 @@ fn main() -> Result<(), ReadError> {
                 now,
                 txn: sink,
                 executors: &executors,
+                admission: &mut admission,
                 layers: Default::default(),
                 route: &route,
                 out: &mut out,

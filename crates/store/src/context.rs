@@ -8,7 +8,7 @@ use tidewell_model::wire::LaneId;
 use tidewell_model::{Message, Millis, Name, NodeId, Now, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
-use crate::{Executors, HttpJob, Keyring};
+use crate::{Admission, Executors, HttpJob, Keyring};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -48,6 +48,7 @@ pub struct Context<'a> {
     pub now: Now,
     pub txn: &'a mut dyn Txn,
     pub executors: &'a Executors,
+    pub admission: &'a mut Admission,
     pub route: &'a Route,
     pub layers: Layers,
     pub out: &'a mut Output,

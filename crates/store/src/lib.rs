@@ -1,11 +1,13 @@
 //! The rules of a shard. They run on its leader alone, against a transaction whose writes the
 //! followers apply as bytes. Nothing here does I/O or reads a clock.
 //!
+//! - `admission`: what a lane takes in, and what it refuses as overload.
 //! - `format`: the keys and rows that are stored.
 //! - `rules`: what each request does to one space, as an edit that takes effect whole or not at all.
 //! - `shard`: what the leader keeps in memory: leases to watch, turns, waiters, and work that falls due.
 //! - `serve`: everything that only reads, answered from a snapshot on any thread.
 
+mod admission;
 mod context;
 mod executors;
 mod format;
@@ -19,6 +21,7 @@ mod serve;
 mod shard;
 mod stats;
 
+pub use admission::{Admission, Arrival, Burden};
 pub use context::{Action, Config, Context, Layers, Output};
 pub use executors::Executors;
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};

@@ -51,7 +51,7 @@ pub struct Stats {
     pub pending_effects: u64,
     /// Spaces with work that no executor takes, or that has not moved for half a minute.
     pub stuck_spaces: u64,
-    /// Spaces whose posts are refused as soon as their events wait.
+    /// Spaces whose posts are refused as soon as their events wait. The lane's admission knows them.
     pub strained_spaces: u64,
     /// Spaces that may have secrets in plain text, or under another key than the current one.
     pub spaces_to_reencrypt: u64,

@@ -31,7 +31,8 @@ use crate::loader::Loader;
 use crate::outbox::Outbox;
 use crate::queue::{Arrival, Queue};
 use committing::{causes, gate, journal, oversize, turn, wave};
-use delivering::{drain, growth};
+pub use delivering::spare::Window;
+use delivering::{drain, spare};
 pub use deriving::query::Query;
 use deriving::{graph, query};
 use feeding::{feed, opening};
@@ -63,6 +64,7 @@ pub struct Levels {
     bytes: usize,
     loads: usize,
     parked: usize,
+    is_yielding: bool,
 }
 
 impl Levels {
@@ -70,6 +72,7 @@ impl Levels {
         stats.cache_bytes = stats.cache_bytes + self.bytes as u64 - old.bytes as u64;
         stats.loads_in_flight = stats.loads_in_flight + self.loads as u64 - old.loads as u64;
         stats.parked_events = stats.parked_events + self.parked as u64 - old.parked as u64;
+        stats.yielding_spaces = stats.yielding_spaces + self.is_yielding as u64 - old.is_yielding as u64;
     }
 }
 
@@ -117,7 +120,7 @@ pub struct Space {
     queries: query::Queries,
     outbox: Outbox,
     quota: drain::Quota,
-    growth: growth::Growth,
+    portion: spare::Portion,
 }
 
 impl Space {
@@ -159,7 +162,7 @@ impl Space {
             queries: Default::default(),
             outbox: Default::default(),
             quota: Default::default(),
-            growth: Default::default(),
+            portion: Default::default(),
         };
         space.start_opening(start);
         space
@@ -185,6 +188,7 @@ impl Space {
             bytes: size_of::<Self>() + cached + runs + self.table_bytes(),
             loads: self.loader.in_flight,
             parked: self.queue.busy.saturating_sub(self.ready_writers.len()),
+            is_yielding: self.portion.is_in_use,
         }
     }
 
@@ -235,7 +239,6 @@ impl Space {
             self.contention.next_timer(),
             self.graph.retry_at,
             self.resting.next_timer(),
-            self.growth.pays_at,
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -248,7 +251,6 @@ impl Space {
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
         self.end_rests(cx.now);
-        self.pay_for_growth(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }

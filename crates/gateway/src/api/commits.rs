@@ -12,7 +12,6 @@ use super::{Answer, Scope, off_thread, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
 use crate::http::{Pairs, Upload, bad_request, parse_object};
-use crate::shedder::Seat;
 
 /// Larger commits are parsed off the threads that serve connections.
 const INLINE_BYTES: usize = 128 * 1024;
@@ -46,24 +45,24 @@ pub async fn put(scope: &Scope<'_>, id: Option<&str>, body: &mut Upload<'_>) -> 
     scope.claims.require(Right::Write, &id)?;
     let expect = write_precondition(scope)?.map(|expect| (id.clone(), expect));
     let text = body.read("the document", limits::DOC_BYTES).await?;
-    let pass = admit(scope)?;
+    let key = scope.idempotency_key()?;
     let value = Json::parse(&text, "the document", limits::DOC_BYTES)?;
-    let seq = send(scope, pass, expect.into_iter().collect(), vec![(id, Some(value))], Triggers::Run).await?;
+    let seq = send(scope, key, expect.into_iter().collect(), vec![(id, Some(value))], Triggers::Run).await?;
     Ok(with_etag(ok(&json!({ "seq": seq })), seq))
 }
 
 pub async fn delete(scope: &Scope<'_>, id: Option<&str>) -> Answer {
     let id = DocId::writable(&scope.doc_id(id)?)?;
     scope.claims.require(Right::Write, &id)?;
-    let (given, pass) = (write_precondition(scope)?, admit(scope)?);
-    let deletion = |expect| send(scope, pass, vec![(id.clone(), expect)], vec![(id, None)], Triggers::Run);
+    let (given, key) = (write_precondition(scope)?, scope.idempotency_key()?);
+    let deletion = |expect| send(scope, key, vec![(id.clone(), expect)], vec![(id, None)], Triggers::Run);
     Ok(ok(&json!({ "seq": delete_if_present(given, deletion).await? })))
 }
 
 pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Write)?;
     let text = body.read("the commit", limits::COMMIT_BYTES).await?;
-    let pass = admit(scope)?;
+    let key = scope.idempotency_key()?;
     let (expect, writes, triggers) = if text.len() <= INLINE_BYTES {
         parse(&text)?
     } else {
@@ -80,7 +79,7 @@ pub async fn commit(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     for (id, _) in expect.iter().filter(|(id, _)| !scope.claims.covers(Right::Write, id)) {
         scope.claims.require(Right::Read, id)?;
     }
-    Ok(ok(&json!({ "seq": send(scope, pass, expect, writes, triggers).await? })))
+    Ok(ok(&json!({ "seq": send(scope, key, expect, writes, triggers).await? })))
 }
 
 /// Tells a writer which of some documents it cannot change without perhaps firing a trigger.
@@ -92,29 +91,20 @@ pub async fn triggers(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     Ok(ok(&json!({ "ids": ids })))
 }
 
-/// A write that has been let in, which comes before parsing so that a refusal is cheap.
-struct Pass<'a> {
-    seat: Seat<'a>,
-    key: Option<Text>,
-}
-
-fn admit<'a>(scope: &'a Scope<'_>) -> Result<Pass<'a>, ApiError> {
-    let key = scope.idempotency_key()?;
-    Ok(Pass { seat: scope.admit(key.as_ref())?, key })
-}
-
 async fn send(
     scope: &Scope<'_>,
-    Pass { seat, key }: Pass<'_>,
+    key: Option<Text>,
     expect: Expectations,
     writes: Writes,
     triggers: Triggers,
 ) -> Result<Seq, ApiError> {
     let user = scope.claims.user_name().clone();
     let skips_triggers = triggers == Triggers::Skip;
-    let response = scope.ask(Request::Commit(Commit { expect, writes, user, key, skips_triggers })).await?;
+    let response = scope
+        .ask(Request::Commit(Commit { expect, writes, user, key, skips_triggers }))
+        .await
+        .inspect_err(crate::rest::note_error)?;
     let Response::Committed(seq) = response else { return Err(wrong_response()) };
-    scope.finish(seat);
     Ok(seq)
 }
 

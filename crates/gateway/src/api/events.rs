@@ -37,22 +37,18 @@ pub async fn post(scope: &Scope<'_>, program: &str, stream: &str, body: &mut Upl
     let key = scope.idempotency_key()?;
     // A refusal that left the body unread would cost the connection.
     let text = body.read("the payload", limits::PAYLOAD_BYTES).await?;
-    let seat = scope.admit(key.as_ref())?;
     let payload = parse_payload(text)?;
 
     let until = wait.map(|wait| Instant::now() + wait);
     let user = scope.claims.user_name().clone();
     let wait = millis(wait.unwrap_or_default().min(FIRST_SLICE));
     let request = Request::Post { program, stream, payload, user, key, wait };
-    let mut status = event_status(scope.ask(request).await.inspect_err(|error| seat.on_error(error))?)?;
+    let mut status = event_status(scope.ask(request).await.inspect_err(crate::rest::note_error)?)?;
     match until {
         // A repeat is answered like the first post, though the event may be finished by now.
         None => status.finished = None,
         Some(until) if status.finished.is_none() => status = Box::pin(wait_for(scope, status, until)).await,
         Some(_) => {}
-    }
-    if until.is_none() || status.finished.is_some() {
-        scope.finish(seat);
     }
     let code = match &status.finished {
         None => StatusCode::ACCEPTED,

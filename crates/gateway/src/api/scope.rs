@@ -4,7 +4,6 @@ use std::borrow::Cow;
 
 use serde_json::{Value, json};
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
-use tidewell_model::seniority::Ticket;
 use tidewell_model::{ApiError, Json, Name, Text, limits};
 
 use super::{Answer, ok};
@@ -12,7 +11,6 @@ use crate::Gateway;
 use crate::auth::Claims;
 use crate::calls::wrong_response;
 use crate::http::{Headers, bad_request, decode_path, query_params};
-use crate::shedder::Seat;
 
 /// A request about one space, with a token that is good for that space.
 pub struct Scope<'a> {
@@ -26,17 +24,6 @@ pub struct Scope<'a> {
 impl Scope<'_> {
     pub fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         self.gateway.calls.ask(&self.space, request)
-    }
-
-    /// For new work, which is refused while the cluster is overloaded.
-    pub fn admit(&self, key: Option<&Text>) -> Result<Seat<'_>, ApiError> {
-        let space = self.space.space_hash();
-        let ticket = Ticket::new(space, self.claims.user_name(), key);
-        self.gateway.shedder.admit(space, ticket, self.gateway.backend.now().mono)
-    }
-
-    pub fn finish(&self, seat: Seat<'_>) {
-        seat.finish(self.gateway.backend.now().mono);
     }
 
     pub async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {

@@ -1,7 +1,10 @@
 //! Draining: at least once from here, exactly once at the target.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidewell_model::request::{Request, Response};
-use tidewell_model::{EventErrorCode, Message, limits};
+use tidewell_model::{EventErrorCode, Message, Millis, limits};
 
 use crate::language::{Op, increment};
 use crate::user::SPACE;
@@ -94,33 +97,75 @@ fn tree(world: &World, space: &str, width: usize, depth: usize) -> Vec<Op> {
     (0..depth).fold(increment("leaves"), |below, _| vec![world.send_op(&format!("{space}:p"), below); width])
 }
 
+/// Makes commits wait as behind a log that takes `per_ms` runs in a millisecond, and gives the longest such wait.
+fn slow_the_log(world: &mut World, per_ms: u64) -> impl FnMut(&mut World) -> Millis + use<> {
+    let (backlog, longest) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let (queued, waited) = (backlog.clone(), longest.clone());
+    world.filter = Box::new(move |message| {
+        Some(match message {
+            Message::Call { request: Request::Wave(wave), .. } => {
+                queued.update(|runs| runs + wave.handled.len() as u64);
+                0
+            }
+            Message::Feed(feed) => {
+                feed.committed = 0;
+                0
+            }
+            Message::Call { request: Request::CheckLease { .. }, .. } => {
+                waited.update(|longest| longest.max(queued.get() / per_ms));
+                queued.get() / per_ms
+            }
+            _ => 0,
+        })
+    });
+    move |world| {
+        backlog.update(|runs| runs.saturating_sub(per_ms));
+        world.step();
+        longest.take()
+    }
+}
+
 #[test]
-fn events_that_multiply_share_an_allowance_and_all_run_in_the_end() {
+fn events_that_multiply_fill_a_slow_log_but_keep_its_queue_short_and_all_run_in_the_end() {
     let mut world = World::default();
     let spaces = ["a", "b", "c", "d"];
     for space in spaces {
         world.deploy_plain(&[&format!("{space}:p")]);
         world.post(&format!("{space}:p"), tree(&world, space, 2, 13));
     }
-    world.run_for(2_000);
+    let mut step = slow_the_log(&mut world, 10);
+    (0..2_000).for_each(|_| _ = step(&mut world));
     let before = world.total(|stats| stats.runs);
-    world.run_for(2_000);
+    let longest_wait = (0..2_000).map(|_| step(&mut world)).max().unwrap();
     let runs = world.total(|stats| stats.runs) - before;
-    assert!((1_900..4_200).contains(&runs), "{runs} runs in two seconds on two threads");
+    assert!(runs > 15_000 && longest_wait < 50, "{runs} runs in two seconds, and waits of {longest_wait} ms");
+    world.filter = Box::new(|_| Some(0));
     world.settle();
     assert_eq!(spaces.map(|space| world.value(&format!("{space}:leaves"))), [1 << 13; 4]);
     world.finish();
 }
 
-#[test]
-fn long_chains_and_wide_scatters_are_not_slowed() {
+/// How long it takes until 10,000 leaves have grown from these posts.
+fn time_to_grow(posts: impl Fn(&World) -> Vec<Vec<Op>>) -> Millis {
     let mut world = World::default();
-    world.deploy_plain(&["p"]);
-    world.post("p", tree(&world, SPACE, 20, 3));
-    world.post("p", vec![world.send_op("p", tree(&world, SPACE, 1, 10)); 2_000]);
+    world.deploy_plain(&["p", "inbox"]);
+    let (start, posts) = (world.now, posts(&world));
+    posts.into_iter().for_each(|ops| _ = world.post("p", ops));
+    world.run_until("the leaves have grown", |world| world.total(|stats| stats.events_committed) == 10_020);
+    let time = world.now - start;
     world.settle();
-    assert_eq!((world.value("leaves"), world.total(|stats| stats.growth_rests)), (10_000, 0));
     world.finish();
+    time
+}
+
+#[test]
+fn a_job_that_sends_its_own_pages_is_about_as_fast_as_one_whose_client_posts_them() {
+    let page = |world: &World| vec![world.send_op("inbox", increment("leaves")); 500];
+    let posted = time_to_grow(|world| vec![page(world); 20]);
+    let chained = time_to_grow(|world| {
+        vec![(1..20).fold(page(world), |rest, _| [page(world), vec![world.send_op("p", rest)]].concat())]
+    });
+    assert!(chained < 2 * posted, "{chained} ms against {posted}");
 }
 
 #[test]
@@ -149,24 +194,17 @@ fn relay(world: &World, width: usize, rounds: usize) -> Vec<Op> {
     })
 }
 
-/// How often the space rests until 8,000 leaves have grown from `roots`.
-fn rests_of_a_relay(roots: usize, width: usize) -> u64 {
+#[test]
+fn events_that_multiply_through_timers_keep_the_logs_queue_short_too() {
     let mut world = World::default();
     world.deploy_plain(&["p"]);
-    let start = [world.send_op("p", relay(&world, width, 3)), Op::Delay(1_000)];
-    world.post("p", start.iter().cycle().take(2 * roots).cloned().collect());
-    world.run_until("all leaves have grown", |world| {
-        world.run_for(500);
-        world.total(|stats| stats.runs) > 16_000
-    });
-    world.run_for(10_000);
+    world.post("p", vec![world.send_op("p", relay(&world, 20, 3)), Op::Delay(1_000)]);
+    let mut step = slow_the_log(&mut world, 4);
+    let waits = Vec::from_iter((0..12_000).map(|_| step(&mut world)));
+    let long_waits = waits.iter().filter(|&&wait| wait >= 100).count();
+    assert!(long_waits <= 4, "{long_waits} long waits, of up to {:?} ms", waits.iter().max());
+    world.filter = Box::new(|_| Some(0));
     world.settle();
     assert_eq!(world.value("leaves"), 8_000);
-    world.total(|stats| stats.growth_rests)
-}
-
-#[test]
-fn events_that_multiply_through_timers_are_slowed_and_periodic_jobs_are_not() {
-    assert!(rests_of_a_relay(1, 20) > 0);
-    assert_eq!(rests_of_a_relay(8_000, 1), 0);
+    world.finish();
 }

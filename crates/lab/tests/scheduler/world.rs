@@ -93,6 +93,7 @@ pub struct World {
     pub rollbacks: Vec<Name>,
     shard: Shard,
     executors: Executors,
+    admission: tidewell_store::Admission,
     wire: BTreeMap<(Millis, u64), Arrival>,
     sent: u64,
 }
@@ -158,6 +159,7 @@ impl World {
             term: 1,
             rollbacks: Vec::new(),
             executors: Executors::new(STORE, "store".into()),
+            admission: Default::default(),
             wire: BTreeMap::new(),
             sent: 0,
         };
@@ -307,12 +309,14 @@ impl World {
     fn with_shard(&mut self, act: impl FnOnce(&mut Shard, &mut Context<'_>)) {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
+        self.admission.update(now.mono, self.shard.burden());
         act(
             &mut self.shard,
             &mut Context {
                 now,
                 txn: &mut self.tables,
                 executors,
+                admission: &mut self.admission,
                 route: &route,
                 layers: Default::default(),
                 out: &mut out,

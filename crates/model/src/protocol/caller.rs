@@ -3,6 +3,9 @@
 //! A request that is not repeatable is sent again only after a node has said that it did nothing.
 //! Each attempt has its own id, so such an answer cannot be taken for a later attempt's. A response
 //! counts whichever attempt it is for, so a leader that is slower than the timeout still gets through.
+//!
+//! Retries must not add to an overload. A link loses nothing without breaking, so a node that answers other calls is
+//! taken to be busy, and is waited for. What goes unanswered otherwise is sent again only within a budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,13 +13,20 @@ use crate::feed::Holder;
 use crate::message::CallId;
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::routing::{Route, Router};
-use crate::{ApiError, BootId, ErrorCode, HashSet, Message, Millis, Name, NodeId, SpaceHash};
+use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash};
 
 /// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
 /// leader that is only slow.
 const ATTEMPT_TIMEOUT: Millis = 700;
 const MAX_TIMEOUTS_COUNTED: u32 = 4;
+/// Longer than a leader keeps a call in its queue. So a node that has answered only others for this long has lost it.
+const LOST_AFTER: Millis = 2_500;
+/// The budget for calls that timed out: one is sent again in this time, and a second's worth can be saved up.
+const RESEND_EVERY: Millis = 5;
+const RESENDS_SAVED: Millis = 1_000;
 const MAX_BACKOFF: Millis = 100;
+/// The budget for calls that find no leader, once they have backed off that far.
+const SEARCHES_PER_MS: Millis = 10;
 /// What goes to a node whose link is down waits in vain, and brings no news of an election. So until that node
 /// answers, it gets one call in this time, and the others ask the shard's other copies.
 const SCOUT_EVERY: Millis = 50;
@@ -81,6 +91,7 @@ struct Pending<T> {
     deadline: Millis,
     /// `None` while it waits to be sent again.
     sent_to: Option<NodeId>,
+    lost_at: Millis,
     wake_at: Millis,
     attempts: u32,
     timeouts: u32,
@@ -108,7 +119,9 @@ pub struct Caller<T> {
     /// The nodes that have not answered since their link broke, and when each may next be tried.
     scout_at: BTreeMap<NodeId, Millis>,
     /// Only these are trusted to be holding a call on purpose. Dialling a silent node takes seconds to fail.
-    has_answered: HashSet<NodeId>,
+    answered_at: HashMap<NodeId, Millis>,
+    /// The budget for resends has been used up to this time.
+    resent_until: Millis,
     /// Boxed, because a tree moves its values about.
     pending: BTreeMap<u64, Box<Pending<T>>>,
     wakes: BTreeSet<(Millis, u64)>,
@@ -126,7 +139,8 @@ impl<T> Caller<T> {
             next_number: 0,
             router: Router::default(),
             scout_at: BTreeMap::new(),
-            has_answered: HashSet::default(),
+            answered_at: HashMap::default(),
+            resent_until: 0,
             pending: BTreeMap::new(),
             wakes: BTreeSet::new(),
             outgoing: Vec::new(),
@@ -184,6 +198,7 @@ impl<T> Caller<T> {
                 token,
                 deadline,
                 sent_to: None,
+                lost_at: now,
                 wake_at: now,
                 attempts: 0,
                 timeouts: 0,
@@ -229,7 +244,7 @@ impl<T> Caller<T> {
         let Some(mut pending) = self.take(number) else { return };
         let answerer = if is_awaited(&pending) { pending.sent_to } else { pending.scouted };
         answerer.inspect(|&node| self.note_reachable(node));
-        self.has_answered.extend(answerer);
+        self.answered_at.extend(answerer.map(|node| (node, now)));
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
@@ -269,12 +284,28 @@ impl<T> Caller<T> {
             let mut pending = self.take(number).expect("every wake has its call");
             if pending.sent_to.is_none() {
                 self.send(now, pending);
+            } else if self.keeps_waiting(now, &pending) {
+                self.put(Pending { wake_at: pending.deadline.min(now + ATTEMPT_TIMEOUT / 2), ..pending });
             } else {
                 pending.timeouts += u32::from(!pending.has_scouted);
                 self.avoid_last_target(&pending);
                 self.fate_unknown(now, pending);
             }
         }
+    }
+
+    /// For a call that has timed out. Otherwise its resend is charged to the budget.
+    fn keeps_waiting(&mut self, now: Millis, pending: &Pending<T>) -> bool {
+        if !pending.call.may_resend() || pending.has_scouted || now >= pending.deadline {
+            return false;
+        }
+        let answered_at = pending.sent_to.and_then(|node| self.answered_at.get(&node));
+        let is_busy = now < pending.lost_at && answered_at.is_some_and(|at| now < at + ATTEMPT_TIMEOUT);
+        let waits = is_busy || self.resent_until > now;
+        if !waits {
+            self.resent_until = self.resent_until.max(now.saturating_sub(RESENDS_SAVED)) + RESEND_EVERY;
+        }
+        waits
     }
 
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
@@ -291,6 +322,7 @@ impl<T> Caller<T> {
         let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
         let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
         (pending.sent_to, pending.has_news) = (Some(target), false);
+        pending.lost_at = now + wait + LOST_AFTER;
         pending.has_scouted = self.scout_at.contains_key(&target);
         pending.scouted = pending.has_scouted.then_some(target).or(pending.scouted);
         pending.wake_at = match pending.call.hash() {
@@ -298,7 +330,7 @@ impl<T> Caller<T> {
             Some(hash) if pending.has_scouted && pending.call.may_resend() && self.has_live_copy(hash) => {
                 now + SCOUT_PATIENCE
             }
-            _ if wait > 0 && self.has_answered.contains(&target) => now + wait + timeout,
+            _ if wait > 0 && self.answered_at.contains_key(&target) => now + wait + timeout,
             _ => now + timeout,
         };
         pending.attempts += 1;
@@ -350,7 +382,8 @@ impl<T> Caller<T> {
             return self.send(now, pending);
         }
         pending.sent_to = None;
-        pending.wake_at = now + MAX_BACKOFF.min(5 * Millis::from(pending.attempts));
+        let longest = MAX_BACKOFF.max(self.pending.len() as Millis / SEARCHES_PER_MS);
+        pending.wake_at = now + longest.min(5 * Millis::from(pending.attempts));
         self.put(pending);
     }
 

@@ -7,7 +7,6 @@ pub mod load;
 pub mod message;
 pub mod request;
 pub mod routing;
-pub mod seniority;
 pub mod watch;
 pub mod wave;
 pub mod wire;

@@ -32,8 +32,9 @@ impl Hops {
         Self { sends: self.sends.saturating_add(1), ..self }
     }
 
-    pub fn total(self) -> u32 {
-        u32::from(self.changes) + u32::from(self.sends)
+    /// Whether its space or another has made this work for itself, so that no limit on clients bounds it.
+    pub fn is_far(self) -> bool {
+        self.after_a_delay || u32::from(self.changes) + u32::from(self.sends) >= 2
     }
 
     /// Why an event with these hops must not run. The last event of a chain, and the one that fails,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewell_model::message::CallId;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::ReadError;
-use tidewell_model::{Leadership, NodeId, ShardId, SpaceHash};
+use tidewell_model::{Leadership, Millis, NodeId, ShardId, SpaceHash};
 use tidewell_store::{Action, Counters, HttpResult, HttpTicket, Stats};
 
 /// One spell for which this node serves a shard without a break. An election, a handover and a split each end one.
@@ -53,6 +53,8 @@ pub enum Item {
     Tick {
         next_at: Duration,
         period: Duration,
+        /// The longest that one of its proposals had waited.
+        delay: Millis,
     },
     Http(Box<(HttpTicket, HttpResult)>),
 }
@@ -74,6 +76,7 @@ pub struct Proposal {
     pub held: Vec<Action>,
     pub layer: Layer,
     pub is_last: bool,
+    pub sealed_at: Millis,
 }
 
 #[derive(Clone, Copy, Debug)]

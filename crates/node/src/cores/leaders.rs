@@ -14,9 +14,8 @@ use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
-use tidewell_store::{Action, Counters, Executors, Shard};
+use tidewell_store::{Action, Arrival, Burden, Counters, Executors, Shard, Stats};
 
-use super::bulk::Bulk;
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
 
@@ -38,7 +37,6 @@ pub struct Leaders<S> {
     around: Surroundings<S>,
     /// By their first hashes.
     led: BTreeMap<SpaceHash, LedShard>,
-    bulk: Bulk,
     seals_at: Duration,
     period: Duration,
     readings_at: Millis,
@@ -53,15 +51,19 @@ fn serving(led: &mut BTreeMap<SpaceHash, LedShard>, hash: SpaceHash) -> Option<&
     led.range_mut(..=hash).next_back().map(|(_, led)| led).filter(|led| led.route.range.contains(hash))
 }
 
+fn is_congested(led: &BTreeMap<SpaceHash, LedShard>, hash: SpaceHash, pending_bytes: usize) -> bool {
+    let shard = led.range(..=hash).next_back().map(|(_, led)| led);
+    shard.is_some_and(|led| led.route.range.contains(hash) && led.is_congested(pending_bytes))
+}
+
 impl<S: View> Leaders<S> {
     pub fn new(Config { machine, shard, pending_bytes }: Config) -> Self {
         let (lane, executors) = (shard.lane.index, Executors::new(shard.node, machine));
-        let (applied, now, proposals) = Default::default();
+        let (applied, admission, now, proposals) = Default::default();
         Self {
             config: shard,
-            around: Surroundings { lane, applied, executors, now, pending_bytes, proposals },
+            around: Surroundings { lane, applied, executors, admission, now, pending_bytes, proposals },
             led: BTreeMap::new(),
-            bulk: Bulk::default(),
             seals_at: Duration::ZERO,
             period: Duration::ZERO,
             readings_at: 0,
@@ -75,6 +77,15 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn set_time(&mut self, now: Now) {
         self.around.now = now;
+        self.update_admission();
+    }
+
+    fn update_admission(&mut self) {
+        let burden = self.led.values().map(LedShard::burden).fold(Burden::default(), |sum, part| Burden {
+            under_way: sum.under_way + part.under_way,
+            pending_events: sum.pending_events + part.pending_events,
+        });
+        self.around.admission.update(self.around.now.mono, burden);
     }
 
     pub(super) fn on_map(&mut self, change: &MapChange) {
@@ -87,6 +98,7 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn on_news(&mut self, News { applied, items }: News<S>) {
         self.around.applied = Some(applied);
+        self.around.admission.unpark();
         for item in items {
             match item {
                 Item::Begin(session, route) => self.begin(session, route),
@@ -101,7 +113,10 @@ impl<S: View> Leaders<S> {
                 Item::Applied { session, layer, .. } => {
                     self.of(session).into_iter().for_each(|led| led.on_applied(layer));
                 }
-                Item::Tick { next_at, period } => (self.seals_at, self.period) = (next_at, period),
+                Item::Tick { next_at, period, delay } => {
+                    (self.seals_at, self.period) = (next_at, period);
+                    self.around.admission.on_log_delay(delay);
+                }
                 Item::Http(done) => {
                     // If the shard has another leader by now, that one makes the request again.
                     let (ticket, result) = *done;
@@ -129,7 +144,14 @@ impl<S: View> Leaders<S> {
             Err(error) => {
                 self.reports.push(Report::ReadError(route.range.first, error));
                 let layer = Layer { session, lane: self.around.lane, number: 0, is_awaited: false };
-                self.around.proposals.push(Proposal { rows: None, held: Vec::new(), layer, is_last: true });
+                let sealed_at = self.around.now.mono;
+                self.around.proposals.push(Proposal {
+                    rows: None,
+                    held: Vec::new(),
+                    layer,
+                    is_last: true,
+                    sealed_at,
+                });
             }
         }
     }
@@ -142,19 +164,15 @@ impl<S: View> Leaders<S> {
         led.rules.answer_waiters(&mut led.out);
         led.propose(&mut self.around, true);
         self.past_counters = self.past_counters + led.rules.stats().counters;
-        std::iter::from_fn(|| led.take_deferred()).for_each(|(from, message)| self.receive(from, message));
         self.outgoing.extend(led.rules.close());
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Call { ref space, .. } => {
-                let hash = space.space_hash();
-                let is_congested =
-                    serving(&mut self.led, hash).is_some_and(|led| led.is_congested(&self.around));
-                if let Some(message) = self.bulk.offer(hash, from, message, is_congested) {
-                    self.pass_to_shard(hash, from, message);
-                }
+            Message::Call { id, space, request } => {
+                let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
+                let call = self.around.admission.offer(Arrival { from, id, space, request }, is_congested);
+                call.into_iter().for_each(|call| self.take_in(call));
             }
             Message::ClearFaults { hash, .. } => self.pass_to_shard(hash, from, message),
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
@@ -163,9 +181,20 @@ impl<S: View> Leaders<S> {
         }
     }
 
+    fn take_in(&mut self, call: Arrival) {
+        let hash = call.space.space_hash();
+        if call.is_new_work() {
+            serving(&mut self.led, hash).into_iter().for_each(|led| led.taken_in += 1);
+        }
+        let Arrival { from, id, space, request } = call;
+        self.pass_to_shard(hash, from, Message::Call { id, space, request });
+    }
+
     fn pass_to_shard(&mut self, hash: SpaceHash, from: NodeId, message: Message) {
         match (serving(&mut self.led, hash), message) {
-            (Some(led), message) => led.handle(&mut self.around, from, message),
+            (Some(led), message) => {
+                led.run(&mut self.around, |rules, context| rules.handle(context, from, message))
+            }
             (None, Message::Call { id, .. } | Message::ClearFaults { id, .. }) => {
                 self.reports.push(Report::Stray(from, id, hash));
             }
@@ -183,7 +212,11 @@ impl<S: View> Leaders<S> {
         }
         if now >= self.readings_at {
             self.readings_at = now + READINGS_INTERVAL;
-            let shards = Vec::from_iter(self.led.values().map(|led| (led.session.group, led.rules.stats())));
+            let stats = |led: &LedShard| {
+                let strained_spaces = self.around.admission.overloaded_spaces(led.route.range);
+                (led.session.group, Stats { strained_spaces, ..led.rules.stats() })
+            };
+            let shards = Vec::from_iter(self.led.values().map(stats));
             let counters = shards.iter().fold(self.past_counters, |sum, (_, stats)| sum + stats.counters);
             self.reports.push(Report::Readings(self.around.lane, LaneReadings { shards, counters }));
         }
@@ -191,13 +224,19 @@ impl<S: View> Leaders<S> {
 
     /// Takes in what has waited, as far as this round has room, and gathers what need not wait for a commit.
     pub(super) fn flush(&mut self) {
-        while let Some(piece) = self
-            .bulk
-            .next(|hash| serving(&mut self.led, hash).is_some_and(|led| led.is_congested(&self.around)))
-        {
-            self.pass_to_shard(piece.hash, piece.from, piece.message);
+        if !self.around.admission.is_empty() {
+            self.update_admission();
+            let pending_bytes = self.around.pending_bytes;
+            while let Some(call) =
+                self.around.admission.next(|hash| is_congested(&self.led, hash, pending_bytes))
+            {
+                self.take_in(call);
+            }
         }
-        self.led.values_mut().for_each(|led| led.take_in_deferred(&mut self.around));
+        while let Some(refusal) = self.around.admission.next_refusal() {
+            self.past_counters.overload_refusals += 1;
+            self.outgoing.push(refusal);
+        }
         self.pass_on_outputs();
     }
 
@@ -234,7 +273,7 @@ impl<S: View> Leaders<S> {
             ready.for_each(|led| led.propose(&mut self.around, false));
         }
         self.reports.extend(self.around.proposals.drain(..).map(Report::Proposal));
-        self.is_behind = self.led.values_mut().fold(self.bulk.end_round(), |any, led| led.end_round() | any);
+        self.is_behind = self.around.admission.end_round();
     }
 
     pub(super) fn check_invariants(&mut self) {
@@ -254,8 +293,11 @@ impl<S: View> Leaders<S> {
         let is_free = |led: &LedShard| {
             !led.has_unsealed() && !led.rules.has_deadline_within(now, longest.as_millis() as Millis)
         };
-        let rest =
-            if self.bulk.is_empty() && self.led.values().all(is_free) { longest.max(TICK) } else { TICK };
+        let rest = if self.around.admission.is_empty() && self.led.values().all(is_free) {
+            longest.max(TICK)
+        } else {
+            TICK
+        };
         self.seals_at().map_or(rest, |due| rest.min(due.saturating_sub(at)))
     }
 }

@@ -1,16 +1,16 @@
 //! One lane's part of a shard that this node leads: its rules, on top of what they have written ahead of the log.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewell_model::routing::Route;
 use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, ErrorCode, Message, Millis, NodeId, Now};
+use tidewell_model::{Millis, Now};
 use tidewell_replica::{Draft, FULL_ENTRY_BYTES, Pending};
-use tidewell_store::{Action, Context, Executors, Layers, Output, Shard};
+use tidewell_store::{Admission, Burden, Context, Executors, Layers, Output, Shard};
 
 use super::delegation::{Layer, Proposal, Session};
-use super::intake::{Arrival, Intake};
 
 /// With this many layers in flight, further writes gather in one, since a read may have to look into each.
 const MAX_LAYERS_IN_FLIGHT: usize = 8;
@@ -23,6 +23,7 @@ pub(super) struct Surroundings<S> {
     /// `None` until the Raft thread has had news.
     pub applied: Option<Arc<S>>,
     pub executors: Executors,
+    pub admission: Admission,
     pub now: Now,
     /// Back-pressure sets in above this much that one shard has written here and not applied.
     pub pending_bytes: usize,
@@ -40,12 +41,14 @@ pub(super) struct LedShard {
     layers: Layers,
     /// Since when something has been written, if it has not been sealed.
     written_at: Option<Millis>,
-    intake: Intake,
+    /// The posts and writes that it has ever taken in, and how many that was at each uncommitted seal and the last committed one.
+    pub taken_in: u64,
+    taken_in_at_seals: VecDeque<u64>,
 }
 
 impl LedShard {
     pub fn new(session: Session, rules: Shard, route: Route) -> Self {
-        let (out, pending, intake) = Default::default();
+        let (out, pending) = Default::default();
         Self {
             session,
             rules,
@@ -55,39 +58,14 @@ impl LedShard {
             is_group_congested: false,
             layers: Layers { open: 1, committed: 0 },
             written_at: None,
-            intake,
+            taken_in: 0,
+            taken_in_at_seals: [0].into(),
         }
     }
 
-    pub fn handle<S: View>(&mut self, around: &mut Surroundings<S>, from: NodeId, message: Message) {
-        let message = match Arrival::of(from, message, around.now.mono) {
-            Ok(arrival) => self.intake.offer(arrival, self.is_congested(around)).map(|it| it.message),
-            Err(other) => Some(other),
-        };
-        if let Some(message) = message {
-            self.run(around, |rules, context| rules.handle(context, from, message));
-        }
-    }
-
-    /// Lets in the deferred calls that may now go on, and refuses those that have waited too long.
-    pub fn take_in_deferred<S: View>(&mut self, around: &mut Surroundings<S>) {
-        self.intake.refuse_overdue(around.now.mono);
-        std::mem::take(&mut self.intake.refused).into_iter().for_each(|arrival| self.refuse(arrival));
-        while !self.intake.is_empty()
-            && !self.is_congested(around)
-            && let Some(Arrival { from, message, .. }) = self.intake.next()
-        {
-            self.run(around, |rules, context| rules.handle(context, from, message));
-        }
-    }
-
-    pub fn take_deferred(&mut self) -> Option<(NodeId, Message)> {
-        self.intake.refused.pop().or_else(|| self.intake.pop()).map(|arrival| (arrival.from, arrival.message))
-    }
-
-    /// True if deferred calls can go on in the next round.
-    pub fn end_round(&mut self) -> bool {
-        self.intake.end_round()
+    pub fn burden(&self) -> Burden {
+        let burden = self.rules.burden();
+        Burden { under_way: burden.under_way + self.taken_in - self.taken_in_at_seals[0], ..burden }
     }
 
     pub fn run<S: View>(
@@ -98,10 +76,18 @@ impl LedShard {
         let applied = around.applied.as_deref().expect("a session begins with news");
         let (group, range) = (self.session.group, self.route.range);
         let txn = &mut Draft { group, range, applied, pending: &mut self.pending };
-        let (now, executors) = (around.now, &around.executors);
+        let (now, executors, admission) = (around.now, &around.executors, &mut around.admission);
         step(
             &mut self.rules,
-            &mut Context { now, txn, executors, route: &self.route, layers: self.layers, out: &mut self.out },
+            &mut Context {
+                now,
+                txn,
+                executors,
+                admission,
+                route: &self.route,
+                layers: self.layers,
+                out: &mut self.out,
+            },
         );
         if self.pending.open_bytes() >= FULL_ENTRY_BYTES {
             self.propose(around, false);
@@ -125,23 +111,24 @@ impl LedShard {
         let number = self.layers.open;
         self.layers.open += 1;
         self.written_at = None;
+        self.taken_in_at_seals.push_back(self.taken_in);
         let (rows, held) = (self.pending.seal(number), std::mem::take(&mut self.out.held));
         let is_awaited = self.pending.sealed_count() >= MAX_LAYERS_IN_FLIGHT / 2
+            || !around.admission.is_empty()
             || self.pending.bytes() >= around.pending_bytes / 2;
         let layer = Layer { session: self.session, lane: around.lane, number, is_awaited };
-        around.proposals.push(Proposal { rows, held, layer, is_last });
+        around.proposals.push(Proposal { rows, held, layer, is_last, sealed_at: around.now.mono });
     }
 
     pub fn on_applied(&mut self, layer: u64) {
         assert_eq!(layer, self.layers.committed + 1, "layers commit in order");
         self.layers.committed = layer;
+        self.taken_in_at_seals.pop_front();
         self.pending.drop_applied(layer);
     }
 
-    pub fn is_congested<S>(&self, around: &Surroundings<S>) -> bool {
-        self.is_group_congested
-            || self.pending.bytes() >= around.pending_bytes
-            || self.out.held.len() >= MAX_HELD
+    pub fn is_congested(&self, pending_bytes: usize) -> bool {
+        self.is_group_congested || self.pending.bytes() >= pending_bytes || self.out.held.len() >= MAX_HELD
     }
 
     /// Between rounds.
@@ -154,16 +141,5 @@ impl LedShard {
         assert!(self.pending.open_bytes() == 0 || self.written_at.is_some(), "every write awaits a tick");
         let (group, range) = (self.session.group, self.route.range);
         self.rules.check_invariants(&Draft { group, range, applied, pending: &mut self.pending });
-    }
-
-    fn refuse(&mut self, Arrival { from, message, .. }: Arrival) {
-        self.rules.count_refusal();
-        if let Message::Call { id, .. } = message {
-            let error = ApiError::new(
-                ErrorCode::Overloaded,
-                "this space's shard cannot take posts and writes that fast",
-            );
-            self.out.immediate.push(Action::Send(from, Message::Reply { id, result: Err(error.into()) }));
-        }
     }
 }

@@ -5,10 +5,8 @@
 //! executor that runs them, or both. It works ahead of the log, and at each `tick` hands what it has written to the
 //! `store_host`, which replicates it and is the output gate: it alone lets out what rests on those writes.
 
-mod bulk;
 pub mod delegation;
 pub mod handover;
-mod intake;
 pub mod lane;
 pub mod leaders;
 mod led_shard;

@@ -265,8 +265,14 @@ impl<E: Engine> StoreHost<E> {
 
     fn fire_tick(&mut self) {
         self.tick.fire(self.now);
-        tell_all(&mut self.news, || Item::Tick { next_at: self.tick.next_at, period: self.tick.period });
-        for Proposal { rows, held, layer, is_last } in std::mem::take(&mut self.proposals) {
+        let delay =
+            self.proposals.iter().map(|it| self.millis().saturating_sub(it.sealed_at)).max().unwrap_or(0);
+        tell_all(&mut self.news, || Item::Tick {
+            next_at: self.tick.next_at,
+            period: self.tick.period,
+            delay,
+        });
+        for Proposal { rows, held, layer, is_last, .. } in std::mem::take(&mut self.proposals) {
             let (group, held) = (layer.session.group, Held { actions: held, layer: Some(layer) });
             // Once one of a session's proposals is refused, so are all later ones, which may rest on it.
             let Some(shard) = self.delegated.get_mut(&group).filter(|shard| shard.session == layer.session)

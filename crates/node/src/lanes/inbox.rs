@@ -48,9 +48,15 @@ impl Lanes {
         self.threads.len()
     }
 
-    pub fn deliver(&self, lane: usize, from: NodeId, mail: impl IntoIterator<Item = Mail>, bytes: usize) {
+    pub fn deliver(
+        &self,
+        lane: usize,
+        from: NodeId,
+        mail: impl IntoIterator<Item = Mail>,
+        bytes: usize,
+    ) -> bool {
         let inputs = mail.into_iter().map(|mail| Input::Mail(from, mail));
-        self.threads[lane].inbox.offer(inputs, bytes, Urgency::Now);
+        self.threads[lane].inbox.offer(inputs, bytes, Urgency::Now)
     }
 
     pub fn tell(&self, lane: usize, news: News<DiskSnapshot>) {
@@ -78,7 +84,9 @@ impl Lanes {
     }
 
     fn offer_all(&self, input: impl Fn() -> LaneInput<DiskSnapshot>) {
-        self.threads.iter().for_each(|it| it.inbox.offer([Input::Other(input().into())], 0, Urgency::Now));
+        self.threads
+            .iter()
+            .for_each(|it| _ = it.inbox.offer([Input::Other(input().into())], 0, Urgency::Now));
     }
 
     /// The answer to a store's probe.

@@ -44,9 +44,9 @@ pub(crate) struct StoreInbox {
 }
 
 impl StoreInbox {
-    pub fn deliver(&self, from: NodeId, mail: Vec<Mail>, bytes: usize) {
+    pub fn deliver(&self, from: NodeId, mail: Vec<Mail>, bytes: usize) -> bool {
         let urgency = Urgency::now_if(!mail.iter().all(Mail::is_sign_of_life));
-        self.mailbox.offer(mail.into_iter().map(|mail| Input::Mail(from, mail)), bytes, urgency);
+        self.mailbox.offer(mail.into_iter().map(|mail| Input::Mail(from, mail)), bytes, urgency)
     }
 
     pub fn report(&self, reports: Vec<Report>) {

@@ -9,13 +9,13 @@ use serde::Serialize;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
-use tidewell_model::seniority::{Seniority, Ticket};
 use tidewell_model::storage::Table;
 use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq};
 
 use super::Cache;
 use super::effects::outbox::Outgoing;
 use super::writes::Writes;
+use crate::admission::{Finished, Seniority, Ticket};
 use crate::format::rows::RequestKey;
 use crate::format::{Family, Header, KeyPart, Reader, Row};
 use crate::problem::{Problem, Result};
@@ -46,13 +46,6 @@ pub struct Setting<'a> {
     pub is_watched: bool,
 }
 
-/// The events that a wave has finished.
-#[derive(Clone, Copy, Default)]
-pub struct Finished {
-    pub events: u64,
-    pub longest_wait: Millis,
-}
-
 pub struct Edit<'a> {
     pub(super) setting: Setting<'a>,
     /// The space as it was before this edit.
@@ -68,7 +61,7 @@ pub struct Edit<'a> {
     pub(super) repeat_feed: bool,
     pub(super) nudge: bool,
     pub runs: Finished,
-    /// The request that has asked for room in a strained space.
+    /// The request that has asked for room in an overloaded space.
     pub applicant: Option<Ticket>,
     /// The space may be over its limit of size, or under it again.
     pub needs_count: bool,

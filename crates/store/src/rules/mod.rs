@@ -13,7 +13,7 @@ mod writes;
 
 pub use cache::Cache;
 pub use direct::deploy::no_such_program;
-pub use edit::{Edit, Finished, MAX_WRITTEN_BYTES, Setting};
+pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::http::Due;
 pub use effects::secrets::Reencryption;
 pub use events::outcomes::{find_event, no_such_event};

@@ -23,7 +23,6 @@ impl Shard {
     pub fn tick(&mut self, context: &mut Context<'_>) {
         let now = context.now.mono;
         self.meter.tick(now);
-        self.strain.tick(now);
         self.unreadable.tick(now);
         self.waiters.time_out(now, &mut context.out.held);
         self.channels.close_lapsed(now);

@@ -23,8 +23,8 @@ impl Shard {
             seq_floor: era::seq_floor(context.route.generation),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
-            room: self.strain.room(space, self.totals.pending_events),
-            seniority: &self.strain.seniority,
+            room: context.admission.room_of(space),
+            seniority: &context.admission.seniority,
             wave_bytes: self.config.wave_bytes,
             trigger_bytes: self.config.trigger_bytes,
             space_bytes: self.config.space_bytes,
@@ -51,16 +51,19 @@ impl Shard {
                 let cached = resident.cache.bytes();
                 self.residents.resize(cached_before, cached);
                 if let Some(ticket) = applicant {
-                    self.strain.seniority.on_refusal(ticket, context.now.mono);
+                    context.admission.on_verdict(space, ticket, false);
                 }
                 return Err(problem);
             }
         };
         if let Some(ticket) = applicant {
-            self.strain.seniority.on_success(ticket);
+            context.admission.on_verdict(space, ticket, true);
         }
         if runs.events > 0 {
-            self.strain.on_commit(space, runs, self.totals.pending_events, context.now.mono);
+            context.admission.on_wave(space, runs, edited.header.pending_events);
+        }
+        if (before.lease, before.epoch) != (edited.header.lease, edited.header.epoch) {
+            context.admission.on_lease_change(space);
         }
         edited.writes.apply(context.txn);
         resident.header = edited.header;
@@ -93,12 +96,10 @@ impl Shard {
         adjust(&mut self.totals.spaces, |header| u64::from(*header != Header::default()));
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
+        adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
         self.leases.track(space, old, new, now);
-        if (old.lease, old.epoch) != (new.lease, new.epoch) {
-            self.strain.on_lease_change(space, new.lease.is_some());
-        }
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);
         }

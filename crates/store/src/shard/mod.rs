@@ -15,7 +15,6 @@ mod meter;
 mod outbound;
 mod reencryption;
 mod residents;
-mod strain;
 mod turns;
 mod unreadable;
 mod waiters;
@@ -33,7 +32,6 @@ use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
 use self::residents::Residents;
-use self::strain::Strain;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
@@ -41,7 +39,7 @@ use crate::context::Asker;
 use crate::format::{Header, decode, space_of_header_key};
 use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
-use crate::{Config, Context, Output, Stats};
+use crate::{Burden, Config, Context, Output, Stats};
 
 #[derive(Debug)]
 pub struct Shard {
@@ -56,7 +54,6 @@ pub struct Shard {
     age_recorded: Millis,
     residents: Residents,
     leases: Leases,
-    strain: Strain,
     turns: Turns,
     unreadable: Unreadable,
     waiters: Waiters,
@@ -76,6 +73,7 @@ pub struct Shard {
     meter: Meter,
     /// The counters, and the sums over all headers.
     totals: Stats,
+    spaces_with_events: u64,
 }
 
 fn headers_in(view: &dyn View, range: HashRange) -> std::result::Result<Vec<(Name, Header)>, ReadError> {
@@ -114,7 +112,6 @@ impl Shard {
             age_recorded: age,
             residents: Residents::new(config.cache_bytes),
             leases: Leases::default(),
-            strain: Strain::default(),
             turns: Turns::default(),
             unreadable: Unreadable::default(),
             waiters: Waiters::default(),
@@ -136,6 +133,7 @@ impl Shard {
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),
+            spaces_with_events: 0,
         };
         for (space, header) in &headers {
             shard.track(space, &Header::default(), header, now.mono);
@@ -185,7 +183,6 @@ impl Shard {
         let only_unreadable = self.unreadable.spaces().filter(|space| !self.leases.is_stuck(space));
         Stats {
             stuck_spaces: (self.leases.stuck() + only_unreadable.count()) as u64,
-            strained_spaces: self.strain.count() as u64,
             load: self.meter.rate(),
             split_at: self.meter.median_split(),
             cache_bytes: self.residents.bytes() as u64,
@@ -199,9 +196,8 @@ impl Shard {
         self.residents.set_max_bytes(bytes);
     }
 
-    /// The node has refused a request as overload before it reached the shard.
-    pub fn count_refusal(&mut self) {
-        self.totals.counters.overload_refusals += 1;
+    pub fn burden(&self) -> Burden {
+        Burden { under_way: self.spaces_with_events, pending_events: self.totals.pending_events }
     }
 
     fn age(&self, now: Now) -> Millis {

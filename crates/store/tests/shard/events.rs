@@ -195,7 +195,8 @@ fn a_space_that_falls_behind_is_refused_until_it_catches_up_and_its_neighbour_is
     });
     assert!(refused_at.is_some_and(|round| round > 16), "only once the wait has passed seconds");
     assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::Overloaded);
-    assert_eq!((world.shard.stats().counters.overload_refusals, world.shard.stats().strained_spaces), (2, 1));
+    let overloaded = world.admission.overloaded_spaces(world.route.range);
+    assert_eq!((world.shard.stats().counters.overload_refusals, overloaded), (2, 1));
     (0..2).for_each(|_| _ = world.post("b"));
     while !world.pending("a").is_empty() {
         world.handle_next("a", Ok(json("1")), vec![]);

@@ -104,6 +104,7 @@ pub struct World {
     pub followers: BTreeMap<NodeId, Disk>,
     pub shard: Shard,
     pub executors: Executors,
+    pub admission: tidewell_store::Admission,
     /// What each executor answers to a probe. One that is missing is silent.
     pub beats: BTreeMap<NodeId, Beat>,
     pub answers_nudges: bool,
@@ -155,6 +156,7 @@ impl World {
             disk,
             followers: BTreeMap::new(),
             executors: Executors::new(STORE, "machine-0".into()),
+            admission: Default::default(),
             beats: BTreeMap::new(),
             answers_nudges: true,
             probed: Vec::new(),
@@ -209,12 +211,14 @@ impl World {
     pub fn drive(&mut self, batch: impl FnOnce(&mut Shard, &mut Context<'_>)) {
         let mut out = Output::default();
         let (now, executors, route) = (self.now, &self.executors, &self.route);
+        self.admission.update(now.mono, self.shard.burden());
         batch(
             &mut self.shard,
             &mut Context {
                 now,
                 txn: &mut self.disk,
                 executors,
+                admission: &mut self.admission,
                 route,
                 layers: Default::default(),
                 out: &mut out,

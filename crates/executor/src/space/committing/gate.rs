@@ -73,6 +73,7 @@ impl Space {
 
     pub(in crate::space) fn open_gate(&mut self, cx: &mut Context, committed: Seq) {
         self.gate.committed = self.gate.committed.max(committed);
+        self.renew_portion(cx, committed);
         while let Some((_, output)) = self.gate.waiting.pop_front_if(|(seq, _)| *seq <= self.gate.committed) {
             self.let_out(cx, output);
         }

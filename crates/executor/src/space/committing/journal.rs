@@ -118,7 +118,7 @@ impl Space {
             self.causes.on_run_write(&write.0, hops);
             writes.push((ix, write.1));
         }
-        self.charge_for_growth(cx, &event, &handled.effects, writes.len());
+        self.charge_to_portion(cx, &event, handled.effects.len() + writes.len());
         self.queue.on_finished(&event.program, job.has_waited.then_some(cx.now));
         self.journal.open_bytes += size;
         self.journal.effects += handled.effects.len() as u64;

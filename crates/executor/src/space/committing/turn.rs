@@ -29,7 +29,7 @@ use crate::space::running::job::{Task, Wait};
 const LOSSES_ALLOWED: u32 = 3;
 const CONTENDED_FOR: Millis = 100;
 /// Less than the wait at which an overloaded space is held, or it would stay overloaded by its losses.
-const FAR_BEHIND: Millis = 100;
+const FAR_BEHIND: Millis = 50;
 /// A second loss within this time has waves take turns, for as long again.
 const WARY_FOR: Millis = 2_000;
 /// A space with fewer runs in its last few waves may have none for the next, which would go only to end the turn.

@@ -1,4 +1,4 @@
-//! Effects: `drain` delivers them, and `growth` slows those that multiply.
+//! Effects: `drain` delivers them, and `spare` runs those that multiply on spare capacity.
 
 pub mod drain;
-pub mod growth;
+pub mod spare;

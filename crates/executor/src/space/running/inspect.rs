@@ -24,10 +24,7 @@ impl Space {
         });
         let holds_up_all =
             |want: &&Want| matches!(want, Want::Programs { .. } | Want::Graph { .. } | Want::Backlog { .. });
-        let held = self
-            .queue
-            .held()
-            .map(|program| (program.clone(), "the allowance for events that multiply".into()));
+        let held = self.queue.held().map(|program| (program.clone(), "spare capacity".into()));
         Waits {
             others: self.loader.failing().find(holds_up_all).map(load),
             programs: programs.chain(unfetched).chain(held).take(ENTRIES).collect(),

@@ -100,8 +100,14 @@ impl Space {
     }
 
     pub fn standing(&self, appetite: Appetite) -> Standing {
-        let backlog = self.queue.len() as u64;
-        Standing { appetite, has_long_run: self.has_long_run(), arrears: self.arrears(), backlog }
+        let (backlog, is_yielding) = (self.queue.len() as u64, self.portion.is_in_use);
+        Standing {
+            appetite,
+            has_long_run: self.has_long_run(),
+            arrears: self.arrears(),
+            backlog,
+            is_yielding,
+        }
     }
 
     /// How far behind it is, if it has events that have not begun, and no long run.
@@ -121,6 +127,7 @@ impl Space {
 
     fn step<R: Runner>(&mut self, cx: &mut Context, engine: &mut Engine<R>) -> Progress {
         self.ask_for_turn_if_wanted(cx);
+        self.await_portion_if_spent(cx);
         let closing_for = self.update_phase(cx);
         self.put_favourite_first();
         if let Some(time) = closing_for {
@@ -272,7 +279,9 @@ impl Space {
     pub(in crate::space) fn start_handler(&mut self, cx: &mut Context, next: Option<Next>, losses: Losses) {
         match next {
             Some(Next::Run(event, waited)) => {
-                cx.waits.record(waited);
+                if !self.portion.is_in_use {
+                    cx.waits.record(waited);
+                }
                 // Programs take turns, and only some of them may be behind.
                 let arrears = cx.wall.saturating_sub(event.accepted_at).max(self.arrears * 15 / 16);
                 self.arrears = if self.queue.is_empty() { 0 } else { arrears };

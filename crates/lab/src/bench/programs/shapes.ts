@@ -45,6 +45,7 @@ export default program({
     scatter(ctx, { targets, each }: { targets: string[]; each: number }) {
       for (const target of targets) for (let i = 0; i < each; i++) ctx.send(`${target}/main/tally`, i);
     },
+    /** Sends `each` notifications to its copy `inbox`, and then the next of the pages that are `left`. */
     page(ctx, { left, each }: { left: number; each: number }) {
       for (let i = 0; i < each; i++) ctx.send("inbox/tally", i);
       if (left > 1) ctx.send("main/page", { left: left - 1, each });

@@ -42,6 +42,8 @@ enum Family {
     Array,
     /// Many effects from one run
     Effects,
+    /// A job of 30 pages, each of which sends many notifications
+    Job,
     /// A space of many documents, listed by a handler and by a derived value
     Space,
     /// Writes under an index with counts and sums
@@ -62,6 +64,7 @@ impl Family {
     fn usual_size(self) -> u64 {
         match self {
             Self::Effects => 200,
+            Self::Job => 100,
             Self::Deploy | Self::Packages | Self::Sources | Self::Compute => 500,
             Self::Space => 5_000,
             Self::Chain | Self::Fan | Self::Loop | Self::Array | Self::Index | Self::Direct => 1_000,
@@ -75,6 +78,7 @@ impl Family {
             Self::Loop => programs::cold_loop(probe).await,
             Self::Array => programs::array(probe).await,
             Self::Effects => programs::effects(probe).await,
+            Self::Job => programs::job(probe).await,
             Self::Space => programs::large_space(probe).await,
             Self::Index => indexes::index(probe).await,
             Self::Direct => interfaces::direct(probe).await,

@@ -8,12 +8,14 @@ use serde_json::{Value, json};
 
 use super::Timing;
 use super::probe::{Probe, for_each, sum_below};
+use crate::client::Request;
 
 /// A prime, so that steps of it visit items in no useful order and none twice.
 const STRIDE: u64 = 7_919;
 /// A sparse loop reads one in this many of its space's items.
 const SPARSENESS: u64 = 20;
 const PAGES: u64 = 30;
+const POST_INTERVAL: Duration = Duration::from_millis(20);
 const EFFECT_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Has a handler write a new number to `source`, and returns it.
@@ -124,16 +126,40 @@ pub async fn effects(probe: &Probe<'_>) -> Result<Vec<Timing>> {
         let arrival = async |n| await_tally(probe, &targets[n as usize], round, each).await;
         for_each(0..targets.len() as u64, arrival).await
     };
-    probe.deploy_inbox().await?;
-    let job = async |round| {
-        probe.expect_result("page", json!({ "left": PAGES, "each": probe.size }), ()).await?;
-        await_tally(probe, &probe.space, round * PAGES, probe.size).await
-    };
     let (one, many) = targets.split_at(1);
     Ok(vec![
         probe.time("effects of one run: to one space", async |n| scatter(one, probe.size, n).await).await?,
         probe.time("effects of one run: each to its own space", async |n| scatter(many, 1, n).await).await?,
-        probe.time("effects of a job: 30 pages to its own space", job).await?,
+    ])
+}
+
+/// Other posts to the space go on meanwhile, and none of them may be refused.
+pub async fn job(probe: &Probe<'_>) -> Result<Vec<Timing>> {
+    probe.deploy_handlers(&probe.space).await?;
+    probe.deploy_inbox().await?;
+    let pages_done = Cell::new(0);
+    let job = async |posts: u64| {
+        for _ in 0..posts {
+            probe.expect_result("page", json!({ "left": PAGES / posts, "each": probe.size }), ()).await?;
+        }
+        pages_done.update(|pages| pages + PAGES);
+        await_tally(probe, &probe.space, pages_done.get(), probe.size).await
+    };
+    let other = Request::event(&probe.space, "main", "put").json(&json!({ "id": "other", "value": 1 }));
+    let others = async || loop {
+        let response = probe.client.send(probe.client.next_node(), &other).await?;
+        ensure!(response.status != 429, "a post beside the job was refused: {response}");
+        tokio::time::sleep(POST_INTERVAL).await;
+    };
+    let beside_others = async |posts| {
+        tokio::select! {
+            ended = job(posts) => ended,
+            failed = others() => failed,
+        }
+    };
+    Ok(vec![
+        probe.time("job: a client posts each page", async |_| beside_others(PAGES).await).await?,
+        probe.time("job: each page sends the next", async |_| beside_others(1).await).await?,
     ])
 }
 

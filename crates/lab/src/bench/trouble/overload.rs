@@ -22,7 +22,7 @@ pub async fn measure(run: &Arc<Run>, plan: Plan) -> Result<[Stage; 2]> {
         Finding::new("of peak", 100.0 * twice.throughput() / peak.throughput(), "%").at_least(90.0),
         Finding::count("refused with 429", twice.refused),
         Finding::count("other misses", twice.commit.misses - twice.refused).at_most(0.0),
-        Finding::new("p99 of admitted", admitted.quantile(0.99), " ms"),
+        Finding::new("p99 of admitted", admitted.quantile(0.99), " ms").at_most(250.0),
     ];
     if !twice.nodes.is_empty() {
         let growth = |stage: &Stage| stage.growth(|second| second.resident_bytes) / MIB;

@@ -2,10 +2,10 @@
 
 use tidewell_model::event::{EventId, EventStatus, Source};
 use tidewell_model::program::check_open_to_clients;
-use tidewell_model::seniority::Ticket;
 use tidewell_model::{ErrorCode, Json, Leadership, Name, Text, limits, mark};
 
 use super::idempotency::Claim;
+use crate::admission::Ticket;
 use crate::format::rows::{FirstAnswer, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::{Edit, find_event};

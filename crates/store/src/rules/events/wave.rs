@@ -148,8 +148,8 @@ impl Edit<'_> {
         }
         event.hops = handled.nearer_cause.unwrap_or(event.hops);
         self.runs.events += 1;
-        self.runs.longest_wait =
-            self.setting.now.wall.saturating_sub(event.accepted_at).max(self.runs.longest_wait);
+        let wait = (!event.hops.is_far()).then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
+        self.runs.longest_wait = wait.max(self.runs.longest_wait);
         if event.source == Source::Timers {
             return self.fire_due_timers(event.seq);
         }

@@ -207,7 +207,8 @@ impl Shard {
 
     fn status(&mut self, call: &mut Call<'_, '_>) -> Answer {
         let (leader, replicas) = (self.config.node, call.context.route.replicas.clone());
-        let (stuck, overloaded) = (self.leases.is_stuck(call.space), self.strain.is_strained(call.space));
+        let stuck = self.leases.is_stuck(call.space);
+        let overloaded = call.context.admission.room_of(call.space).is_some();
         let unreadable = self.unreadable.records_of(call.space);
         self.run(call, |edit| {
             // The oldest event may be just what cannot be read.

@@ -4,9 +4,8 @@
 //! refused client is not there when its turn comes, and may never return. So a request's limit grows with the
 //! time since its first refusal. Nothing is kept free for it, and once it is the oldest its next try succeeds.
 
+use tidewell_model::{HashMap, Millis, SpaceHash, Text};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::{HashMap, Millis, SpaceHash, Text};
 
 /// The wait that doubles a request's limit.
 const DOUBLING: Millis = 10_000;

@@ -1,0 +1,337 @@
+use std::collections::VecDeque;
+
+use tidewell_model::message::CallId;
+
+use super::*;
+
+const QUIET: usize = 0;
+const STEP: Millis = 10;
+
+#[derive(Clone, Debug, Default)]
+struct Second {
+    finished: usize,
+    refused: usize,
+    quiet_refused: usize,
+    waits: Vec<Millis>,
+}
+
+impl Second {
+    fn p99(&self) -> Millis {
+        let mut waits = self.waits.clone();
+        waits.sort_unstable();
+        waits.get(waits.len() * 99 / 100).copied().unwrap_or(0)
+    }
+}
+
+/// A lane whose executor runs one event of each space in turn.
+struct Lane {
+    admission: Admission,
+    names: Vec<Name>,
+    /// Each space's events, with when they were accepted.
+    pending: Vec<VecDeque<(CallId, Millis)>>,
+    turns: VecDeque<usize>,
+    commit_time: Millis,
+    uncommitted: VecDeque<Millis>,
+    /// How long each event takes to reach the executor, and the spaces that wait for that.
+    distance: Millis,
+    travelling: VecDeque<(Millis, usize)>,
+    finished_keys: Vec<u64>,
+    refused_keys: Vec<u64>,
+    seconds: Vec<Second>,
+    now: Millis,
+}
+
+impl Lane {
+    fn new(spaces: usize, commit_time: Millis) -> Self {
+        Self {
+            admission: Admission::default(),
+            names: (0..=spaces).map(|number| Name::new(&format!("s{number}")).unwrap()).collect(),
+            pending: vec![VecDeque::new(); spaces + 1],
+            turns: VecDeque::new(),
+            commit_time,
+            uncommitted: VecDeque::new(),
+            distance: 0,
+            travelling: VecDeque::new(),
+            finished_keys: Vec::new(),
+            refused_keys: Vec::new(),
+            seconds: vec![Second::default(); 60],
+            now: 0,
+        }
+    }
+
+    /// The call's id carries its space, its time and its key.
+    fn call(&self, space: usize, key: u64, payload: Json) -> Arrival {
+        let (name, id) = (&self.names[space], CallId { boot: self.now, lane: space as u16, number: key });
+        let (program, stream, key) = (name.clone(), name.clone(), Some(key.to_string().into()));
+        let request = Request::Post { program, stream, payload, user: "user".into(), key, wait: 0 };
+        Arrival { from: NodeId(1), id, space: name.clone(), request }
+    }
+
+    fn post(&mut self, space: usize, key: u64) {
+        let call = self.call(space, key, Json::NULL);
+        self.admission.offer(call, false).into_iter().for_each(|call| self.accept(call));
+    }
+
+    fn accept(&mut self, call: Arrival) {
+        let space = usize::from(call.id.lane);
+        if let Some(room) = self.admission.room_of(&call.space) {
+            let ticket = call.ticket().unwrap();
+            let fits = (self.pending[space].len() as f32)
+                < room * self.admission.seniority.advantage(ticket, self.now);
+            self.admission.on_verdict(&call.space, ticket, fits);
+            if !fits {
+                return self.refuse(call.id);
+            }
+        }
+        self.travelling.extend(self.pending[space].is_empty().then_some((self.now + self.distance, space)));
+        self.pending[space].push_back((call.id, self.now));
+        self.uncommitted.push_back(self.now + self.commit_time);
+    }
+
+    fn refuse(&mut self, id: CallId) {
+        let second = &mut self.seconds[self.now as usize / 1_000];
+        *if usize::from(id.lane) == QUIET { &mut second.quiet_refused } else { &mut second.refused } += 1;
+        self.refused_keys.push(id.number);
+    }
+
+    fn take_in(&mut self) {
+        while self.uncommitted.pop_front_if(|at| *at <= self.now).is_some() {}
+        let under_way = (self.turns.len() + self.travelling.len() + self.uncommitted.len()) as u64;
+        let pending_events = self.pending.iter().map(VecDeque::len).sum::<usize>() as u64;
+        self.admission.update(self.now, Burden { under_way, pending_events });
+        while let Some(call) = self.admission.next(|_| false) {
+            self.accept(call);
+        }
+        while let Some((_, Message::Reply { id, .. })) = self.admission.next_refusal() {
+            self.refuse(id);
+        }
+    }
+
+    fn arrive(&mut self) {
+        while let Some((_, space)) = self.travelling.pop_front_if(|(at, _)| *at <= self.now) {
+            self.turns.push_back(space);
+        }
+    }
+
+    fn step(&mut self, pace: usize) {
+        self.arrive();
+        for _ in 0..pace {
+            let Some(space) = self.turns.pop_front() else { break };
+            let (id, accepted_at) = self.pending[space].pop_front().unwrap();
+            let (wait, left) = (Some(self.now - accepted_at), self.pending[space].len());
+            let wave = Finished { events: 1, longest_wait: wait };
+            self.admission.on_wave(&self.names[space], wave, left as u64);
+            self.turns.extend((left > 0).then_some(space));
+            let second = &mut self.seconds[self.now as usize / 1_000];
+            second.finished += 1;
+            second.waits.push(self.now - id.boot);
+            self.finished_keys.push(id.number);
+        }
+        self.now += STEP;
+        self.take_in();
+        while self.admission.end_round() {
+            self.take_in();
+        }
+    }
+
+    /// Forty seconds, in each step of which it is offered one post of a quiet space and `flood(now)` of random
+    /// others, and finishes `pace(now)`.
+    fn play(mut self, flood: impl Fn(Millis) -> usize, pace: impl Fn(Millis) -> usize) -> Vec<Second> {
+        let (spaces, mut keys) = (self.names.len() - 1, 0u64..);
+        while self.now < 40_000 {
+            // Clients have only so many connections.
+            let under_way = self.pending.iter().map(VecDeque::len).sum::<usize>();
+            for key in keys.by_ref().take(flood(self.now).min(30_000usize.saturating_sub(under_way))) {
+                self.post(1 + xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % spaces, key);
+            }
+            self.post(QUIET, keys.next().unwrap());
+            self.step(pace(self.now));
+        }
+        self.seconds
+    }
+}
+
+#[track_caller]
+fn assert_held(seconds: &[Second], pace: usize, spaces: usize) {
+    let figures = Vec::from_iter(seconds.iter().map(|second| (second.finished, second.p99())));
+    assert!(
+        figures.iter().all(|&(finished, p99)| finished >= 95 * pace && p99 < 250),
+        "{spaces}: {figures:?}"
+    );
+}
+
+fn refusals(seconds: &[Second]) -> usize {
+    seconds.iter().map(|second| second.refused + second.quiet_refused).sum()
+}
+
+#[test]
+fn a_lasting_flood_is_cut_to_what_the_lane_finishes_and_waits_are_held_short() {
+    for spaces in [1, 30, 300, 2_000, 9_000] {
+        let seconds = Lane::new(spaces, 20).play(|now| if now < 30_000 { 200 } else { 50 }, |_| 100);
+        assert_held(&seconds[15..30], 100, spaces);
+        assert_eq!((refusals(&seconds[..3]), refusals(&seconds[32..])), (0, 0), "{spaces}");
+    }
+}
+
+#[test]
+fn a_flood_is_cut_again_soon_after_the_lane_slows_down_or_stalls() {
+    for (slow, pace_after) in [(30, 30), (5, 100)] {
+        let pace = |now| match now {
+            ..12_000 => 100,
+            12_000..15_000 => slow,
+            _ => pace_after,
+        };
+        assert_held(&Lane::new(9_000, 20).play(|_| 200, pace)[20..40], pace_after, slow);
+    }
+}
+
+#[test]
+fn the_neighbour_of_a_flood_is_spared() {
+    for spaces in [1, 30] {
+        let seconds = Lane::new(spaces, 20).play(|_| 200, |_| 100);
+        assert_eq!(seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0, "{spaces}");
+    }
+}
+
+#[test]
+fn a_space_whose_runs_go_first_is_spared_by_many_that_are_slow() {
+    let mut lane = Lane::new(100, 20);
+    for key in 1..4_000 {
+        (0..10).for_each(|index| lane.post(1 + (10 * key + index) as usize % 100, key << 8 | index));
+        (key % 50 == 0).then(|| lane.post(QUIET, key << 8 | 255));
+        lane.arrive();
+        let quiet = lane.turns.iter().position(|&space| space == QUIET).and_then(|at| lane.turns.remove(at));
+        quiet.inspect(|&quiet| lane.turns.push_front(quiet));
+        lane.step(1 + quiet.iter().count());
+    }
+    assert!(lane.admission.is_overloaded());
+    assert_eq!(lane.seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0);
+}
+
+#[test]
+fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
+    for spaces in [1, 9_000] {
+        let bursts = |now| if now % 10_000 < 1_000 { 300 } else { 60 };
+        let hiccups = |now| if now % 1_000 < 100 { 0 } else { 100 };
+        let outage = |now| if (5_000..7_000).contains(&now) { 0 } else { 100 };
+        let runs = [
+            Lane::new(spaces, 20).play(bursts, |_| 100),
+            Lane::new(spaces, 20).play(|_| 88, hiccups),
+            Lane::new(spaces, 20).play(|_| 74, outage),
+        ];
+        assert_eq!(
+            runs.map(|seconds| seconds.iter().map(|second| second.refused).sum::<usize>()),
+            [0; 3],
+            "{spaces}"
+        );
+    }
+}
+
+#[test]
+fn a_slow_disk_is_no_overload_and_does_not_choke_a_lane_that_is_overloaded() {
+    assert_eq!(refusals(&Lane::new(9_000, 400).play(|_| 80, |_| 100)), 0);
+    let seconds = Lane::new(9_000, 400).play(|now| if now < 30_000 { 200 } else { 80 }, |_| 100);
+    assert!(seconds[15..30].iter().map(|second| second.finished).sum::<usize>() >= 15 * 9_000);
+    assert_eq!(refusals(&seconds[35..]), 0);
+}
+
+#[test]
+fn waits_that_no_limit_can_shorten_do_not_choke_the_lane() {
+    let far = |distance| Lane { distance, ..Lane::new(9_000, 20) };
+    assert_eq!(refusals(&far(400).play(|_| 80, |_| 100)[12..]), 0);
+    let seconds = far(80).play(|now| if now < 30_000 { 200 } else { 80 }, |_| 100);
+    assert!(seconds[15..30].iter().map(|second| second.finished).sum::<usize>() >= 15 * 9_000);
+    assert_eq!(refusals(&seconds[33..]), 0);
+}
+
+#[test]
+fn a_client_that_seldom_retries_is_not_kept_out_by_eager_ones() {
+    for spaces in [1, 1_000] {
+        let (mut lane, mut asking) = (Lane::new(spaces, 0), Vec::from_iter(1..=1_000));
+        // One event finishes in a step, and a thousand clients ask again as soon as they have a result or a refusal.
+        while !lane.finished_keys.contains(&0) {
+            asking.extend(lane.finished_keys.drain(..).map(|key| key + 1_000));
+            asking.extend(lane.refused_keys.drain(..).filter(|&key| key != 0));
+            asking.extend((lane.now > 20_000 && lane.now.is_multiple_of(3_000)).then_some(0));
+            asking.drain(..).for_each(|key| lane.post(1 + key as usize % spaces, key));
+            lane.step(1);
+            // It first asks after 21 s, and equal turns would come every 10 s.
+            assert!(lane.now <= 45_500, "{spaces}");
+        }
+    }
+}
+
+#[test]
+fn spaces_that_are_stuck_do_not_keep_the_room() {
+    let mut admission = Admission::default();
+    let lane = Lane::new(1, 0);
+    for now in (0..=4_000).step_by(50) {
+        admission.on_log_delay(300);
+        admission.update(now, Burden { under_way: 5_000, pending_events: 5_000 });
+    }
+    assert!(admission.offer(lane.call(QUIET, 0, Json::NULL), false).is_none());
+    admission.update(4_050, Burden { under_way: 5_000, pending_events: 5_000 });
+    assert!(admission.is_overloaded() && admission.offer(lane.call(QUIET, 1, Json::NULL), false).is_some());
+}
+
+#[test]
+fn what_waits_for_a_stalled_log_is_bounded_in_size_and_time_and_all_is_answered() {
+    let (lane, mut admission) = (Lane::new(1, 0), Admission::default());
+    let large = Json::of(&"x".repeat(1_023 * 1_024));
+    for call in (0..100).map(|key| lane.call(1, key, large.clone())).chain([lane.call(QUIET, 0, Json::NULL)])
+    {
+        assert!(admission.offer(call, true).is_none());
+    }
+    assert!(admission.next(|_| true).is_none());
+    assert_eq!(
+        (std::iter::from_fn(|| admission.next_refusal()).count(), admission.new_work.weight),
+        (84, 16_385)
+    );
+    admission.update(SETTINGS.burst_wait + 1, Burden::default());
+    assert_eq!(std::iter::from_fn(|| admission.next_refusal()).count(), 17);
+    assert!(admission.is_empty());
+}
+
+/// When a space with a wave every 10 ms is first and last overloaded, within a minute. It has a backlog while it waits.
+fn overloaded(pending_events: u64, wait_at: impl Fn(Millis) -> Millis) -> Option<(Millis, Millis)> {
+    let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
+    let times = Vec::from_iter((1_000..61_000).step_by(10).filter_map(|now| {
+        let wait = wait_at(now - 1_000);
+        admission.update(now, Burden { under_way: 1, pending_events });
+        admission.on_wave(&space, Finished { events: 1, longest_wait: Some(wait) }, wait / 4);
+        admission.room_of(&space).map(|_| now - 1_000)
+    }));
+    Some((*times.first()?, *times.last()?))
+}
+
+#[test]
+fn a_wait_that_grows_or_stands_overloads_a_space_until_it_is_short_again() {
+    let overload = |now| if now < 20_000 { now / 2 } else { 5 };
+    let flood_then_bursts = |now: Millis| if now < 10_000 { 400 } else { (now % 1_000).saturating_sub(700) };
+    let seconds = |span: Option<(Millis, Millis)>| span.map(|(first, last)| (first, last / 1_000));
+    assert_eq!(seconds(overloaded(256, overload)), Some((3_400, 29)));
+    assert_eq!(seconds(overloaded(256, |_| 400)), Some((3_000, 59)));
+    assert_eq!(seconds(overloaded(10, overload)), Some((7_000, 29)));
+    assert_eq!(seconds(overloaded(256, flood_then_bursts)), Some((3_000, 10)));
+}
+
+#[test]
+fn bursts_backlogs_that_shrink_and_a_few_slow_events_overload_no_space() {
+    assert_eq!(overloaded(8_000, |now| if now % 10_000 < 3_000 { now % 10_000 } else { 5 }), None);
+    assert_eq!(overloaded(50_000, |now| 3_000u64.saturating_sub(now / 4)), None);
+    assert_eq!(overloaded(10, |_| 1_500), None);
+}
+
+#[test]
+fn a_spaces_room_is_what_it_finishes_in_a_short_time_or_else_a_few_waves() {
+    let room = |gap| {
+        let (space, mut admission) = (Name::new("a").unwrap(), Admission::default());
+        for now in (1_000..9_000).step_by(gap) {
+            admission.update(now, Burden { under_way: 1, pending_events: 256 });
+            admission.on_wave(&space, Finished { events: 40, longest_wait: Some(400) }, 1_000);
+        }
+        admission.room_of(&space).unwrap().round()
+    };
+    assert!((395.0..=405.0).contains(&room(10)), "{}", room(10));
+    assert_eq!(room(400), 120.0);
+}

@@ -1,0 +1,80 @@
+# One admission controller
+
+It replaces the three detectors of [the first design](overload.md). Real runs here are single ones of a development build, on three or four
+cores of a shared 32-core VM whose load average was 70 to 120. Its capacity swung threefold within a run, so they show shapes and no limits.
+"The model" is the lane in `store/src/admission/tests.rs`: 10,000 events a second, one of each space in turn, offered twice that.
+
+## The problem
+
+The gateway, a store's intake and its shard each had a sign of overload, a limit and constants of their own. Each aimed at a wait of 100 or
+200 ms, and the waits added up: the admitted events' p99 was 0.8 to 2.4 s. The gateway took one lock three times for every post. Queues that
+overflowed dropped messages, and every call was sent again after 700 ms, so an overloaded node got more work.
+
+A lane now both accepts and finishes a space's events, so it can see nearly all of their wait.
+
+## The measure
+
+| Option | Verdict |
+|---|---|
+| The least delay in an interval, as in CoDel | Reasoned about. An event whose space is in line already waits for nothing, so the least is always short. |
+| The mean | Reasoned about. One space's backlog decides it. |
+| **A geometric mean, shifted by the target** | Built. One logarithm for a wave. |
+| The wait for the executor's thread, reported in each wave | Built first, because no limit is futile against a pure queue. With stores and executors apart it read 40–180 ms while events took 200–700, the rest being queues at the sockets, and one lane in three ever limited. Removed. |
+| **From acceptance to the wave, above a base** | Built. The base is what events take while next to nothing is under way, which happens by itself when a limit begins. It stands in for the old rules about futile limits. |
+
+The waits in the lane's queue and for the Raft thread are added. A sync's time is not, so a slow disk is no overload.
+
+A backlog counts as shrinking if its size is a fifth below its peak. Going by the delay, as before, refused a burst of one second: in a
+queue that is served in order, the delay goes on growing while the backlog drains.
+
+## The limit
+
+| Step | In the model |
+|---|---|
+| A window that is multiplied by 0.8 to 1.2 | With one space it swung: 85% of the peak, p99 280 ms. With commits of 400 ms, 78%. |
+| Steps by Little's law, steered only by the wait for a space's turn | 100% in both, p99 100 and 160 ms. With 2,000 spaces, 2.4 s: overloaded spaces did not count, and the rest flipped in and out. |
+| Under an overloaded lane, each space that lags is limited at once, and gets room last | 100% and under 220 ms for 1 to 9,000 spaces. A quick space beside 100 slow ones is never refused. |
+
+Real processes then showed a case that the model had not. With 300 spaces to a lane, a turn comes soon though each has a backlog, so the lane
+saw nothing, and the spaces' own gauges came and went: p99 4.9 s. Once eight spaces lag, their whole wait now counts for the lane: 368 ms
+in the next run, over shared connections, at 123% of what half the load had completed.
+
+Learning the base in steps, or from the wait for a turn, left it 50 ms short of a true 400. The window then stopped growing, and refused a
+tenth for good. Learning it while calm, or while backlogs drained, took spaces' own queues for the base.
+
+## What is left
+
+- **The threads that serve sockets are not covered.** Over HTTP with stores and executors apart, they answered fewer requests than were
+  offered, refusals included, and the queue stood outside. A refusal costs them nearly what an acceptance does. It now also costs parsing and
+  a hand-over to the lane, which the gateway's own limit saved. We did not measure that.
+- In the model, 300 spaces that are 80 ms from their executor stay limited after the flood, and lose a third of a load that would fit. The
+  lane never empties enough to learn its base. At 30 ms, 9,000 spaces are released.
+- It is one mechanism, but no less code: 675 lines against 651. The base and the rules for spaces that lag cost what merging had saved.
+- The first 3 s of a flood are still accepted, and wait for seconds.
+
+## Retries
+
+A queue between nodes that overflows now resets its link, at either end, so a sender learns of every loss. A node that answers other calls is
+then busy and not lossy, and is waited for. The wait ends after 2.5 s all the same, since the readers' queue still drops, and the simulator
+loses single messages. In the test, a leader that answers half of 10,000 calls a second gets no resend in two seconds, and a silent one under 500.
+
+Searches for a leader have a budget by spacing and not by tokens: one dead shard's calls would take all tokens from another's failover.
+
+## Events that multiply
+
+The old charge held a thread to 1,000 added events a second, so a job of 30 pages of 1,000 took 25 s. Nothing tells it from a runaway.
+
+| Option | Verdict |
+|---|---|
+| Only a lower class in the executor's line | Reasoned about. It protects that thread, while the log, the followers and the sockets fill up. |
+| Keep the charge, but let each event that causes none pay one back | Built first. It freed a paged job, but a tree of work still grew by 1,000 a second on an idle cluster. Its holding of single programs stayed. |
+| Hold back deliveries at the store | Reasoned about. Timers and triggers multiply without any. |
+| **A lower class, and a window that is sized by the wait for a commit** | Built, after LEDBAT. One round trip covers every stage, in both layouts. |
+
+`bench shapes job` took 1.0 s with pages that send the next, and 1.3 s with a client that posts them, and no other post was refused; two
+other runs had 2.1 against 2.3 s (the version below) and 3.7 against 2.7 (the final code, beside a compiler). Our first
+version of that case sent the notifications to the job's own program. Each page then waits for the last one's notifications, and the old charge hardly bit: 4.1 s.
+With a second program the old code fails the case by a 429. Posts had been refused for the wait of the job's events, which now give no sign. Beside 16 spaces whose sends double, `counter` at 1,000 a second
+missed nothing, with a median of 36 ms against 21 alone. The p99 was 94 against 124, which is the machine's noise.
+
+The price: on an idle cluster a runaway reaches its limits of a million events and effects, and its space's size, far sooner.
