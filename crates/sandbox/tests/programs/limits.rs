@@ -11,7 +11,7 @@ use crate::support::*;
 /// The run fails for a limit that its error names, no `catch` or `finally` runs, and the next run is sound.
 #[track_caller]
 fn assert_stopped(body: &str, limit: &str) {
-    let mut space = Space::new();
+    let mut space = if limit == "CPU time" { Space::new() } else { Space::unhurried() };
     let error = space.error(&format!("try {{ {body} }} finally {{ ctx.set('after', 1) }}"));
     assert!(error.code == LimitExceeded && error.message.contains(limit), "{body}: {error:?}");
     assert!(!space.docs.values.contains_key("after"), "{body}");
@@ -49,14 +49,14 @@ fn memory_bombs_are_stopped() {
     ] {
         assert_stopped(body, "64 MiB");
     }
-    assert_eq!(Space::new().result("return new Uint8Array(60 << 20).fill(1).length >> 20"), "60");
+    assert_eq!(Space::unhurried().result("return new Uint8Array(60 << 20).fill(1).length >> 20"), "60");
 }
 
 #[test]
 fn garbage_does_not_count_as_memory() {
     let body =
         "for (let i = 0; i < 2000; i++) { const o = { bytes: new ArrayBuffer(1e5) }; o.self = o } return 1";
-    assert_eq!(Space::new().result(body), "1");
+    assert_eq!(Space::unhurried().result(body), "1");
 }
 
 #[test]
