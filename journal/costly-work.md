@@ -42,6 +42,9 @@ Now an event that sends nothing pays one back, and only the programs that ran up
 the test, whichever program gets the notifications, and others wait under 50 ms. On real processes, 30 pages of 2,000 took 2.6 s,
 which is 87 ms a page against 96 ms for one such run alone. Sends that double are held to the allowance as before.
 
+Beside `--runaways fan-out`, three pairs of runs made at the same time gave `counter` a p99 of 125, 152 and 163 ms before, and 109, 156 and
+164 ms after. Two runs of the new code alone had a median of 1.2 s, while the crowded machine gave the cluster only about one core.
+
 This is back-pressure, and not yet a scheduler that knows of spare capacity:
 
 - A tree that really grows, deeper than four levels, still grows by only 1,000 events a second on an idle cluster.
