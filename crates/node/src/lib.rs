@@ -19,7 +19,6 @@ mod metrics;
 mod options;
 mod pacing;
 mod run;
-mod spare_pages;
 mod stop;
 mod store;
 mod strain;

@@ -27,7 +27,7 @@ use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
-use crate::{Options, https, lanes, marker, spare_pages, store};
+use crate::{Options, https, lanes, marker, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
 /// How long a node that has handed over goes on answering the clients that are still connected.
@@ -88,7 +88,6 @@ impl Node {
         let certificate = options.tls_cert.as_deref().zip(options.tls_key.as_deref());
         let tls =
             certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
-        spare_pages::start(options.cores(), options.memory.as_u64() as usize)?;
         let sandbox = self.start_sandbox()?;
         let duty = self.start_duty(&stop, &sandbox)?;
         let listener =

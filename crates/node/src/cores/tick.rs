@@ -29,8 +29,8 @@ impl Tick {
     }
 }
 
-/// The share of the spare CPU time that writes and syncs may take, beyond what their bytes cost.
-const SHARE: f32 = 0.08;
+/// The share of an idle node's cores that writes and syncs may take, beyond what their bytes cost.
+const SHARE: f32 = 0.1;
 const SHORTEST: Duration = Duration::from_micros(250);
 const LONGEST: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(90);
@@ -62,8 +62,10 @@ impl Period {
             self.last = (now, spent);
             let on_ticks = spent.on_ticks - before.on_ticks;
             let on_the_rest = (spent.in_all - before.in_all).saturating_sub(on_ticks);
-            let spare = (self.cores * (now - then)).saturating_sub(on_the_rest).max(SHORTEST);
-            let excess = on_ticks.div_duration_f32(spare) / SHARE;
+            let share = |time: Duration| time.div_duration_f32(self.cores * (now - then));
+            // As in any queue, what more work adds to the waits grows with the inverse square of the idle share.
+            let idle = (1.0 - share(on_the_rest)).max(0.01);
+            let excess = share(on_ticks) / (SHARE * idle * idle);
             // Their cost falls as the period grows. The root takes half of each step, since a window is short.
             let period = self.period.max(SHORTEST).mul_f32(excess.sqrt().min(2.0)).min(LONGEST);
             self.period = if period < SHORTEST { Duration::ZERO } else { period };
@@ -90,8 +92,8 @@ mod tests {
     #[test]
     fn the_period_holds_ticks_to_their_share_of_the_spare_cores_and_is_nothing_while_they_are_rare() {
         let (cost, often) = (Duration::from_micros(200), Duration::from_micros(10));
-        for busy in [0, 3] {
-            let wanted = cost.div_f32((4 - busy) as f32 * SHARE);
+        for (busy, allowed) in [(0, 4.0 * SHARE), (2, SHARE)] {
+            let wanted = cost.div_f32(allowed);
             assert!(settled(busy, cost, often).abs_diff(wanted) < wanted / 50);
             assert_eq!(settled(busy, cost, 2 * wanted), Duration::ZERO);
         }

@@ -58,7 +58,7 @@ fn drive(
     mut lane: Lane<impl Runner, DiskSnapshot>,
     index: usize,
     lanes: &Lanes,
-    switchboard: &Switchboard,
+    switchboard: &Arc<Switchboard>,
 ) -> ! {
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
@@ -73,10 +73,10 @@ fn drive(
             seals_at.filter(|&at| at > woke).unwrap_or(Duration::MAX).min(began + WORK_SLICE)
         };
         lane.work(now, |seals_at| clock.elapsed() < end(seals_at));
-        let work = lane.end_round(clock.elapsed());
+        let mut work = lane.end_round(clock.elapsed());
         if let Some(store) = &switchboard.parts().duty.store {
             store.report(work.reports);
-            store.readers.load(work.loads);
+            store.load(switchboard, work.loads, clock, &mut work.messages);
         }
         switchboard.send_all(work.messages);
         work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));

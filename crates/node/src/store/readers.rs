@@ -1,17 +1,23 @@
 //! The threads that answer reads from snapshots, so that a cold disk never holds up the core.
 //!
 //! Most reads take microseconds, which is less than waking a thread. So threads are woken one after another,
-//! each by the one before and only if reads still wait by then.
+//! each by the one before and only if reads still wait by then. For the same reason a lane answers its own small
+//! loads, for as long as nearly all of those are quick.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidewell_model::load::{self, Load::Doc, Load::LikelyReads};
 use tidewell_model::message::ReadJob;
+use tidewell_model::request::Request;
 use tidewell_model::storage::View;
+use tidewell_model::{Message, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
-use tidewell_store::serve;
+use tidewell_store::{Served, serve};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -25,6 +31,12 @@ use crate::switchboard::Switchboard;
 const QUEUE_SLOTS: usize = 16_384;
 /// The same for replies that an injected fault holds back.
 const DELAYED_REPLIES: usize = 4_096;
+
+const SMALL_LOAD: usize = 8;
+/// A load that takes this long has most likely waited for the disk.
+const SLOW_LOAD: Duration = Duration::from_micros(300);
+/// The most of the last 64 small loads that may have been slow.
+const SLOW_LOADS_BORNE: u32 = 6;
 
 type Snapshot = Arc<dyn View + Send + Sync>;
 
@@ -40,6 +52,9 @@ struct Queue {
 pub(crate) struct Readers {
     queue: Mutex<Queue>,
     wanted: Condvar,
+    /// A bit for each of the last small loads.
+    slow_loads: AtomicU64,
+    delays: OnceLock<(Handle, Arc<Semaphore>)>,
 }
 
 pub(super) fn start(
@@ -49,42 +64,81 @@ pub(super) fn start(
     clock: Clock,
 ) -> std::io::Result<()> {
     let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
+    inbox.readers.delays.get_or_init(|| (Handle::current(), delay_slots));
     for _ in 0..count {
         let (switchboard, inbox) = (switchboard.clone(), inbox.clone());
-        let (runtime, delay_slots) = (Handle::current(), delay_slots.clone());
         std::thread::Builder::new().name("reader".into()).spawn(move || {
             loop {
                 let (snapshot, job) = inbox.readers.next();
-                let hash = job.space.space_hash();
-                let served = serve(job, &*snapshot, clock.now());
-                inbox.report(Vec::from_iter(served.read_error.map(|error| Report::ReadError(hash, error))));
-                if served.delay == 0 {
-                    switchboard.send(served.to, served.message);
-                    continue;
+                if let Some((to, reply)) = inbox.answer(&switchboard, job, &*snapshot, clock) {
+                    switchboard.send(to, reply);
                 }
-                let Ok(slot) = delay_slots.clone().try_acquire_owned() else { continue };
-                let switchboard = switchboard.clone();
-                runtime.spawn(async move {
-                    tokio::time::sleep(Duration::from_millis(served.delay)).await;
-                    switchboard.send(served.to, served.message);
-                    drop(slot);
-                });
             }
         })?;
     }
     Ok(())
 }
 
+fn is_small_load(job: &ReadJob) -> bool {
+    let is_one_row = |load: &load::Load| matches!(load, Doc(_) | LikelyReads);
+    matches!(&job.request, Request::Load(it) if it.loads.len() <= SMALL_LOAD && it.loads.iter().all(is_one_row))
+}
+
+impl StoreInbox {
+    /// Adds the answers to those loads that need no other thread to `replies`.
+    pub fn load(
+        &self,
+        switchboard: &Arc<Switchboard>,
+        loads: Vec<Load<DiskSnapshot>>,
+        clock: Clock,
+        replies: &mut Vec<(NodeId, Message)>,
+    ) {
+        let mut others = Vec::new();
+        for (space, job) in loads {
+            if is_small_load(&job) && self.readers.slow_loads.load(Relaxed).count_ones() <= SLOW_LOADS_BORNE {
+                replies.extend(self.answer(switchboard, job, &space, clock));
+            } else {
+                others.push((Arc::new(space) as Snapshot, job));
+            }
+        }
+        if !others.is_empty() {
+            self.readers.add(others.into_iter());
+        }
+    }
+
+    /// `None` if an injected fault holds the reply back.
+    fn answer(
+        &self,
+        switchboard: &Arc<Switchboard>,
+        job: ReadJob,
+        snapshot: &dyn View,
+        clock: Clock,
+    ) -> Option<(NodeId, Message)> {
+        let (hash, is_small, began) = (job.space.space_hash(), is_small_load(&job), clock.elapsed());
+        let Served { to, message, delay, read_error } = serve(job, snapshot, clock.now());
+        if is_small {
+            let (history, was_slow) = (&self.readers.slow_loads, clock.elapsed() - began >= SLOW_LOAD);
+            history.store(history.load(Relaxed) << 1 | u64::from(was_slow), Relaxed);
+        }
+        self.report(Vec::from_iter(read_error.map(|error| Report::ReadError(hash, error))));
+        if delay == 0 {
+            return Some((to, message));
+        }
+        let (runtime, slots) = self.readers.delays.wait();
+        let (slot, switchboard) = (slots.clone().try_acquire_owned().ok()?, switchboard.clone());
+        runtime.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay)).await;
+            switchboard.send(to, message);
+            drop(slot);
+        });
+        None
+    }
+}
+
 impl Readers {
     pub fn read(&self, snapshot: DiskSnapshot, jobs: Vec<ReadJob>) {
         let snapshot: Snapshot = Arc::new(snapshot);
         self.add(jobs.into_iter().map(|job| (snapshot.clone(), job)));
-    }
-
-    pub fn load(&self, loads: Vec<Load<DiskSnapshot>>) {
-        if !loads.is_empty() {
-            self.add(loads.into_iter().map(|(space, job)| (Arc::new(space) as Snapshot, job)));
-        }
     }
 
     fn add(&self, jobs: impl Iterator<Item = (Snapshot, ReadJob)>) {
