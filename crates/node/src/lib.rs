@@ -23,6 +23,7 @@ mod stop;
 mod store;
 mod strain;
 mod switchboard;
+mod time_slice;
 mod usage;
 
 pub use allocator::Allocator;

@@ -48,6 +48,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))
         .thread_name("sockets")
+        .on_thread_start(crate::time_slice::shorten)
         .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
         .build()?;

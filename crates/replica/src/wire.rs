@@ -1,7 +1,9 @@
 //! What the replicas of two nodes say to each other.
 //!
 //! An envelope is a version, the sender's boot id, and any number of messages, each for one group. An
-//! empty one is the heartbeat between a pair of nodes.
+//! empty one is the heartbeat between a pair of nodes. A large one is compressed with LZ4, which about halves entries.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,10 @@ use crate::tickets::Ticket;
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
+/// In place of the version.
+const COMPRESSED: u8 = 2;
+/// A shorter envelope takes one packet anyway. A longer one would hold up the thread.
+const WORTH_COMPRESSING: Range<usize> = 2 << 10..1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -250,6 +256,20 @@ pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) 
     postcard::to_io(&(group, message), envelope).expect("encoding into memory");
 }
 
+pub(crate) fn pack(envelope: Vec<u8>) -> Bytes {
+    if !WORTH_COMPRESSING.contains(&envelope.len()) {
+        return envelope.into();
+    }
+    [&[COMPRESSED][..], &lz4_flex::block::compress_prepend_size(&envelope)].concat().into()
+}
+
+/// `None` if it is malformed.
+pub(crate) fn unpack(envelope: Bytes) -> Option<Bytes> {
+    let Some(block) = envelope.strip_prefix(&[COMPRESSED]) else { return Some(envelope) };
+    let (size, block) = lz4_flex::block::uncompressed_size(block).ok()?;
+    WORTH_COMPRESSING.contains(&size).then(|| lz4_flex::block::decompress(block, size).ok())?.map(Bytes::from)
+}
+
 /// The sender's boot id and the well-formed messages. Whatever follows a malformed one is dropped.
 pub(crate) fn decode(envelope: &[u8]) -> Option<(BootId, impl Iterator<Item = (ShardId, Message)>)> {
     let (boot, mut rest) = envelope.strip_prefix(&[VERSION])?.split_first_chunk()?;
@@ -259,4 +279,19 @@ pub(crate) fn decode(envelope: &[u8]) -> Option<(BootId, impl Iterator<Item = (S
         message.is_valid(group).then_some((group, message))
     });
     Some((BootId::from_le_bytes(*boot), messages))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_envelope_of_any_size_comes_back_and_a_false_size_is_refused() {
+        for size in [9, WORTH_COMPRESSING.start, WORTH_COMPRESSING.end - 1, WORTH_COMPRESSING.end] {
+            let (envelope, is_packed) = (vec![VERSION; size], WORTH_COMPRESSING.contains(&size));
+            let packed = pack(envelope.clone());
+            assert_eq!((packed.len() < size, unpack(packed)), (is_packed, Some(envelope.into())));
+        }
+        assert_eq!(unpack(Bytes::from_static(&[COMPRESSED, 255, 255, 255, 255, 0])), None);
+    }
 }

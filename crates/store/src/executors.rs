@@ -40,6 +40,7 @@ const DOUBT_COST: u32 = 100_000;
 /// warm cache is worth more than an even spread.
 const SHEDDING_BUSY: u16 = 300;
 const SATURATED: u32 = 850;
+const STANDING_WAIT: Millis = 100;
 /// Leases come home to an executor on this machine that costs less. It is far from shedding them again.
 const WELCOMING: u32 = 150;
 
@@ -98,7 +99,7 @@ impl Peer {
 
     fn cost(&self, beat: Beat, now: Millis) -> u32 {
         if self.is_own {
-            return if u32::from(beat.busy_permille) < SATURATED { 0 } else { 2 * SATURATED / 3 };
+            return if is_overloaded(beat) { 2 * SATURATED / 3 } else { 0 };
         }
         let doubtful = now.saturating_sub(self.heard_at) >= DOUBTFUL_SILENCE;
         pressure(beat)
@@ -106,6 +107,11 @@ impl Peer {
             + if self.local { 0 } else { REMOTE_COST }
             + if doubtful { DOUBT_COST } else { 0 }
     }
+}
+
+/// A lease elsewhere saves its leader only the runs, and costs it their messages. So a burst is sat out.
+fn is_overloaded(own: Beat) -> bool {
+    u32::from(own.busy_permille) >= SATURATED && own.queue_wait >= STANDING_WAIT
 }
 
 /// A saturated executor can get no busier, but its queue grows.
@@ -287,12 +293,11 @@ impl Executors {
     }
 
     fn crowding(&self, node: NodeId, beat: Beat, now: Millis) -> Option<Crowding> {
-        let (busy, least) = if node == self.node {
-            (beat.busy_permille.into(), SATURATED)
+        let busy = if node == self.node {
+            is_overloaded(beat).then_some(beat.busy_permille.into())?
         } else {
-            (pressure(beat), SHEDDING_BUSY.into())
+            (beat.busy_permille >= SHEDDING_BUSY).then(|| pressure(beat))?
         };
-        let busy = Some(busy).filter(|_| u32::from(beat.busy_permille) >= least)?;
         let (_, cost) = self.cheapest(now, Some(node)).filter(|(_, cost)| 3 * cost <= 2 * busy)?;
         Some(Crowding { excess: (500 * (busy - cost) / busy).into(), is_saturated: busy >= SATURATED })
     }

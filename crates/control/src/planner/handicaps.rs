@@ -79,7 +79,9 @@ impl Handicaps {
             // Extra leaderships explain some strain. Passing those on would only strain the next machine.
             let explained =
                 fleet.excess_of_machine(node, mean_leads) * mean.min(FULL.saturating_sub(mean)) / 2_000;
-            let stands_out = is_strained(strain) && strain > mean + explained + MARGIN;
+            // One of a few leaderships is so much work that passing it on would leave the next machine worse off.
+            let margin = MARGIN.max(mean / (leads + 1));
+            let stands_out = is_strained(strain) && strain > mean + explained + margin;
             let strained_for = match stands_out {
                 _ if leads < case.leads => 0,
                 true if strain >= SATURATED => case.strained_for + URGENCY * STEP,

@@ -23,6 +23,7 @@ use crate::cores::store_host::{Config, StoreHost};
 use crate::mailbox::{Mailbox, Urgency};
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
+use crate::time_slice;
 use crate::usage::thread_cpu_time;
 
 const READINGS_INTERVAL: Millis = 200;
@@ -63,6 +64,7 @@ pub(crate) fn start(
 
 /// Everything that gathers during one sync shares the next.
 fn write_log(log: &DiskLog, queue: &Mailbox<LogBatch>, inbox: &StoreInbox) -> Result<(), WriteError> {
+    time_slice::shorten();
     let (mut batches, mut cpu_time) = (Vec::new(), Duration::ZERO);
     loop {
         queue.take(&mut batches, Duration::from_secs(3_600));
@@ -99,6 +101,7 @@ struct Driver {
 
 impl Driver {
     fn run(mut self) -> Result<(), WriteError> {
+        time_slice::shorten();
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
         let (mut measured_since, mut busy) = (self.clock.elapsed(), Duration::ZERO);
         loop {

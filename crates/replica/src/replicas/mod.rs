@@ -103,6 +103,7 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Takes a `Message::Replica`. Malformed input is dropped.
     pub fn receive(&mut self, from: NodeId, envelope: Bytes) {
+        let Some(envelope) = wire::unpack(envelope) else { return };
         let Some((boot, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
             return;
         };
