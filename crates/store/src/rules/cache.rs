@@ -14,8 +14,8 @@ use super::events::periods::CachedPeriods;
 use super::events::queue::event_weight;
 use crate::format::rows::{Installed, OutboxEnds, Size};
 
-/// A space may exchange effects with thousands of others, most of them rarely.
-const PARTNERS: usize = 64;
+/// A space may exchange effects with any number of others, and one that is not here costs a read of the engine.
+const PARTNERS: usize = 16_384;
 const PARTNER_BYTES: usize = 112;
 const PROGRAM_BYTES: usize = 384;
 
