@@ -80,7 +80,7 @@ impl Handicaps {
             let explained =
                 fleet.excess_of_machine(node, mean_leads) * mean.min(FULL.saturating_sub(mean)) / 2_000;
             // One of a few leaderships is so much work that passing it on would leave the next machine worse off.
-            let margin = MARGIN.max(mean / (leads + 1));
+            let margin = MARGIN.max(mean / (2 * leads.max(2)));
             let stands_out = is_strained(strain) && strain > mean + explained + margin;
             let strained_for = match stands_out {
                 _ if leads < case.leads => 0,

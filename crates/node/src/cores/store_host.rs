@@ -322,6 +322,7 @@ impl<E: Engine> StoreHost<E> {
                 Action::ReportRollback(space, evidence) => {
                     tracing::error!(%space, "the space has been rolled back, and has lost acknowledged work: {evidence}");
                     self.rollbacks_noticed += 1;
+                    self.work.has_alarm = true;
                 }
             }
         }

@@ -15,6 +15,8 @@ pub struct Work<Snapshot> {
     pub log: Vec<LogBatch>,
     /// The engine is to be flushed, and that reported.
     pub flush_engine: bool,
+    /// The readings should be published at once.
+    pub has_alarm: bool,
     /// To be answered by [`tidewell_store::serve`], each from the snapshot beside it.
     pub reads: Vec<(Snapshot, Vec<ReadJob>)>,
     /// Each must be run, and its result reported.
@@ -31,6 +33,7 @@ impl<Snapshot> Default for Work<Snapshot> {
             messages: Vec::new(),
             log: Vec::new(),
             flush_engine: false,
+            has_alarm: false,
             reads: Vec::new(),
             snapshot_jobs: Vec::new(),
             requests: Vec::new(),

@@ -146,6 +146,9 @@ impl Driver {
 
     fn carry_out_work(&mut self) -> Result<(), WriteError> {
         let work = self.host.flush()?;
+        if work.has_alarm {
+            *self.inbox.readings.lock() = Some((self.clock.now().mono, self.host.readings()));
+        }
         if !work.log.is_empty() {
             self.log_queue.put_all(work.log, Urgency::Now);
         }

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use memchr::memmem::Finder;
 use tidewell_model::event::EventId;
 use tidewell_model::feed::{Feed, FeedItem};
+use tidewell_model::message::CallId;
 use tidewell_model::outbox::{OutboxRow, Place};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{BootId, Epoch, Leadership, Message, Name, NodeId, Seq};
@@ -36,6 +37,8 @@ pub struct Audit {
     waves: BTreeSet<(Name, Epoch, u64)>,
     /// By source, target and place.
     rows: BTreeMap<(Name, Name, Place), OutboxRow>,
+    /// The reads that holders have been asked to answer.
+    queries: BTreeMap<CallId, (Name, Leadership)>,
     pub hotspot: Option<Hotspot>,
 }
 
@@ -54,6 +57,14 @@ impl Audit {
             Message::Reply { result: Ok(Response::Event(status)), .. } => {
                 if let EventId::Local { space, seq, leadership } = &status.id {
                     self.vouch(space, *leadership, *seq);
+                }
+            }
+            Message::Query { id, space, holder, .. } => {
+                self.queries.insert(*id, (space.clone(), holder.epoch.leadership));
+            }
+            Message::Reply { id, result: Ok(Response::Docs(docs)) } => {
+                if let Some((space, leadership)) = self.queries.remove(id) {
+                    self.vouch(&space, leadership, docs.seq);
                 }
             }
             Message::Call { space, request: Request::Wave(wave), .. } => {
