@@ -83,6 +83,21 @@ async fn a_process_that_restarts_on_its_own_disk_serves_again_beside_a_dead_stor
 }
 
 #[tokio::test]
+async fn a_restart_on_a_sound_disk_logs_no_corruption() -> Result<()> {
+    let (mut cluster, client) = start(3).await?;
+    cluster.stop("store-1")?;
+    cluster.kill("store-2")?;
+    cluster.restart_killed()?;
+    demand_everywhere(&client, "first").await?;
+    until("three copies", async || Ok(client.cluster().await?.is_settled())).await?;
+    for store in ["store-1", "store-2"] {
+        let log = fs::read_to_string(cluster.log_path(store))?;
+        ensure!(!log.contains("Corruption"), "{log}");
+    }
+    cluster.check_health()
+}
+
+#[tokio::test]
 async fn after_a_loss_of_power_one_command_goes_on_without_the_store_that_stays_away() -> Result<()> {
     let (mut cluster, client) = start(3).await?;
     cluster.pause("store-2");
@@ -131,6 +146,9 @@ async fn demand_a_refusal(forget: impl FnOnce(&mut LocalCluster) -> Result<()>) 
     write_everywhere(&client, "last").await?;
     forget(&mut cluster)?;
     start_all_but(&mut cluster, "store-3")?;
+    let dry_run = || cluster.operate(&["resume", "--without", "store-3"]);
+    let have_started = async || Ok(!dry_run().is_err_and(|it| it.to_string().contains("does not answer")));
+    until("the survivors to start", have_started).await?;
     tokio::time::sleep(TIME_TO_ELECT).await;
     let said = refusal(&cluster, &["resume", "--without", "store-3", WORD])?;
     ensure!(said.contains("store-1 started with an empty, old or damaged copy"), "{said}");
