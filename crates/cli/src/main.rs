@@ -153,8 +153,10 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn run_node(options: tidewell_node::Options) -> Result<()> {
-    let filter =
-        EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,tidewell=info"));
+    // At each start raft-engine cuts the unused end off its newest file, and warns of "corruption". Damage that
+    // matters fails the opening, or shows against the marker or the state, and the store reports that itself.
+    let default = "warn,tidewell=info,raft_engine::file_pipe_log::pipe_builder=error";
+    let filter = EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| EnvFilter::new(default));
     let colour = io::stderr().is_terminal();
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour).init();
     tidewell_node::run(options)
