@@ -89,7 +89,7 @@ impl<T> Group<T> {
         self.propose_writes(context, true);
         self.stop_serving(context);
         if let Some(leadership) = &mut self.leadership {
-            leadership.handover = Some(Handover { to, until: context.now + context.config.election_ms });
+            leadership.handover = Some(Handover { to, until: None });
         }
         self.mark_dirty(context);
         Ok(())
@@ -134,7 +134,7 @@ impl<T> Group<T> {
     /// The changes that a leader makes by itself.
     pub(super) fn steer(&mut self, context: &mut Context<T>) {
         if let Some(leadership) = &mut self.leadership
-            && leadership.handover.take_if(|handover| context.now >= handover.until).is_some()
+            && leadership.handover.take_if(|it| it.until.is_some_and(|until| context.now >= until)).is_some()
         {
             mark!("a handover times out");
             self.raft.abort_leader_transfer();

@@ -160,6 +160,18 @@ fn nodes_that_all_shut_down_do_not_pass_leadership_around() {
 }
 
 #[test]
+fn a_handover_succeeds_although_the_last_write_takes_longer_than_an_election() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    (1..3).for_each(|node| cluster.nodes[node].disk_is_stuck = true);
+    assert!(cluster.begin(0, 0, true));
+    cluster.core(0).transfer(1, id(1)).unwrap();
+    cluster.run(1_300);
+    (1..3).for_each(|node| cluster.nodes[node].disk_is_stuck = false);
+    cluster.run(200);
+    assert_eq!((cluster.leader(1), cluster.history.released), (Some(1), 1));
+}
+
+#[test]
 fn a_leader_serves_again_when_a_handover_fails() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     cluster.crash(1);

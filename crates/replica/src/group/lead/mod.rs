@@ -46,7 +46,9 @@ pub(super) struct Follower {
 
 pub(super) struct Handover {
     pub to: NodeId,
-    pub until: Millis,
+    /// Counts from when the successor is asked. Until then the leader could not serve again either, and one that is
+    /// too busy to finish its last writes in time would never be rid of the group.
+    pub until: Option<Millis>,
 }
 
 pub(crate) struct Leadership<T> {
@@ -265,8 +267,9 @@ impl<T> Group<T> {
         } else if let Some(Reshape { layout, child }) = leadership.split.take() {
             self.propose_layout(context, layout, child);
         } else if applied == last && leadership.holds.len() == 0 {
-            match &leadership.handover {
-                Some(Handover { to, .. }) if self.raft.lead_transferee.is_none() => {
+            match &mut leadership.handover {
+                Some(Handover { to, until }) if self.raft.lead_transferee.is_none() => {
+                    until.get_or_insert(context.now + context.config.election_ms);
                     let transfer = raft_codec::local(MessageType::MsgTransferLeader, raft_id(*to));
                     mark!("a leader asks its successor to take over");
                     self.step(context, transfer);
