@@ -79,8 +79,7 @@ impl Label {
     /// Which of so many lanes it is for, if it is for one.
     pub fn lane(self, count: usize) -> Option<usize> {
         match self {
-            Self::Leader(bits) => Some(LaneId::of(bits.into(), count).index),
-            Self::Holder(bits) => Some((LaneId::of(bits.into(), count).index + 1) % count),
+            Self::Leader(bits) | Self::Holder(bits) => Some(LaneId::of(bits.into(), count).index),
             Self::Reply(lane) => Some(lane.into()).filter(|&lane| lane < count),
             _ => None,
         }
