@@ -55,8 +55,6 @@ pub struct StoreHost<E: Engine> {
     /// They wait for the tick.
     proposals: Vec<Proposal>,
     tick: Tick,
-    /// The last tick's proposals that have neither committed nor been given up.
-    in_flight: usize,
     /// For each lane.
     news: Vec<Vec<Item>>,
     readings: Vec<LaneReadings>,
@@ -81,7 +79,6 @@ impl<E: Engine> StoreHost<E> {
             rollbacks_noticed: 0,
             proposals: Vec::new(),
             tick: Tick::default(),
-            in_flight: 0,
             news: std::iter::repeat_with(Vec::new).take(config.lanes).collect(),
             readings: vec![LaneReadings::default(); config.lanes],
             shown_writes: 0,
@@ -100,7 +97,7 @@ impl<E: Engine> StoreHost<E> {
 
     /// Starts a batch, with the time since the start of the process and the period of the node's tick.
     pub fn set_time(&mut self, now: Duration, period: Duration) {
-        (self.now, _) = (now, period);
+        (self.now, self.tick.period) = (now, period);
     }
 
     fn millis(&self) -> Millis {
@@ -263,13 +260,11 @@ impl<E: Engine> StoreHost<E> {
 
     fn tick_due_at(&self) -> Option<Duration> {
         let has_proposed = |lane| self.proposals.iter().any(|proposal| proposal.layer.lane == lane);
-        (!self.proposals.is_empty() && self.in_flight == 0)
-            .then(|| self.tick.due_at((0..self.news.len()).all(has_proposed)))
+        (!self.proposals.is_empty()).then(|| self.tick.due_at((0..self.news.len()).all(has_proposed)))
     }
 
     fn fire_tick(&mut self) {
         self.tick.fire(self.now);
-        self.in_flight = self.proposals.len();
         let delay =
             self.proposals.iter().map(|it| self.millis().saturating_sub(it.sealed_at)).max().unwrap_or(0);
         tell_all(&mut self.news, || Item::Tick {
@@ -316,7 +311,6 @@ impl<E: Engine> StoreHost<E> {
 
     fn release(&mut self, Held { actions, layer }: Held) {
         if let Some(Layer { session, lane, number, is_awaited }) = layer {
-            self.in_flight -= 1;
             self.news[lane].push(Item::Applied { session, layer: number, is_awaited });
         }
         self.work.messages.reserve(actions.len());
@@ -335,7 +329,6 @@ impl<E: Engine> StoreHost<E> {
     }
 
     fn abandon(&mut self, held: Held) {
-        self.in_flight -= usize::from(held.layer.is_some());
         self.work.messages.extend(held.actions.into_iter().filter_map(Action::abandon));
     }
 
