@@ -93,6 +93,7 @@ paths:
         - { name: prefix, in: query, schema: *text }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - { name: snapshot, in: query, description: "`new`, or the `snapshot` of the page before", schema: *text }
       responses: { "200": &docs { $ref: "#/components/responses/Documents" }, default: *error }
 
   /v1/spaces/{space}/docs/{id}:
@@ -490,6 +491,33 @@ paths:
               properties: { lost: *texts, acceptDataLoss: { type: boolean } }
       responses: { "200": *object, default: *error }
 
+  /v1/backup:
+    description: For `tidewell backup` of the same version, like the next two paths. Their encoding may change.
+    post:
+      operationId: cutBackup
+      summary: Pin one state of all shards, and give a cursor for each
+      responses: &rows
+        "200": { description: Binary, content: &binary { application/octet-stream: {} } }
+        default: *error
+
+  /v1/backup/rows:
+    post:
+      operationId: readBackupRows
+      summary: The page of rows at a cursor
+      requestBody: { required: true, content: *binary }
+      responses: *rows
+
+  /v1/restore:
+    get:
+      operationId: countSpacesInTheWay
+      summary: How many spaces stand in the way of a restore
+      responses: { "200": *object, default: *error }
+    post:
+      operationId: restoreRows
+      summary: Take a step of a restore in some spaces
+      requestBody: { required: true, content: *binary }
+      responses: { "200": *object, default: *error }
+
   /v1/faults:
     post:
       operationId: injectFault
@@ -622,6 +650,7 @@ components:
             properties:
               seq: *count
               next: *next
+              snapshot: { type: string, description: For the next page of the same state }
               docs:
                 type: array
                 items:

@@ -127,7 +127,7 @@ async function read(t: TestContext, page: string): Promise<Reader> {
   return reader;
 }
 
-for (const page of ["README.md", "docs/programs.md", "docs/indexes.md", "docs/sdk.md"]) {
+for (const page of ["README.md", "docs/programs.md", "docs/indexes.md", "docs/sdk.md", "docs/backups.md"]) {
   test(`${page} works as written`, async (t) => void (await read(t, page)));
 }
 

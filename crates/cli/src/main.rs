@@ -17,7 +17,7 @@ use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch,
+    backups, deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch,
 };
 use crate::project::Project;
 
@@ -61,6 +61,10 @@ enum Command {
     Import(transfer::Import),
     /// Print a space's documents as JSON Lines of { id, value }
     Export(transfer::Export),
+    /// Save one state of the whole cluster, while it is in use
+    Backup(backups::Backup),
+    /// Put a backup into an empty cluster, or one of its spaces into any
+    Restore(backups::Restore),
     /// Show the cluster's nodes, or one space
     Status(status::Status),
     /// Sign a token
@@ -140,6 +144,8 @@ fn run(command: Command) -> Result<()> {
         Command::Failures(command) => command.run(),
         Command::Import(command) => command.run(),
         Command::Export(command) => command.run(),
+        Command::Backup(command) => command.run(),
+        Command::Restore(command) => command.run(),
         Command::Status(command) => command.run(),
         Command::Token(command) => command.run(),
         Command::Cluster(Cluster::Up(command)) => command.run(),

@@ -88,9 +88,7 @@ impl Calls {
         let (deadline, mut holder_took) = (self.deadline() + selection.wait(), 0);
         loop {
             let read = Call::Space(space.clone(), Request::Read(selection.clone()));
-            let turn = self.reads.take(space, "the space has too many reads under way").await?;
-            let response = self.call(read, deadline).await?;
-            drop(turn);
+            let response = self.read(space, read, deadline).await?;
             let answer = match response {
                 Response::AskExecutor(holder) => {
                     let (query, began) = (
@@ -112,6 +110,12 @@ impl Calls {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Makes a call that takes up a store's reader.
+    pub async fn read(&self, space: &Name, call: Call, deadline: Millis) -> Result<Response, ApiError> {
+        let _turn = self.reads.take(space, "the space has too many reads under way").await?;
+        self.call(call, deadline).await
     }
 
     /// Starts a call at once.

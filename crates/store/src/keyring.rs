@@ -65,6 +65,10 @@ impl Keyring {
         self.current.id
     }
 
+    pub(crate) fn has(&self, id: KeyId) -> bool {
+        self.old.iter().chain([&self.current]).any(|key| key.id == id)
+    }
+
     pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {
         let bytes = self.current.cipher().encrypt([space.as_bytes()], secret.0.as_bytes());
         StoredSecret::Encrypted { key: self.current.id, bytes: bytes.expect("SIV takes one header") }

@@ -149,11 +149,13 @@ impl Client {
             .headers
             .get("etag")
             .and_then(|tag| tag.to_str().ok()?.trim_matches(['W', '/', '"']).parse().ok());
-        Ok(if request.is_endless && status == 200 {
-            Reply { status, version, text: String::new(), stream: Some(body.into_reader()) }
-        } else {
-            Reply { status, version, text: body.with_config().read_to_string()?, stream: None }
-        })
+        let mut reply = Reply { status, version, text: String::new(), bytes: Vec::new(), stream: None };
+        match status {
+            200 if request.is_endless => reply.stream = Some(body.into_reader()),
+            200 if request.is_binary => reply.bytes = body.with_config().read_to_vec()?,
+            _ => reply.text = body.with_config().read_to_string()?,
+        }
+        Ok(reply)
     }
 }
 

@@ -11,6 +11,8 @@ use tidewell_model::Seq;
 pub struct Reply {
     pub status: u16,
     pub text: String,
+    /// In place of the text, if a binary request succeeds.
+    pub bytes: Vec<u8>,
     /// Its `ETag`.
     pub version: Option<Seq>,
     /// In place of the text, if an endless request succeeds.

@@ -13,6 +13,7 @@ pub struct Request {
     pub(super) if_match: Option<u64>,
     pub(super) is_endless: bool,
     pub(super) is_impatient: bool,
+    pub(super) is_binary: bool,
     is_repeatable: bool,
 }
 
@@ -26,6 +27,7 @@ impl Request {
             if_match: None,
             is_endless: false,
             is_impatient: false,
+            is_binary: false,
             is_repeatable: false,
         }
     }
@@ -46,6 +48,11 @@ impl Request {
     /// The body of its answer is to be read as it arrives.
     pub fn endless(self) -> Self {
         Self { is_endless: true, ..self }
+    }
+
+    /// Its answer is not text, unless it is an error.
+    pub fn binary(self) -> Self {
+        Self { is_binary: true, ..self }
     }
 
     /// Sending it again does no harm.

@@ -109,9 +109,11 @@ pub struct List {
 impl List {
     pub fn run(self) -> Result<()> {
         let limit = self.limit.map_or(usize::MAX, NonZeroUsize::get);
-        each_page(&self.place, &self.prefix, self.after, limit, |page| match self.place.connection.json {
-            true => page.docs.iter().try_for_each(|doc| output::line(Json::of(doc))),
-            false => output::table(page.docs.iter().map(Doc::row)),
+        each_page(&self.place, &self.prefix, self.after, limit, None, |page| {
+            match self.place.connection.json {
+                true => page.docs.iter().try_for_each(|doc| output::line(Json::of(doc))),
+                false => output::table(page.docs.iter().map(Doc::row)),
+            }
         })
     }
 }
@@ -121,6 +123,7 @@ pub struct Page {
     pub seq: Seq,
     pub docs: Vec<Doc>,
     next: Option<String>,
+    snapshot: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,21 +150,23 @@ impl Doc {
     }
 }
 
-/// Walks the first `limit` documents under a prefix.
+/// Walks the first `limit` documents under a prefix. With the `snapshot` "new", all pages are of one state.
 pub fn each_page(
     place: &InSpace,
     prefix: &str,
     mut after: Option<String>,
     mut limit: usize,
+    mut snapshot: Option<String>,
     mut visit: impl FnMut(&Page) -> Result<()>,
 ) -> Result<()> {
     let client = place.connection.open()?;
     loop {
         let (start, size) = (after.unwrap_or_default(), limit.min(PAGE_DOCS));
-        let path = format!("docs?prefix={}&after={}&limit={size}", encode(prefix), encode(&start));
+        let mut path = format!("docs?prefix={}&after={}&limit={size}", encode(prefix), encode(&start));
+        path.extend(snapshot.iter().flat_map(|snapshot| ["&snapshot=", snapshot]));
         let page: Page = client.call(&place.request(Method::GET, path))?.parse()?;
         visit(&page)?;
-        (after, limit) = (page.next, limit.saturating_sub(page.docs.len()));
+        (after, snapshot, limit) = (page.next, page.snapshot, limit.saturating_sub(page.docs.len()));
         if after.is_none() || limit == 0 {
             return Ok(());
         }

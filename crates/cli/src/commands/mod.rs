@@ -1,5 +1,6 @@
 //! The commands of daily work.
 
+pub mod backups;
 mod connection;
 pub mod deploy;
 pub mod docs;

@@ -100,7 +100,7 @@ fn an_export_imports_again_across_pages_and_batches() {
 }
 
 #[test]
-fn an_export_of_a_changing_space_is_one_of_its_states_or_nothing() {
+fn an_export_of_a_changing_space_is_one_of_its_states() {
     let shell = Shell::new();
     let lines: String =
         (0..12_000).map(|number| format!("{{\"id\":\"{number:05}\",\"value\":0}}\n")).collect();
@@ -118,14 +118,9 @@ fn an_export_of_a_changing_space_is_one_of_its_states_or_nothing() {
             export.join().unwrap()
         })
     };
-    let export = export_while_writing("export");
-    if export.status.success() {
-        let docs: Vec<Value> = stdout(&export).lines().map(|line| line.parse().unwrap()).collect();
-        assert_eq!(docs[0]["value"], docs[11_999]["value"]);
-    } else {
-        assert_contains(stderr(&export), "--no-snapshot");
-        assert!(export.stdout.is_empty());
-    }
+    let export = stdout(&export_while_writing("export"));
+    let docs: Vec<Value> = export.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!((docs.len(), &docs[0]["value"]), (12_000, &docs[11_999]["value"]));
     assert_eq!(stdout(&export_while_writing("export --no-snapshot")).lines().count(), 12_000);
 }
 

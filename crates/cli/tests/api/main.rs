@@ -1,6 +1,7 @@
 //! The public interface, as users meet it: HTTP and the command line, against real processes.
 
 mod backlog;
+mod backups;
 mod bad_input;
 mod cluster_up;
 mod commands;

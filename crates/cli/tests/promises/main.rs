@@ -1,5 +1,6 @@
 //! The promises of `docs/guarantees.md`, shown on real processes through the public interface alone.
 
+mod backups;
 mod crashes;
 mod cut_off;
 mod disks;

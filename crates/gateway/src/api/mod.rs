@@ -1,5 +1,6 @@
 //! The API. A request is routed, its token and rights are checked, and only then is its body read.
 
+mod backups;
 mod cluster;
 mod commits;
 mod console;
@@ -160,6 +161,10 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
+        Route::Cut => Box::pin(backups::cut(gateway, &*admit()?)).await,
+        Route::BackupRows => Box::pin(backups::rows(gateway, &*admit()?, body)).await,
+        Route::Occupancy => Box::pin(backups::occupancy(gateway, &*admit()?)).await,
+        Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,
         Route::Connect | Route::Watch(_) => Err(bad_request("on a WebSocket, send { id, watch } to watch")),

@@ -2,8 +2,10 @@
 
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
+use tidewell_model::backup::{Pin, PinnedRead};
+use tidewell_model::caller::Call;
 use tidewell_model::load::Versioned;
-use tidewell_model::request::{Docs, Selection};
+use tidewell_model::request::{Docs, Request, Response, Selection};
 use tidewell_model::wave::IdRange;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
 
@@ -11,7 +13,9 @@ use super::versions::read_version;
 use super::{Answer, Scope, ok};
 use crate::auth::Right;
 use crate::calls::wrong_response;
-use crate::http::{JSON, Reply, Upload, error_reply_with, page_limit, parse_object, query_params, reply_of};
+use crate::http::{
+    JSON, Reply, Upload, bad_request, error_reply_with, page_limit, parse_object, query_params, reply_of,
+};
 use crate::shown_doc::ShownDoc;
 
 const READ_IDS: usize = limits::COMMIT_DOCS;
@@ -24,12 +28,14 @@ struct Shown<'a> {
     /// Only a list has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     next: Option<Option<&'a DocId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    snapshot: Option<String>,
 }
 
 impl<'a> From<&'a Docs> for Shown<'a> {
     fn from(docs: &'a Docs) -> Self {
         let show = |(id, doc): &'a (DocId, Option<Versioned>)| ShownDoc::new(id, doc.as_ref());
-        Self { seq: docs.seq, docs: docs.docs.iter().map(show).collect(), next: None }
+        Self { seq: docs.seq, docs: docs.docs.iter().map(show).collect(), next: None, snapshot: None }
     }
 }
 
@@ -47,14 +53,44 @@ pub async fn get(scope: &Scope<'_>, id: Option<&str>) -> Answer {
 }
 
 pub async fn list(scope: &Scope<'_>) -> Answer {
-    let [prefix, after, limit] = query_params(scope.query, ["prefix", "after", "limit"])?;
+    let [prefix, after, limit, snapshot] =
+        query_params(scope.query, ["prefix", "after", "limit", "snapshot"])?;
     let prefix = prefix.unwrap_or_default();
     // A wider list is refused, not filtered: a filtered one would look complete, and its `next` leak.
     scope.claims.require(Right::Read, &prefix)?;
+    if snapshot.is_some() && prefix.starts_with('@') {
+        return Err(bad_request("a snapshot has no derived values"));
+    }
     let range = IdRange { above: after.map(Text::from), ..IdRange::under(prefix) };
-    let docs = scope.select(Selection::List { range, limit: page_limit(limit)? }).await?;
+    let selection = Selection::List { range, limit: page_limit(limit)? };
+    let (docs, pin) = match snapshot {
+        Some(snapshot) => list_pinned(scope, &snapshot, selection).await?,
+        None => (scope.select(selection).await?, None),
+    };
     let next = docs.docs.last().filter(|_| docs.more).map(|(id, _)| id);
-    Ok(ok(&Shown { next: Some(next), ..Shown::from(&docs) }))
+    Ok(ok(&Shown { next: Some(next), snapshot: pin.map(|pin| pin.to_string()), ..Shown::from(&docs) }))
+}
+
+async fn list_pinned(
+    scope: &Scope<'_>,
+    snapshot: &str,
+    selection: Selection,
+) -> Result<(Docs, Option<Pin>), ApiError> {
+    let space = scope.space.clone();
+    let call = match snapshot.parse::<Pin>() {
+        Ok(pin) => Call::Pinned(pin.node, Some(space), PinnedRead::Docs(pin, selection)),
+        _ if snapshot == "new" => {
+            Call::Space(space, Request::Pinned(Box::new(PinnedRead::FirstDocs(selection))))
+        }
+        _ => return Err(bad_request("`snapshot` must be `new`, or what the page before gave")),
+    };
+    match scope.gateway.calls.read(&scope.space, call, scope.gateway.calls.deadline()).await? {
+        Response::PinnedDocs(docs, pin) => {
+            let pin = docs.more.then_some(pin);
+            Ok((docs, pin))
+        }
+        _ => Err(wrong_response()),
+    }
 }
 
 pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {

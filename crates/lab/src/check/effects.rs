@@ -67,7 +67,7 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
     for plan in index.judged_plans().filter(|plan| plan.send.is_some()) {
         let tag = plan.script.tag;
         let has_left =
-            !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.has_listed(tag);
+            !index.runs(tag).is_empty() || !index.replies(tag).is_empty() || failures.standing.contains(&tag);
         match by_tag.get(&tag) {
             Some(sent) if sent.cancelled_by.is_some() && !has_left => verdict.count("cancelled effects"),
             Some(sent) if sent.is_cancelled_in_time(&index.clocks) => {
@@ -82,6 +82,7 @@ pub fn check(index: &Index, Sends { all: sent, .. }: &Sends, failures: &Failures
                     format_args!("no committed run sent script {tag}; its runs: {:?}", index.runs(tag));
                 verdict.flag(Violation::PhantomEffect, plan.space, detail);
             }
+            None if failures.has_listed(tag) => verdict.count("undone effects"),
             None => {}
         }
     }

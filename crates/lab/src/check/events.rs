@@ -12,6 +12,8 @@ use super::verdict::{Verdict, Violation};
 /// What the lists of failures showed.
 #[derive(Debug, Default)]
 pub struct Failures {
+    /// Those that were listed, and not only in a time that a restored backup has undone.
+    pub standing: BTreeSet<Tag>,
     ever: BTreeSet<Tag>,
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
@@ -69,6 +71,7 @@ pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failur
 
 fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
     let mut failures = Failures::default();
+    let backups = Vec::from_iter(history.iter().filter(|record| record.entry == Entry::RestoredFromBackup));
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
         if super::requests::refusal_in(failure).is_some() {
@@ -92,6 +95,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
         }
         failures.ever.extend(failure.tag);
+        failures.standing.extend(failure.tag.filter(|_| !super::restores::is_in_doubt(&backups, record)));
         failures.rejected.extend(failure.tag.filter(|_| code == "rejected"));
         failures.floods.extend(failure.tag.filter(|_| failure.is_for_triggers()));
         if matches!(record.entry, Entry::FailureLeft(_)) {

@@ -90,6 +90,8 @@ pub enum Entry {
     TriggersLimited,
     /// Stores came back from snapshots. It was sent before the first was taken, and answered once they had stopped.
     Restored,
+    /// The same for a backup, which must hold each effect with its sender.
+    RestoredFromBackup,
     /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
     WallClock(WallClock),
     /// Any fault, for people to read.

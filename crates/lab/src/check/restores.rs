@@ -1,4 +1,4 @@
-//! A history in which stores came back from snapshots.
+//! A history in which stores came back from snapshots, or a backup was restored.
 //!
 //! What clients were told between the first snapshot and the restore may be undone, so it counts as unanswered.
 //! The receipts that survive must still replay, and no id may have been given out again.
@@ -11,18 +11,22 @@ use super::script::{Cause, Receipt};
 use super::verdict::{Verdict, Violation};
 
 pub fn without_lost_answers<'a>(history: &'a [Record], verdict: &mut Verdict) -> Cow<'a, [Record]> {
-    let restores = Vec::from_iter(history.iter().filter(|record| record.entry == Entry::Restored));
+    let restores = Vec::from_iter(
+        history.iter().filter(|record| matches!(record.entry, Entry::Restored | Entry::RestoredFromBackup)),
+    );
     if restores.is_empty() {
         return history.into();
     }
     restores.iter().for_each(|_| verdict.count("restores"));
     check_ids(history, verdict);
-    let is_in_doubt = |it: &Record| {
-        restores.iter().any(|restore| it.sent <= restore.answered && restore.sent <= it.answered)
+    let kept = |record: &Record| {
+        if is_in_doubt(&restores, record) { unanswered(record.clone()) } else { Some(record.clone()) }
     };
-    let kept =
-        |record: &Record| if is_in_doubt(record) { unanswered(record.clone()) } else { Some(record.clone()) };
     history.iter().filter_map(kept).collect()
+}
+
+pub fn is_in_doubt(restores: &[&Record], record: &Record) -> bool {
+    restores.iter().any(|restore| record.sent <= restore.answered && restore.sent <= record.answered)
 }
 
 fn unanswered(mut record: Record) -> Option<Record> {

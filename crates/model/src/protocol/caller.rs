@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::backup::{CutStep, PinnedRead};
 use crate::feed::Holder;
 use crate::message::CallId;
 use crate::request::{Refusal, Request, Response, Selection};
@@ -45,6 +46,9 @@ pub const FOREVER: Millis = Millis::MAX;
 pub enum Call {
     Space(Name, Request),
     ClearFaults(SpaceHash),
+    Cut(SpaceHash, CutStep),
+    /// To the store that keeps a snapshot.
+    Pinned(NodeId, Option<Name>, PinnedRead),
     /// Ends with `Unavailable` if the holder does not answer: ask the store again.
     /// With how much longer than usual it waits for the answer.
     Query(Name, Holder, Selection, Millis),
@@ -56,15 +60,15 @@ impl Call {
     fn hash(&self) -> Option<SpaceHash> {
         match self {
             Self::Space(space, _) => Some(space.space_hash()),
-            Self::ClearFaults(hash) => Some(*hash),
-            Self::Query(..) | Self::Inspect(..) => None,
+            Self::ClearFaults(hash) | Self::Cut(hash, _) => Some(*hash),
+            Self::Query(..) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
     }
 
     fn may_resend(&self) -> bool {
         match self {
             Self::Space(_, request) => request.is_repeatable(),
-            Self::ClearFaults(_) => true,
+            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) => true,
             Self::Query(..) | Self::Inspect(..) => false,
         }
     }
@@ -75,6 +79,10 @@ impl Call {
                 Message::Call { id, space: space.clone(), request: request.clone() }
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
+            &Self::Cut(hash, step) => Message::Cut { id, hash, step },
+            Self::Pinned(_, space, read) => {
+                Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }
+            }
             Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
             Self::Query(space, holder, selection, _) => {
                 Message::Query { id, space: space.clone(), holder: *holder, selection: selection.clone() }
@@ -311,9 +319,10 @@ impl<T> Caller<T> {
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
         let (target, wait) = match &pending.call {
             Call::Space(space, request) => (self.target(now, space.space_hash(), &pending), request.wait()),
-            Call::ClearFaults(hash) => (self.target(now, *hash, &pending), 0),
             Call::Query(_, holder, selection, wait) => (Some(holder.node), selection.wait() + wait),
             Call::Inspect(_, holder) => (Some(holder.node), 0),
+            Call::ClearFaults(hash) | Call::Cut(hash, _) => (self.target(now, *hash, &pending), 0),
+            Call::Pinned(node, ..) => (Some(*node), 0),
         };
         let Some(target) = target else {
             pending.attempts += 2;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::backup::{CutStep, PinnedRead};
 use crate::cluster::ClusterMessage;
 use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
@@ -22,6 +23,18 @@ pub enum Message {
         id: CallId,
         hash: SpaceHash,
     },
+    /// To the lane that leads `hash`.
+    Cut {
+        id: CallId,
+        hash: SpaceHash,
+        step: CutStep,
+    },
+    /// To the store that keeps a snapshot.
+    Pinned {
+        id: CallId,
+        space: Option<Name>,
+        read: Box<PinnedRead>,
+    },
     /// To a lease holder: a read that involves derived values. It answers with `Docs` at or after the
     /// holder's seq, once what it saw has committed.
     Query {
@@ -35,7 +48,7 @@ pub enum Message {
         id: CallId,
         space: Name,
     },
-    /// The answer to any of the four above. It may come from another node than was asked.
+    /// The answer to any of those above. It may come from another node than was asked.
     Reply {
         id: CallId,
         result: Result<Response, Refusal>,
@@ -82,4 +95,27 @@ pub struct ReadJob {
     pub min_seq: Seq,
     /// The copies to try next, should this one be unable to read.
     pub other_copies: Vec<NodeId>,
+}
+
+impl ReadJob {
+    /// A read of a whole shard has no space.
+    pub fn pinned(asker: NodeId, id: CallId, space: Option<Name>, read: PinnedRead) -> Self {
+        let space = space.unwrap_or_else(|| Name::new("none").expect("it is a name"));
+        Self {
+            asker,
+            id,
+            space,
+            request: Request::Pinned(Box::new(read)),
+            min_seq: 0,
+            other_copies: Vec::new(),
+        }
+    }
+
+    /// A hash of the shard that it reads.
+    pub fn hash(&self) -> SpaceHash {
+        match &self.request {
+            Request::Pinned(read) if let PinnedRead::Rows(cursor) = &**read => cursor.range.first,
+            _ => self.space.space_hash(),
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! What nodes say to each other, and how a call finds its leader.
 
+pub mod backup;
 pub mod caller;
 pub mod cluster;
 pub mod feed;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::backlog::{Backlog, Waits};
+use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
@@ -64,6 +65,10 @@ pub enum Request {
     Guarded(Box<Request>, Guard),
     /// `Done`.
     InjectFault(InjectedFault),
+    /// As each read says.
+    Pinned(Box<PinnedRead>),
+    /// `Done`. A step in restoring the space from the backup with this id.
+    Restore(u64, RestoreStep),
 
     /// `Channel`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
     /// `seen` is a seq that the asker knows to have committed.
@@ -293,6 +298,10 @@ pub enum Response {
     Resume(u64),
     /// The hash after which the asker is to go on.
     FaultsCleared(crate::SpaceHash),
+    Part(Part),
+    Pinned(Pin),
+    PinnedDocs(Docs, Pin),
+    Rows(Box<RowPage>),
 }
 
 /// Why a request got no [`Response`].

@@ -62,7 +62,7 @@ impl Label {
             Message::Call { space, .. } | Message::Alive { space, .. } => {
                 Self::Leader(space.space_hash() as u16)
             }
-            Message::ClearFaults { hash, .. } => Self::Leader(*hash as u16),
+            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } => Self::Leader(*hash as u16),
             Message::Replica(_) => Self::Replica,
             Message::Beat(_) => Self::Beat,
             Message::Feed(Feed { space, .. })
@@ -72,7 +72,7 @@ impl Label {
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) => Self::Member,
-            Message::Reread(_) | Message::Cluster(_) => Self::Store,
+            Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => Self::Store,
         }
     }
 

@@ -174,7 +174,9 @@ impl<S: View> Leaders<S> {
                 let call = self.around.admission.offer(Arrival { from, id, space, request }, is_congested);
                 call.into_iter().for_each(|call| self.take_in(call));
             }
-            Message::ClearFaults { hash, .. } => self.pass_to_shard(hash, from, message),
+            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } => {
+                self.pass_to_shard(hash, from, message)
+            }
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
             Message::Beat(beat) => self.around.executors.on_beat(self.around.now.mono, from, beat),
             _ => {}
@@ -195,7 +197,7 @@ impl<S: View> Leaders<S> {
             (Some(led), message) => {
                 led.run(&mut self.around, |rules, context| rules.handle(context, from, message))
             }
-            (None, Message::Call { id, .. } | Message::ClearFaults { id, .. }) => {
+            (None, Message::Call { id, .. } | Message::ClearFaults { id, .. } | Message::Cut { id, .. }) => {
                 self.reports.push(Report::Stray(from, id, hash));
             }
             (None, _) => {}

@@ -121,6 +121,7 @@ impl<E: Engine> StoreHost<E> {
             Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.replicas.receive(from, bytes),
             Message::Reread(job) => self.reads.push(*job),
+            Message::Pinned { id, space, read } => self.reads.push(ReadJob::pinned(from, id, space, *read)),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {
                 self.steering.pass_to_controller(&mut self.replicas, now, from, &bytes);
             }

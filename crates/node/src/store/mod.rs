@@ -36,11 +36,12 @@ pub(crate) fn start(
     disk: Disk,
     options: &Options,
 ) -> anyhow::Result<Arc<StoreInbox>> {
+    let node = config.replica.node;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
     let inbox = Arc::new(StoreInbox { held_copies, ..StoreInbox::default() });
     // Readers mostly wait for the disk.
-    readers::start(2 * options.cores() + 2, switchboard, &inbox, clock)?;
+    readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock)?;
     let log_queue = Arc::new(Mailbox::default());
     let snapshot_queue = Arc::new(Mailbox::default());
     let driver = Driver {

@@ -17,7 +17,7 @@ use tidewell_model::request::Request;
 use tidewell_model::storage::View;
 use tidewell_model::{Message, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
-use tidewell_store::{Served, serve};
+use tidewell_store::{Pins, Served, SharedView as Snapshot, serve};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -37,8 +37,7 @@ const SMALL_LOAD: usize = 8;
 const SLOW_LOAD: Duration = Duration::from_micros(300);
 /// The most of the last 64 small loads that may have been slow.
 const SLOW_LOADS_BORNE: u32 = 6;
-
-type Snapshot = Arc<dyn View + Send + Sync>;
+const PIN_CHECKS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Queue {
@@ -59,18 +58,33 @@ pub(crate) struct Readers {
 
 pub(super) fn start(
     count: usize,
+    node: NodeId,
     switchboard: &Arc<Switchboard>,
     inbox: &Arc<StoreInbox>,
     clock: Clock,
 ) -> std::io::Result<()> {
     let delay_slots = Arc::new(Semaphore::new(DELAYED_REPLIES));
     inbox.readers.delays.get_or_init(|| (Handle::current(), delay_slots));
+    let pins = Arc::new(Pins::new(node));
+    let lapsing = pins.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(PIN_CHECKS).await;
+            lapsing.drop_lapsed(clock.now().mono);
+        }
+    });
     for _ in 0..count {
-        let (switchboard, inbox) = (switchboard.clone(), inbox.clone());
+        let (switchboard, inbox, pins) = (switchboard.clone(), inbox.clone(), pins.clone());
         std::thread::Builder::new().name("reader".into()).spawn(move || {
             loop {
                 let (snapshot, job) = inbox.readers.next();
-                if let Some((to, reply)) = inbox.answer(&switchboard, job, &*snapshot, clock) {
+                if let Request::Pinned(read) = &job.request {
+                    let served = pins.serve(&job, read, snapshot, clock.now());
+                    inbox.report(Vec::from_iter(
+                        served.read_error.map(|error| Report::ReadError(job.hash(), error)),
+                    ));
+                    switchboard.send(served.to, served.message);
+                } else if let Some((to, reply)) = inbox.answer(&switchboard, job, &*snapshot, clock) {
                     switchboard.send(to, reply);
                 }
             }

@@ -123,6 +123,7 @@ fn new_client() -> reqwest::Result<Client> {
     Client::builder()
         .redirect(redirect::Policy::none())
         .no_proxy()
+        .http1_only()
         .timeout(TIMEOUT)
         .dns_resolver(Resolver::of_the_system())
         // A head that cannot be read is final, so take all that browsers do.

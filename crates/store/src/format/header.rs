@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::feed::Holder;
 use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
+use tidewell_model::{Epoch, ErrorCode, Leadership, Millis, Name, Seq, UnixMs};
 
 use crate::executors::Lessee;
 use crate::keyring::KeyId;
+use crate::problem::{Problem, Result};
 
 /// All that a new leader needs to know about a space, and the floors from which its queues are read.
 /// The default is a space that has never been written.
@@ -61,6 +62,8 @@ pub struct Header {
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
     pub secrets: Secrets,
+    /// The backup that its rows are being written from.
+    pub restoring: Option<u64>,
 }
 
 /// How a space's secrets are stored, so that a new leader need not look.
@@ -79,6 +82,13 @@ impl Secrets {
 }
 
 impl Header {
+    pub fn check_is_open(&self, space: &Name) -> Result<()> {
+        if self.restoring.is_none() {
+            return Ok(());
+        }
+        Err(Problem::refused(ErrorCode::Unavailable, format!("the space {space:?} is being restored")))
+    }
+
     /// Whether the space must have a lease holder.
     pub fn has_work(&self) -> bool {
         self.pending_events > 0 || self.outbox_rows > 0 || self.derived_change > 0

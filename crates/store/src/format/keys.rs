@@ -20,6 +20,11 @@ impl<Key, Row> Family<Key, Row> {
     pub const fn new(table: Table, tag: u8, kind: &'static str) -> Self {
         Self { table, tag, kind, types: PhantomData }
     }
+
+    /// A row's own key, if it is of this family. `key` is what follows its space's name.
+    pub fn own_key<'a>(&self, table: Table, key: &'a [u8]) -> Option<&'a [u8]> {
+        key.strip_prefix(&[self.tag]).filter(|_| table == self.table)
+    }
 }
 
 /// What all of a space's keys start with, and the whole key of its header.

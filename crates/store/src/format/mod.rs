@@ -1,6 +1,7 @@
 //! The stored format. `docs/storage-format.md` describes it, and a golden test pins its bytes.
 
 mod aging;
+pub mod contents;
 mod format_1;
 mod header;
 mod keys;

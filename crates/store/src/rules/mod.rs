@@ -7,6 +7,7 @@ mod direct;
 mod edit;
 mod effects;
 mod events;
+mod restore;
 mod rollback;
 mod room;
 mod writes;

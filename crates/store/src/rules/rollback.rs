@@ -8,7 +8,7 @@ use tidewell_model::{Seq, mark};
 use super::Edit;
 
 /// No witness need have seen the last of the lost seqs, so they go on far beyond.
-const LEAP: Seq = 1 << 32;
+pub(super) const LEAP: Seq = 1 << 32;
 
 impl Edit<'_> {
     /// `seen` is the highest lost seq that is known, or 0. A leader that has been replaced may take the work of its

@@ -54,6 +54,13 @@ impl Writes {
         self.rows.push(Write { table, start, key_end, end: self.text.len(), is_new: false });
     }
 
+    /// Puts a row that is encoded already.
+    pub fn push_encoded(&mut self, table: Table, key: [&[u8]; 2], row: &[u8]) {
+        self.push(table, |text| key.iter().for_each(|part| text.extend_from_slice(part)), None::<&()>);
+        self.text.extend_from_slice(row);
+        self.rows.last_mut().expect("it was just added").end = self.text.len();
+    }
+
     /// See [`Txn::insert`].
     pub fn mark_last_as_new(&mut self) {
         self.rows.last_mut().expect("a row has been written").is_new = true;

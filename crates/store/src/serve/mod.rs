@@ -8,6 +8,8 @@ mod clients;
 mod faults;
 mod loads;
 mod pages;
+mod pins;
+mod rows;
 
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
@@ -15,6 +17,7 @@ use tidewell_model::storage::{ReadError, View};
 use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
+pub use self::pins::{Pins, SharedView};
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 

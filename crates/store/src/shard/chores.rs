@@ -30,6 +30,7 @@ impl Shard {
             mark!("a turn lapses");
             self.end_turn(context, &space);
         }
+        self.end_lapsed_hold(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
         self.fire_timers(context);

@@ -16,6 +16,19 @@ impl Shard {
         space: &Name,
         rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.edit_in_any_state(context, space, |edit| {
+            edit.header.check_is_open(space)?;
+            rule(edit)
+        })
+    }
+
+    /// The same, also for a space that is being restored.
+    pub(super) fn edit_in_any_state<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        rule: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Result<T> {
         let setting = Setting {
             now: context.now,
             age: self.age(context.now),
@@ -93,7 +106,9 @@ impl Shard {
     /// Keeps all that is known across spaces in step with one space's header.
     pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
         let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
-        adjust(&mut self.totals.spaces, |header| u64::from(*header != Header::default()));
+        adjust(&mut self.totals.spaces, |header| {
+            u64::from(*header != Header::default() && header.restoring.is_none())
+        });
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
         adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));

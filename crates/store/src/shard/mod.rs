@@ -8,6 +8,7 @@ mod calls;
 mod channels;
 mod chores;
 mod counts;
+mod cuts;
 mod editing;
 mod feeds;
 mod leases;
@@ -28,6 +29,7 @@ use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Se
 use self::agenda::Agenda;
 use self::channels::Channels;
 use self::counts::Counts;
+use self::cuts::Holds;
 use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
@@ -55,6 +57,7 @@ pub struct Shard {
     residents: Residents,
     leases: Leases,
     turns: Turns,
+    holds: Holds,
     unreadable: Unreadable,
     waiters: Waiters,
     channels: Channels,
@@ -113,6 +116,7 @@ impl Shard {
             residents: Residents::new(config.cache_bytes),
             leases: Leases::default(),
             turns: Turns::default(),
+            holds: Holds::default(),
             unreadable: Unreadable::default(),
             waiters: Waiters::default(),
             channels: Channels::new(&(
@@ -141,7 +145,7 @@ impl Shard {
         Ok(shard)
     }
 
-    /// Takes a `Call`, a `ClearFaults` or an `Alive`.
+    /// Takes a `Call`, a `ClearFaults`, a `Cut` or an `Alive`.
     pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
         match message {
             Message::Call { id, space, request } => {
@@ -155,7 +159,12 @@ impl Shard {
             Message::ClearFaults { id, hash } if self.range.contains(hash) => {
                 self.clear_faults(context, Asker { node: from, id }, hash);
             }
-            Message::ClearFaults { id, .. } => redirect(context, Asker { node: from, id }),
+            Message::Cut { id, hash, step } if self.range.contains(hash) => {
+                self.cut(context, Asker { node: from, id }, step)
+            }
+            Message::ClearFaults { id, .. } | Message::Cut { id, .. } => {
+                redirect(context, Asker { node: from, id })
+            }
             Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),
             _ => {}
         }
@@ -168,7 +177,8 @@ impl Shard {
 
     /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
     pub fn close(self) -> Vec<(NodeId, Message)> {
-        let queued = self.turns.into_askers().map(|asker| (asker, Refusal::Elsewhere(None)));
+        let held = self.holds.deliveries.into_iter().map(|(asker, ..)| asker);
+        let queued = self.turns.into_askers().chain(held).map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
         queued.chain(waiting).map(reply).collect()
@@ -207,7 +217,7 @@ impl Shard {
     fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {
         let header = self.residents.load(context.txn, space)?.header;
         self.residents.evict();
-        Ok(header)
+        header.check_is_open(space).map(|()| header)
     }
 }
 

@@ -1,19 +1,20 @@
 //! `tidewell export`.
 //!
-//! Each page is a snapshot of its own. Pages of one seq are one snapshot together, so they are gathered
-//! in a file, and printed only once all have turned out to be.
+//! A store keeps one snapshot for all pages. It may be lost half way, so the pages are gathered in a file, and
+//! printed only once all have come.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewell_model::Json;
 
+use crate::client::{NoAnswer, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::commands::docs::{Page, each_page};
 use crate::output;
 
-const ATTEMPTS: usize = 5;
+const ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell export --space demo > demo.jsonl")]
@@ -28,10 +29,6 @@ pub struct Export {
     place: InSpace,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the space changed between two pages")]
-struct Changed;
-
 impl Export {
     pub fn run(self) -> Result<()> {
         ensure!(
@@ -39,25 +36,26 @@ impl Export {
             "derived values cannot be imported; see them with `tidewell list`"
         );
         if self.no_snapshot {
-            return self.each_page(|page| lines(page).try_for_each(output::line));
+            return self.each_page(None, |page| lines(page).try_for_each(output::line));
         }
-        for _ in 0..ATTEMPTS {
+        let mut attempts = 1;
+        let file = loop {
             match self.snapshot() {
-                Err(error) if error.is::<Changed>() => {}
-                file => return BufReader::new(file?).lines().try_for_each(|line| output::line(line?)),
+                Err(error)
+                    if attempts < ATTEMPTS && (error.is::<NoAnswer>() || is_refusal(&error, "not_found")) =>
+                {
+                    attempts += 1
+                }
+                file => break file?,
             }
-        }
-        bail!(
-            "nothing was exported: {Changed} in each of {ATTEMPTS} attempts. Pause its writers, or add \
-             --no-snapshot to take pages from different moments"
-        )
+        };
+        BufReader::new(file).lines().try_for_each(|line| output::line(line?))
     }
 
     fn snapshot(&self) -> Result<File> {
         const NO_ROOM: &str = "cannot write a temporary file; TMPDIR chooses its folder";
-        let (mut file, mut seq) = (BufWriter::new(tempfile::tempfile().context(NO_ROOM)?), None);
-        self.each_page(|page| {
-            ensure!(*seq.get_or_insert(page.seq) == page.seq, Changed);
+        let mut file = BufWriter::new(tempfile::tempfile().context(NO_ROOM)?);
+        self.each_page(Some("new".into()), |page| {
             lines(page).try_for_each(|line| writeln!(file, "{line}")).context(NO_ROOM)
         })?;
         let mut file = file.into_inner().context(NO_ROOM)?;
@@ -65,9 +63,9 @@ impl Export {
         Ok(file)
     }
 
-    fn each_page(&self, mut visit: impl FnMut(&Page) -> Result<()>) -> Result<()> {
+    fn each_page(&self, snapshot: Option<String>, mut visit: impl FnMut(&Page) -> Result<()>) -> Result<()> {
         let progress = output::progress("Exporting", None);
-        each_page(&self.place, &self.prefix, None, usize::MAX, |page| {
+        each_page(&self.place, &self.prefix, None, usize::MAX, snapshot, |page| {
             ensure!(
                 page.seq > 0,
                 "there is no space {:?}: nothing has ever been written to it",

@@ -9,12 +9,12 @@
 //! periods that it has rows in, and a look-up asks only those.
 
 use smallvec::SmallVec;
-use tidewell_model::storage::Period;
+use tidewell_model::storage::{Period, Table};
 use tidewell_model::{Millis, mark};
 
 use super::sweep::Sweep;
 use crate::format::rows::PERIODS;
-use crate::format::{Aging, Header, KeyPart, Reader, Row, Span, period_around};
+use crate::format::{Aging, Header, KeyPart, Reader, Row, Span, period_around, tables_of};
 use crate::problem::Result;
 use crate::rules::Edit;
 
@@ -61,6 +61,12 @@ impl Reader<'_> {
         Ok(periods)
     }
 
+    /// All in which the space may have rows, in order.
+    pub fn tables(&self) -> Result<Vec<Table>> {
+        let of_periods = self.periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period);
+        Ok(Table::OF_SHARDS.into_iter().chain(of_periods).collect())
+    }
+
     pub(super) fn find<K: KeyPart, R: Row>(
         &self,
         family: &Aging<K, R>,
@@ -86,7 +92,7 @@ impl Edit<'_> {
     }
 
     /// The period for a row whose retention begins this much later than now. It reads nothing.
-    pub(super) fn enter_period(&mut self, delay: Millis) -> Period {
+    pub(in crate::rules) fn enter_period(&mut self, delay: Millis) -> Period {
         let length = self.setting.retention / PERIODS_PER_RETENTION;
         let period = period_around(self.setting.age.saturating_add(delay), length);
         let is_an_end = |(oldest, newest)| period == oldest || period == newest;

@@ -79,7 +79,12 @@ impl Shard {
             | Request::Graph { .. }
             | Request::Failures { .. }
             | Request::Logs { .. }
+            | Request::Pinned(_)
             | Request::Backlog => self.pass_to_reader(call, request),
+            Request::Restore(backup, step) => {
+                self.edit_in_any_state(call.context, call.space, |edit| edit.restore(backup, step))?;
+                Ok(Some(Response::Done))
+            }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
@@ -119,6 +124,10 @@ impl Shard {
             }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
+            Request::Deliver { .. } if self.holds.is_on() => {
+                self.holds.deliveries.push((call.asker, call.space.clone(), request));
+                Ok(None)
+            }
             Request::Deliver { source, after, rows } => {
                 self.run(call, |edit| edit.deliver(&source, after, rows).map(Response::Delivered))
             }

@@ -1,0 +1,151 @@
+//! A backup in a folder or a bucket: files of rows, and a manifest that is written last and holds their hashes.
+
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path as Folder;
+
+use anyhow::{Context, Result, bail, ensure};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use tidewell_model::Json;
+use tidewell_model::backup::Piece;
+use tokio::runtime::Runtime;
+
+const FORMAT: u32 = 1;
+const MANIFEST: &str = "manifest.json";
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Manifest {
+    pub id: u64,
+    pub taken_at: String,
+    pub spaces: u64,
+    pub documents: u64,
+    pub files: Vec<RowFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RowFile {
+    name: String,
+    pub bytes: u64,
+    blake3: String,
+}
+
+/// What `manifest.json` holds.
+#[derive(Serialize, Deserialize)]
+struct Sealed<T> {
+    format: u32,
+    blake3: String,
+    backup: T,
+}
+
+fn hash(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_string()
+}
+
+pub struct Archive {
+    place: String,
+    store: Box<dyn ObjectStore>,
+    runtime: Runtime,
+}
+
+impl Archive {
+    /// For a new backup, which must not replace another.
+    pub fn create(place: &str) -> Result<Self> {
+        if !place.contains("://") {
+            let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(place);
+            made.with_context(|| format!("cannot make the folder {place}"))?;
+        }
+        let archive = Self::open(place)?;
+        ensure!(archive.get(MANIFEST)?.is_none(), "{place} holds a backup already; give each its own place");
+        Ok(archive)
+    }
+
+    pub fn open(place: &str) -> Result<Self> {
+        tidewell_node::install_cryptography();
+        let store: Box<dyn ObjectStore> = match place.split_once("://") {
+            None => {
+                ensure!(Folder::new(place).is_dir(), "there is no folder {place}");
+                Box::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
+            }
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                ensure!(!bucket.is_empty(), "{place} names no bucket");
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+                Box::new(PrefixStore::new(bucket, Path::parse(prefix)?))
+            }
+            Some(_) => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { place: place.into(), store, runtime })
+    }
+
+    /// Adds a file to a backup that is being made.
+    pub fn add(&self, manifest: &mut Manifest, pieces: &[Piece]) -> Result<()> {
+        let bytes = postcard::to_stdvec(pieces)?;
+        let name = format!("{:013x}-{:06}.rows", manifest.id, manifest.files.len());
+        let file = RowFile { name, bytes: bytes.len() as u64, blake3: hash(&bytes) };
+        self.put(&file.name, bytes)?;
+        manifest.files.push(file);
+        Ok(())
+    }
+
+    pub fn finish(&self, backup: &Manifest) -> Result<()> {
+        let sealed = Sealed { format: FORMAT, blake3: hash(Json::of(backup).as_bytes()), backup };
+        self.put(MANIFEST, serde_json::to_vec_pretty(&sealed)?)
+    }
+
+    /// Deletes the files of an attempt that has failed.
+    pub fn discard(&self, manifest: &Manifest) -> Result<()> {
+        let delete = |file: &RowFile| self.runtime.block_on(self.store.delete(&file.name.as_str().into()));
+        Ok(manifest.files.iter().try_for_each(delete)?)
+    }
+
+    pub fn manifest(&self) -> Result<Manifest> {
+        let bytes = self.get(MANIFEST)?.with_context(|| {
+            format!(
+                "{} is missing, so this is no backup, or one that was never finished",
+                self.path(MANIFEST)
+            )
+        })?;
+        let damaged = || format!("{} is damaged", self.path(MANIFEST));
+        let sealed: Sealed<serde_json::Value> = serde_json::from_slice(&bytes).with_context(damaged)?;
+        let format = sealed.format;
+        ensure!(
+            format == FORMAT,
+            "{} has format {format}, which this version cannot read",
+            self.path(MANIFEST)
+        );
+        let manifest = serde_json::from_value(sealed.backup).with_context(damaged)?;
+        ensure!(hash(Json::of(&manifest).as_bytes()) == sealed.blake3, damaged());
+        Ok(manifest)
+    }
+
+    pub fn read(&self, file: &RowFile) -> Result<Vec<Piece>> {
+        let path = self.path(&file.name);
+        let bytes = self.get(&file.name)?.with_context(|| format!("{path} is missing"))?;
+        ensure!(bytes.len() as u64 == file.bytes, "{path} has {} bytes, and not {}", bytes.len(), file.bytes);
+        ensure!(hash(&bytes) == file.blake3, "{path} is damaged");
+        postcard::from_bytes(&bytes).with_context(|| format!("{path} is not a file of rows"))
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}/{name}", self.place.trim_end_matches('/'))
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let written = self.runtime.block_on(self.store.put(&name.into(), bytes.into()));
+        written.map(drop).with_context(|| format!("cannot write {}", self.path(name)))
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", self.path(name))),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! `tidewell backup`.
+
+use std::collections::VecDeque;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use serde_json::json;
+use tidewell_model::backup::{Cursor, RowPage};
+use tidewell_store::Kind;
+
+use super::archive::{Archive, Manifest};
+use super::{fetch, post};
+use crate::client::{Client, NoAnswer, is_refusal};
+use crate::commands::connection::Connection;
+use crate::output;
+
+const FILE_BYTES: usize = 8 << 20;
+const ATTEMPTS: usize = 5;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
+pub struct Backup {
+    /// A folder, or s3://BUCKET/PATH with the settings in AWS_* variables
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Backup {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.open()?;
+        let manifest = take(&client, &Archive::create(&self.to)?).context("no backup was made")?;
+        let Manifest { taken_at, spaces, documents, files, .. } = manifest;
+        let bytes: u64 = files.iter().map(|file| file.bytes).sum();
+        output::line(match self.connection.json {
+            true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents, "bytes": bytes })
+                .to_string(),
+            false => format!(
+                "Backed up {spaces} spaces with {documents} documents, as of {taken_at}, in {}",
+                ByteSize(bytes)
+            ),
+        })
+    }
+}
+
+fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
+    let mut attempts = 1;
+    loop {
+        let cursors = fetch(client, post("/v1/backup", &())?)?;
+        let taken_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        // It stays exact in any reader of JSON.
+        let id = rand::random::<u64>() >> 12;
+        let mut manifest = Manifest { id, taken_at, spaces: 0, documents: 0, files: Vec::new() };
+        let Err(error) = copy(client, archive, cursors, &mut manifest) else {
+            return archive.finish(&manifest).map(|()| manifest);
+        };
+        let discarded = archive.discard(&manifest);
+        let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
+        if !has_lost_a_snapshot || attempts == ATTEMPTS {
+            return Err(error);
+        }
+        discarded?;
+        attempts += 1;
+        eprintln!("A store's snapshot is out of reach, so the backup starts again");
+    }
+}
+
+/// Takes the shards in turn, so that no store's snapshot lies unread.
+fn copy(
+    client: &Client,
+    archive: &Archive,
+    mut cursors: VecDeque<Cursor>,
+    manifest: &mut Manifest,
+) -> Result<()> {
+    let progress = output::progress("Backing up", None);
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
+    while let Some(cursor) = cursors.pop_front() {
+        let page: RowPage = fetch(client, post("/v1/backup/rows", &cursor)?)?;
+        for row in page.pieces.iter().flat_map(|piece| &piece.rows) {
+            bytes += row.key.len() + row.value.len();
+            manifest.spaces += u64::from(Kind::of(row) == Kind::Header);
+            manifest.documents += u64::from(Kind::of(row) == Kind::Document);
+        }
+        pieces.extend(page.pieces);
+        cursors.extend(page.next);
+        if bytes >= FILE_BYTES || cursors.is_empty() {
+            archive.add(manifest, &std::mem::take(&mut pieces))?;
+            bytes = 0;
+        }
+        progress.set_position(manifest.documents);
+    }
+    Ok(())
+}

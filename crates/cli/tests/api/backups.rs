@@ -1,0 +1,234 @@
+//! `tidewell backup` and `restore`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewell_lab::local::{LocalCluster, Options};
+
+use crate::requests::{Server, caller_on, cluster_that_may_reach};
+use crate::support::{Space, assert_contains, each, eventually, options, stderr, stdout};
+
+const PROGRAM: &str = "on: {
+    add(ctx, item) { ctx.set('items', [...(ctx.get('items') ?? []), item]); return crypto.randomUUID() },
+    later(ctx, delayMs) { ctx.send('p/add', 'late', { delayMs }) },
+    fail() { throw new Error('no') },
+}, derive: { count: (ctx) => (ctx.get('items') ?? []).length }";
+
+fn small(flags: &str) -> Options {
+    Options { stores: 1, executors: 1, ..options(flags) }
+}
+
+fn new_space() -> Space {
+    Space::once_ready(LocalCluster::start(small("")).unwrap(), "team")
+}
+
+fn run(space: &Space, line: &str, place: &Path) -> Output {
+    space.command(&Vec::from_iter(line.split(' ').chain(place.to_str()))).output().unwrap()
+}
+
+fn back_up(space: &Space) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    stdout(&run(space, "backup --to", folder.path()));
+    folder
+}
+
+fn add(space: &Space, item: &str) -> Value {
+    let path = "POST programs/p/streams/add?wait=90";
+    space.send_with(path, &[("idempotency-key", item)], json!(item).to_string()).is(200)
+}
+
+#[test]
+fn a_restored_space_has_its_documents_programs_keys_outcomes_and_failures_and_gives_no_id_again() {
+    let old = new_space();
+    old.deploy("p", PROGRAM);
+    let kept = add(&old, "kept");
+    old.post("fail", 1);
+    let failures = old.wait_for_failures(1);
+    // Several pages, which end within the space.
+    (0..5).for_each(|number| _ = old.put(&format!("large/{number}"), json!("x".repeat(400_000))));
+    let backup = back_up(&old);
+    let (lost, last_version) = (add(&old, "lost"), old.put("lost", 1));
+
+    let new = new_space();
+    assert_contains(stdout(&run(&new, "restore --from", backup.path())), "with 6 documents");
+    assert_eq!((new.doc("items"), new.doc("@p/count")), (json!(["kept"]), json!(1)));
+    (0..5).for_each(|number| {
+        assert_eq!(new.doc(&format!("large/{number}")), old.doc(&format!("large/{number}")))
+    });
+    assert_eq!(new.wait_for_failures(1), failures);
+    assert_eq!(add(&new, "kept"), kept);
+    let again = add(&new, "lost");
+    assert!(again["id"] != lost["id"] && again["result"] != lost["result"], "{again} after {lost}");
+    assert_eq!((new.doc("items"), new.doc("@p/count")), (json!(["kept", "lost"]), json!(2)));
+    assert!(new.put("other", 1) > last_version);
+    assert_contains(stderr(&run(&new, "restore --from", backup.path())), "the cluster is not empty");
+    assert_contains(stderr(&run(&old, "backup --to", backup.path())), "holds a backup already");
+}
+
+#[test]
+fn a_delayed_send_outlives_its_cluster() {
+    let (old, new) = (new_space(), new_space());
+    old.deploy("p", PROGRAM);
+    old.run("later", 4_000);
+    let backup = back_up(&old);
+    drop(old);
+    stdout(&run(&new, "restore --from", backup.path()));
+    assert_eq!(new.wait_for_items("items", 1), json!(["late"]));
+}
+
+#[test]
+fn a_request_goes_on_with_its_key_and_secret_but_only_in_a_cluster_that_can_open_the_secret() {
+    let server = Server::start(vec!["503 Busy".into()]);
+    let old = caller_on(cluster_that_may_reach(&server));
+    old.send("PUT secrets/api", json!("hunter2")).is(200);
+    old.run("call", json!({ "url": server.url(), "secret": "api" }));
+    let first = eventually("the first attempt", || server.requests().pop());
+    let (backup, name, dir) = (back_up(&old), old.name.clone(), TempDir::new().unwrap());
+    fs::copy(old.cluster.dir.join("secret"), dir.path().join("secret")).unwrap();
+    drop(old);
+    assert_eq!(
+        Command::new("grep").args(["-rqa", "hunter2"]).arg(backup.path()).status().unwrap().code(),
+        Some(1)
+    );
+
+    let stranger = new_space();
+    assert_contains(stderr(&run(&stranger, "restore --from", backup.path())), "--old-secret-file");
+    let before = server.requests().len();
+    let heir = Options { dir: Some(dir.path().into()), ..small("--allow-host 127.0.0.1") };
+    let heir = Space::once_ready(LocalCluster::start(heir).unwrap(), &name);
+    stdout(&run(&heir, "restore --from", backup.path()));
+    let resent = eventually("an attempt by the new cluster", || server.requests().into_iter().nth(before));
+    assert_contains(&resent, "hunter2");
+    assert_contains(&resent, first.lines().find(|line| line.starts_with("idempotency-key")).unwrap());
+}
+
+#[test]
+fn a_damaged_or_partial_backup_is_refused_by_name_and_nothing_is_written() {
+    let (old, new) = (new_space(), new_space());
+    (0..12).for_each(|number| _ = old.put(&format!("{number}"), json!("x".repeat(1_000_000))));
+    let backup = back_up(&old);
+    let mut files = Vec::from_iter(fs::read_dir(&backup).unwrap().map(|entry| entry.unwrap().path()));
+    files.sort();
+    assert_eq!(files.len(), 3, "two files of rows, and the manifest");
+    for file in &files {
+        let whole = fs::read(file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [Some(&flipped[..]), Some(&whole[..whole.len() - 1]), None] {
+            damaged.map_or_else(|| fs::remove_file(file), |bytes| fs::write(file, bytes)).unwrap();
+            let message = stderr(&run(&new, "restore --from", backup.path()));
+            assert_contains(&message, "nothing was restored");
+            assert_contains(&message, file.to_str().unwrap());
+            new.get("docs/0").is(404);
+        }
+        fs::write(file, whole).unwrap();
+    }
+    assert_contains(stdout(&run(&new, "restore --from", backup.path())), "with 12 documents");
+}
+
+#[test]
+fn only_the_admin_backs_up_or_restores() {
+    let user = Space::new().as_user("ada", "read,write,deploy");
+    for line in ["POST /v1/backup", "POST /v1/backup/rows", "GET /v1/restore", "POST /v1/restore"] {
+        user.send(line, "").fails(403, "forbidden");
+    }
+}
+
+#[test]
+fn a_snapshot_shows_one_state_to_its_own_space_alone_and_ends_with_its_last_page() {
+    let (space, other) = (Space::new(), Space::new());
+    space.send("POST commit", json!({ "set": { "a": 1, "b": 1 } })).is(200);
+    let first = space.get("docs?limit=1&snapshot=new").is(200);
+    space.put("b", 2);
+    let next = format!("docs?after=a&snapshot={}", first["snapshot"].as_str().unwrap());
+    other.get(&next).fails(404, "not_found");
+    let second = space.get(&next).is(200);
+    assert_eq!((&second["seq"], each(&second["docs"], "value")), (&first["seq"], json!([1])));
+    space.get(&next).fails(404, "not_found");
+    space.get("docs?snapshot=old").fails(400, "bad_request");
+}
+
+#[test]
+fn one_space_is_put_back_in_a_cluster_in_use_and_its_pending_work_is_listed() {
+    let space = new_space();
+    let neighbour = Space::on(space.cluster.clone(), "neighbour");
+    space.deploy("p", PROGRAM);
+    space.send("PUT secrets/kept", json!("a")).is(200);
+    add(&space, "kept");
+    space.run("later", 3_600_000);
+    neighbour.put("a", 1);
+    let backup = back_up(&space);
+    add(&space, "mistake");
+    space.put("extra", 1);
+    space.delete("programs/p").is(200);
+    space.deploy("q", PROGRAM);
+    space.delete("secrets/kept").is(200);
+    space.send("PUT secrets/extra", json!("b")).is(200);
+    neighbour.put("a", 2);
+
+    let printed = stdout(&run(&space, "restore --space team --from", backup.path()));
+    assert_contains(printed, "Not run: a delayed send to team/p/add: \"late\"");
+    assert_eq!(each(&space.get("docs").is(200)["docs"], "value"), json!([["kept"]]));
+    assert_eq!(each(&space.get("programs").is(200)["programs"], "name"), json!(["p"]));
+    assert_eq!((space.doc("@p/count"), neighbour.doc("a")), (json!(1), json!(2)));
+    for (name, status) in [("kept", 412), ("extra", 200)] {
+        space.send_with(&format!("PUT secrets/{name}"), &[("if-none-match", "*")], "\"c\"").is(status);
+    }
+    assert_contains(stderr(&run(&space, "restore --space typo --from", backup.path())), "no space \"typo\"");
+}
+
+/// rclone's S3 server, which checks signatures.
+struct S3 {
+    process: Child,
+    url: String,
+    _folder: TempDir,
+}
+
+impl S3 {
+    fn start() -> Self {
+        let folder = TempDir::new().unwrap();
+        fs::create_dir(folder.path().join("bucket")).unwrap();
+        let tools = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin");
+        let mut process = Command::new("rclone")
+            .env("PATH", format!("{tools}:{}", std::env::var("PATH").unwrap()))
+            .args(["serve", "s3", "--addr", "127.0.0.1:0", "--auth-key", "key,secret", "--config", ""])
+            .arg(folder.path())
+            .stderr(Stdio::piped())
+            .spawn()
+            .expect("`scripts/install-packages test` installs rclone");
+        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let url = lines
+            .find_map(|line| Some(format!("http://{}", line.split_once("http://")?.1.split_once('/')?.0)));
+        std::thread::spawn(|| lines.count());
+        Self { process, url: url.expect("`rclone serve s3` needs version 1.65 or newer"), _folder: folder }
+    }
+
+    fn run(&self, space: &Space, line: &str, secret: &str) -> Output {
+        let mut command = space.command(&Vec::from_iter(line.split(' ')));
+        command.envs([("AWS_ENDPOINT", &*self.url), ("AWS_ALLOW_HTTP", "true")]);
+        command.envs([("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", secret)]).output().unwrap()
+    }
+}
+
+impl Drop for S3 {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[test]
+fn a_backup_goes_to_s3_and_comes_back() {
+    let (s3, old, new) = (S3::start(), new_space(), new_space());
+    (0..12)
+        .for_each(|number| _ = old.put(&format!("{number}"), json!(format!("{number:x}").repeat(1_000_000))));
+    assert_contains(stderr(&s3.run(&old, "backup --to s3://bucket/monday", "wrong")), "403");
+    stdout(&s3.run(&old, "backup --to s3://bucket/monday", "secret"));
+    let absent = s3.run(&new, "restore --from s3://bucket/tuesday", "secret");
+    assert_contains(stderr(&absent), "s3://bucket/tuesday/manifest.json is missing");
+    stdout(&s3.run(&new, "restore --from s3://bucket/monday", "secret"));
+    assert!(stdout(&s3.run(&new, "export", "secret")) == stdout(&s3.run(&old, "export", "secret")));
+}

@@ -1,0 +1,134 @@
+//! What `tidewell backup` and `tidewell restore` ask of a cluster. Rows and cursors travel in postcard's encoding.
+
+use std::hash::{BuildHasher, RandomState};
+
+use futures_util::TryStreamExt;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
+use hyper::StatusCode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tidewell_model::backup::{Cursor, CutStep, Part, PinnedRead, RestoreBatch};
+use tidewell_model::caller::Call;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::HashRange;
+use tidewell_model::{ApiError, SpaceHash};
+
+use super::{Answer, ok};
+use crate::Gateway;
+use crate::auth::Claims;
+use crate::calls::{unavailable, wrong_response};
+use crate::http::{Upload, bad_request, reply_of};
+
+const CURSOR_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 48 << 20;
+const STEPS_AT_ONCE: usize = 64;
+
+/// Pins one state of all shards, and answers with the first cursor of each.
+pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
+    claims.require_admin()?;
+    let shards = survey(gateway).await?;
+    let id = RandomState::new().hash_one(());
+    let held = on_all_lanes(gateway, &shards, CutStep::Hold).await;
+    let cursors = match &held {
+        Ok(_) => try_join_all(Vec::from_iter(shards.iter().map(|shard| pin(gateway, shard.range, id)))).await,
+        Err(error) => Err(error.clone()),
+    };
+    let released = on_all_lanes(gateway, &shards, CutStep::Release).await;
+    let holds = |parts: Vec<Part>| Vec::from_iter(parts.iter().map(|part| part.hold));
+    if holds(held?) != holds(released?) {
+        return Err(unavailable("the shards could not be cut at one moment, since some were too slow"));
+    }
+    encoded(&cursors?)
+}
+
+async fn pin(gateway: &Gateway, range: HashRange, id: u64) -> Result<Cursor, ApiError> {
+    match step(gateway, range.first, CutStep::Pin(id)).await? {
+        Response::Pinned(pin) => Ok(Cursor { pin, range, after: None }),
+        _ => Err(wrong_response()),
+    }
+}
+
+pub async fn rows(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let cursor: Cursor = decoded(body, "the cursor", CURSOR_BYTES).await?;
+    let call = Call::Pinned(cursor.pin.node, None, PinnedRead::Rows(cursor));
+    match gateway.calls.call(call, gateway.calls.deadline()).await? {
+        Response::Rows(page) => encoded(&page),
+        _ => Err(wrong_response()),
+    }
+}
+
+/// How many spaces stand in the way of a restore.
+pub async fn occupancy(gateway: &Gateway, claims: &Claims) -> Answer {
+    claims.require_admin()?;
+    let parts = on_all_lanes(gateway, &survey(gateway).await?, CutStep::Survey).await?;
+    Ok(ok(&json!({ "spaces": parts.iter().map(|part| part.spaces).sum::<u64>() })))
+}
+
+pub async fn restore(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+    claims.require_admin()?;
+    let RestoreBatch { backup, steps } = decoded(body, "the batch", BATCH_BYTES).await?;
+    let mut calls = FuturesUnordered::new();
+    for (space, step) in steps {
+        if calls.len() == STEPS_AT_ONCE {
+            calls.try_next().await?;
+        }
+        calls.push(gateway.calls.ask(&space, Request::Restore(backup, step)));
+    }
+    while calls.try_next().await?.is_some() {}
+    Ok(ok(&json!({})))
+}
+
+/// Walks the shards by what each says of its own end, so a split on the way cannot hide one.
+async fn survey(gateway: &Gateway) -> Result<Vec<Part>, ApiError> {
+    let (mut shards, mut next) = (Vec::new(), Some(0));
+    while let Some(hash) = next {
+        match step(gateway, hash, CutStep::Survey).await? {
+            Response::Part(part) if part.range.first == hash => {
+                next = part.range.last.checked_add(1);
+                shards.push(part);
+            }
+            _ => return Err(wrong_response()),
+        }
+    }
+    Ok(shards)
+}
+
+/// Fails unless the leaderships that were surveyed answer. Even then, every lane is asked.
+async fn on_all_lanes(gateway: &Gateway, shards: &[Part], what: CutStep) -> Result<Vec<Part>, ApiError> {
+    let mut calls = Vec::new();
+    for shard in shards {
+        calls.extend(shard.lanes.iter().map(|&hash| step(gateway, hash, what)));
+    }
+    let answers = join_all(calls).await;
+    let surveyed = shards.iter().flat_map(|shard| shard.lanes.iter().map(move |_| shard));
+    let check = |(answer, shard): (Result<_, _>, &Part)| match answer? {
+        Response::Part(part) if (part.range, part.leadership) == (shard.range, shard.leadership) => Ok(part),
+        _ => Err(unavailable("a shard's leader has changed meanwhile")),
+    };
+    answers.into_iter().zip(surveyed).map(check).collect()
+}
+
+fn step(
+    gateway: &Gateway,
+    hash: SpaceHash,
+    step: CutStep,
+) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+    gateway.calls.call(Call::Cut(hash, step), gateway.calls.deadline())
+}
+
+fn encoded(value: &impl Serialize) -> Answer {
+    let body = postcard::to_stdvec(value).expect("rows encode into memory");
+    Ok(reply_of(StatusCode::OK, "application/octet-stream", body))
+}
+
+async fn decoded<T: DeserializeOwned>(
+    body: &mut Upload<'_>,
+    what: &str,
+    limit: usize,
+) -> Result<T, ApiError> {
+    postcard::from_bytes(&body.read(what, limit).await?)
+        .map_err(|_| bad_request(format!("{what} is not as this version of `tidewell` sends it")))
+}

@@ -1,0 +1,125 @@
+//! Backups: cutting one state across all shards, reading it, and writing it into another cluster.
+//!
+//! Spaces touch each other only through deliveries. While every lane of every leader holds those back, no mark
+//! moves, so snapshots taken in that time agree on each effect, however far apart they are.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::request::Selection;
+use crate::storage::{HashRange, Table};
+use crate::{Leadership, Name, NodeId, SpaceHash};
+
+/// A step of a cut, for one lane of a shard's leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutStep {
+    /// `Part`.
+    Survey,
+    /// `Part`, once all that it has taken has committed. Deliveries then wait, for a short time at most.
+    Hold,
+    /// `Pinned`. The node keeps a snapshot of the whole shard under this id.
+    Pin(u64),
+    /// `Part`, as it was before its deliveries went on.
+    Release,
+}
+
+/// One lane's part of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub range: HashRange,
+    pub leadership: Leadership,
+    /// A hash of the shard for each of its lanes.
+    pub lanes: Vec<SpaceHash>,
+    /// Not counting those that are being restored.
+    pub spaces: u64,
+    /// Which of its holds is under way.
+    pub hold: Option<u64>,
+}
+
+/// Names the snapshots that a node keeps for one reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub node: NodeId,
+    pub id: u64,
+}
+
+impl fmt::Display for Pin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}{:016x}", self.node.0, self.id)
+    }
+}
+
+impl FromStr for Pin {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(text, 16).map(|both| Self { node: NodeId((both >> 64) as u64), id: both as u64 })
+    }
+}
+
+/// What is asked of the snapshots that a node keeps. Only the first two go through a leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinnedRead {
+    /// `Pinned`.
+    KeepShard(Pin, HashRange),
+    /// `PinnedDocs`. The snapshot is kept if more pages follow.
+    FirstDocs(Selection),
+    /// `PinnedDocs`. The last page ends the pin.
+    Docs(Pin, Selection),
+    /// `Rows`.
+    Rows(Cursor),
+}
+
+/// Where a shard's next page of rows begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub pin: Pin,
+    pub range: HashRange,
+    /// The last row that has been read, without its value.
+    pub after: Option<(Name, Table, Bytes)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowPage {
+    pub pieces: Vec<Piece>,
+    pub next: Option<Cursor>,
+}
+
+/// Some rows of one space. Its header comes first in its first piece.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub space: Name,
+    pub rows: Vec<StoredRow>,
+}
+
+/// A row as it is stored, with its key from behind its space's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRow {
+    pub table: Table,
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+/// Each step is taken for all spaces before the next, since an open space sends effects to the others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Writes nothing, and is refused if the space with this header could not be restored.
+    Check(Bytes),
+    /// From then on the space answers nothing else.
+    Begin,
+    Write(Vec<StoredRow>),
+    /// Gives the space its header.
+    Open(Bytes),
+    /// For a space that is in use, and no step of a whole restore: these replace its secrets.
+    ReplaceSecrets(Vec<StoredRow>),
+}
+
+/// The body of `POST /v1/restore`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreBatch {
+    pub backup: u64,
+    pub steps: Vec<(Name, RestoreStep)>,
+}

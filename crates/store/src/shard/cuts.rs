@@ -1,0 +1,70 @@
+//! A leader's share in the cut of a backup: it holds deliveries back while the snapshots are taken.
+//!
+//! A hold lapses by the clock, but nothing rests on that: a cut counts only if each of its holds was still the same
+//! one when it was released.
+
+use tidewell_model::backup::{CutStep, Part, Pin, PinnedRead};
+use tidewell_model::message::ReadJob;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
+
+use super::Shard;
+use crate::context::Asker;
+use crate::{Action, Context};
+
+const LONGEST_HOLD: Millis = 3_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Holds {
+    count: u64,
+    lapses_at: Option<Millis>,
+    pub deliveries: Vec<(Asker, Name, Request)>,
+}
+
+impl Holds {
+    pub fn is_on(&self) -> bool {
+        self.lapses_at.is_some()
+    }
+}
+
+impl Shard {
+    pub(super) fn cut(&mut self, context: &mut Context<'_>, asker: Asker, step: CutStep) {
+        if let CutStep::Pin(id) = step {
+            let read = PinnedRead::KeepShard(Pin { node: self.config.node, id }, self.range);
+            return context.out.held.push(Action::Read(ReadJob::pinned(asker.node, asker.id, None, read)));
+        }
+        if step == CutStep::Hold && !self.holds.is_on() {
+            self.holds.count += 1;
+            self.holds.lapses_at = Some(context.now.mono + LONGEST_HOLD);
+        }
+        context.out.held.push(asker.reply(Ok(Response::Part(self.part()))));
+        if step == CutStep::Release {
+            self.end_hold(context);
+        }
+    }
+
+    fn part(&self) -> Part {
+        let (count, mut met) = (self.config.lane.count, HashSet::default());
+        let hashes = (self.range.first..=self.range.last).take(2 * count);
+        Part {
+            range: self.range,
+            leadership: self.leadership,
+            lanes: hashes.filter(|&hash| met.insert(LaneId::of(hash, count).index)).collect(),
+            spaces: self.totals.spaces,
+            hold: self.holds.is_on().then_some(self.holds.count),
+        }
+    }
+
+    pub(super) fn end_lapsed_hold(&mut self, context: &mut Context<'_>) {
+        if self.holds.lapses_at.is_some_and(|at| at <= context.now.mono) {
+            self.end_hold(context);
+        }
+    }
+
+    fn end_hold(&mut self, context: &mut Context<'_>) {
+        self.holds.lapses_at = None;
+        for (asker, space, request) in std::mem::take(&mut self.holds.deliveries) {
+            self.call(context, asker, &space, request);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+# Backups
+
+The only way to save a cluster was a snapshot of each disk. Those are from different moments, so [effects are lost or doubled](restores.md),
+and they fit only a cluster of the same shape. `export` compared the seqs of its pages, and so failed at a few events a second.
+Options marked *reasoned* were not built.
+
+## One state across spaces
+
+Spaces touch each other only through deliveries. So a set of snapshots is consistent if, for each source and target, the target's mark
+lies between the last row that the source has deleted and the last that it has made.
+
+| Option | Verdict |
+|---|---|
+| Snapshots at about one time | Wrong, as measured below. |
+| Stop all writes (*reasoned*) | Every client waits for the slowest shard. |
+| Chandy–Lamport markers, or a colour on each delivery (*reasoned*) | No pause at all, but a field and a check on the event path, and a snapshot that any delivery can set off. |
+| Keep delivered rows, and mend the cut at the restore (*reasoned*) | Mends a lost effect, but not one whose sender is missing: its handler has run. |
+| Hold deliveries back while the snapshots are taken | Chosen. Three rounds of calls, and one test of a flag for each delivery. |
+
+While no mark moves, whatever a target has taken was committed at its source before any snapshot, and whatever a source deletes was
+taken before any. A hold is in a leader's memory and lapses after 3 s, so a command that dies stops nothing. No clock decides whether a cut
+counts: each lane must say, when it is released, that the same hold of the same leadership still stood. Holds are numbered, since a late
+copy of the first request could otherwise mend a hold that had lapsed. Answers and snapshots pass the output gate, so nothing that ran
+ahead of the commit is read.
+
+## Reading it
+
+| Option | Verdict |
+|---|---|
+| RocksDB checkpoints, uploaded by each store (*reasoned*) | Fastest, and outlives a crash. But each node needs the bucket's keys, a folder must be shared, and the files fit only the same shards. |
+| A pinned snapshot on every copy (*reasoned*) | Outlives a crash, but needs an entry in the log. |
+| A pinned snapshot on the leader, read in pages by the command | Chosen. `export` uses the same pins. |
+
+The price is that a store's crash starts the backup again, and that one stream bounds its speed. A fleet in which some store fails during
+most backups needs the second option.
+
+## Restoring
+
+Rows go back space by space through the ordinary leaders, so the new cluster's shards do not matter. An open space would send effects
+to one that is not there yet, and they would bounce. So all spaces first get a stand-in header that refuses everything, then their rows, and
+last their headers.
+
+Keys and outcomes lie in periods of the old shard's age clock, and one new shard takes spaces from several old ones. They all go into
+one new period, a retention ahead, which is never too early. Those of format 1 keep their stamps. They can go early only if
+the empty cluster has run for longer than a retention before the restore.
+
+`restore --space` is ordinary commits and deploys. Putting back a space's queue and marks would double or lose effects with its neighbours,
+which have gone on.
