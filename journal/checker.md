@@ -334,7 +334,21 @@ Reading the fetches on another thread suggested that a read could meet a file th
 
 ### The hour after the fourth review
 
-The [guarantees](../docs/guarantees.md#the-latest-results) have the figures of both runs. The hour ran beside a simulation that filled the other cores.
+Each run was made once, with all faults, in a release build on six vCPUs of a busy AMD EPYC machine. Neither broke a promise,
+and every answer of the benchmark beside it was right.
+
+| | An hour | Five minutes of heavier load |
+|---|---|---|
+| Commit, seed | `6d16a20`, 876288459 | `e859adc`, 1067737511 |
+| Options of `chaos` | `--stores 3` | `--stores 4 --memory 64MiB --rate 800` |
+| `bench tidewell --scale 0.01 --doc-scale 0.05` | `--rate 500` | `--rate 3000` |
+| Rounds of faults; damaged disks | 512; 77 | 46; 6 |
+| Runs; effects | 811,368; 292,404 | 233,638; 84,423 |
+| Clients' reads; watchers' updates | 366,008; 362,144 | 106,800; 53,681 |
+| Peak of a store's memory; an executor's; a log | 421; 234; 548 MiB | 296; 185; 557 MiB |
+| Levelled off | Every node's memory and log | All but one executor's memory, which rose from 169 to 181 MiB |
+
+The hour ran beside a simulation that filled the other cores.
 Three fixes landed after its commit: short reads of the log, copies that circled between teams, and a learner that is outrun. Only the five minutes cover those. The second client ran
 in them too, for 255 s, and found nothing.
 
