@@ -42,6 +42,10 @@ in the next run, over shared connections, at 123% of what half the load had comp
 Learning the base in steps, or from the wait for a turn, left it 50 ms short of a true 400. The window then stopped growing, and refused a
 tenth for good. Learning it while calm, or while backlogs drained, took spaces' own queues for the base.
 
+Three floors keep a limit from starving anyone. Unless its lane is overloaded too, a limited space has room for three waves, so a slow network
+does not hold it down. A lane's limited spaces together have room for 64 events, if they finish those in a second. And a refused request's own
+limit grows by a tenth for each second since its first refusal. A space's delay counts only events at most one hop from a client.
+
 ## What is left
 
 - **The threads that serve sockets are not covered.** Over HTTP with stores and executors apart, they answered fewer requests than were
@@ -70,6 +74,9 @@ The old charge held a thread to 1,000 added events a second, so a job of 30 page
 | Keep the charge, but let each event that causes none pay one back | Built first. It freed a paged job, but a tree of work still grew by 1,000 a second on an idle cluster. Its holding of single programs stayed. |
 | Hold back deliveries at the store | Reasoned about. Timers and triggers multiply without any. |
 | **A lower class, and a window that is sized by the wait for a commit** | Built, after LEDBAT. One round trip covers every stage, in both layouts. |
+
+A program waits for a commit after each portion of its backlog. The portions of a lane's spaces come to between 256 and 8,192 runs, writes and
+effects. They grow while a commit takes at most 10 ms longer than it lately has at best, and halve otherwise.
 
 `bench shapes job` took 1.0 s with pages that send the next, and 1.3 s with a client that posts them, and no other post was refused; two
 other runs had 2.1 against 2.3 s (the version below) and 3.7 against 2.7 (the final code, beside a compiler). Our first

@@ -159,6 +159,17 @@ come out of a pause and a cut, rose from 340 within a second, and was killed in 
 and full write buffers at once. That memory was in use. And an executor reaches its allowance only in a long outage, so if its first comes in the last third, that is a new peak.
 No run was made with 1 GiB.
 
+## The peaks behind the manual's margin
+
+Stores and executors were separate processes, on shared AMD EPYC vCPUs. Lightly loaded, a store had about 150 MiB resident and an executor 80.
+The first two rows leave out the binary's 30–70 MiB, and were measured without the allowance.
+
+| `--memory` | Load | Minutes | A store | An executor | Level |
+|---|---|---|---|---|---|
+| 1 GiB | `bench tidewell --scale 0.1 --doc-scale 0.2 --rate 12000` on 4 cores | 11 | 1,164 MiB | 763 MiB, with almost no paused runs | After 8 minutes, or 10 for one executor |
+| 128 MiB | The same with `--doc-scale 0.02 --rate 16000`, half or more refused, and 3,200 connections to each node | 6 | 376 MiB | 257 MiB | After 3 minutes |
+| 256 MiB | `chaos` with all faults, beside `bench tidewell --scale 0.01 --doc-scale 0.05 --rate 500` | 40 and 30 | Under 400 MiB, except once in each run: 445 and 423 | 264 MiB | At the allowance, but `chaos` took the 423 for growth |
+
 ## Paused runs' stacks
 
 A machine's native stack keeps the pages of its deepest call, and was not counted. With a budget of 128, runs that had been 1,500 calls deep held 394 while paused, and
