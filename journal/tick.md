@@ -1,0 +1,38 @@
+# The tick
+
+## The problem
+
+A store shared entries, syncs and packets only once it was saturated. At 2,000 events a second each event had 2.6 entries, 3.2
+syncs and 16 packets to itself. Four mechanisms tried to help, each with constants of its own: the gap between a store's rounds, the
+log's pace, the links' pace, and trims that waited for company. All four are gone.
+
+## What was tried
+
+On three machines of four cores, with a round trip of about 3 ms. The settings at 16,000 events a second took turns every 3 s within one run, four
+times each, since the machines drift more between runs than the settings differ. Those figures are medians, on the busiest node, from
+a post's arrival to its answer.
+
+| Period | Client's p50 at 500/s, ms | At 16,000/s: CPU of the process, and of the machine, % | Syncs a second | p50, ms | p99 of each turn, ms |
+|---|---|---|---|---|---|
+| Ticks get 2% of the cores | 14.8 | | | | |
+| Ticks get 8% of what other work leaves | 7.2 | 260, 331 | 570 | 19.6 | 272, 118, 79, 525 |
+| Fixed, 2 ms | 7.8 and 8.7 | 258, 322 | 580 | 15.3 | 165, 57, 59, 514 |
+| Fixed, 5 ms | | 246, 298 | 422 | 14.9 | 79, 37, 38, 105 |
+| None, but one commit in flight (`6c9acff`) | | 238, 298 | 240 | 24.4 | 172, 44, 44, 287 |
+
+- **A fixed share was wrong at low load.** It spent latency to save CPU that nothing else wanted. Worse, a chain of dependent
+  loads from another node paid a whole period for each link: 30,000 timers whose handlers each read a new document ran at 95 a second,
+  and their test failed.
+- **A share of the spare time was wrong at high load.** A busy node's syncs slow down by themselves, so the measured cost stayed
+  within its share at a period of 0.3 to 0.8 ms. But the measure sees only the writes and syncs, and not the wake-ups or the
+  work of a virtual network, which are larger.
+- **Pacing by the commit in flight** needs no measure at all, and made the fewest syncs. But an event waits for half a commit before its
+  own begins, which added 10 ms.
+
+## The choice
+
+Ticks get a tenth of the cores, times the square of the share that other work leaves idle. In a queue, the delay that more work adds
+grows with the inverse of that square, so this holds the harm that ticks do to others about constant. It was chosen to give the first
+figure of the second row, and about 5 ms at the load of the last rows.
+
+A tick waits an eighth of a period for lanes that are in the middle of a run, and no longer.
