@@ -52,6 +52,7 @@ class Reader {
   /** Checks the saved TypeScript against the package's own declarations. */
   async checkTypes(): Promise<void> {
     const files = this.#saved.filter((path) => path.endsWith(".ts"));
+    if (files.length === 0) return;
     const paths = {
       tidewell: [join(ROOT, "sdk/dist/index.d.ts")],
       ws: [join(ROOT, "node_modules/@types/ws/index.d.ts")],
