@@ -21,7 +21,7 @@ that ended near the collector's threshold could have every run collect. The last
 
 ## The clock and random numbers
 
-lodash times its own calls, luxon guesses an offset from the present, and yjs draws an id for each document. None of that shows in
+lodash times its own calls, luxon guesses an offset from the present, and yjs draws an id for each document. That seldom shows in
 an answer, but a derived value has no event, and so it threw.
 
 | Option | |
@@ -30,16 +30,34 @@ an answer, but a derived value has no event, and so it threw.
 | A poisoned number that throws when it is used | lodash subtracts it and branches. |
 | Evaluate the module twice and compare the snapshots | lodash keeps the time that it read. |
 | A list of harmless packages | It covers only those, and `_.now()` is in the same file. |
-| Stand-ins for packages alone, checked by a second run with others | Built. The user's own calls throw as before. |
+| Stand-ins for packages alone, checked by a second run with others | Built, and taken out. See below. |
+| More stand-ins | No number of samples finds a test that holds on one day, or one draw in a billion. |
+| Taking single reads, each one reviewed, out of the bundle | Built. Every other read fails the run. |
 
-The source map says which lines are a package's. The compiler condenses that into one comment, and the guest reports its frames' lines only when
-the host asks. "Loading" could not mean that the whole stack is a package's: the line that requires a CommonJS module is mapped to the user's
-file. So the walk outwards stops at the bundler's own helper, which has no mapping. `const today = dayjs()` at the user's top level still gets the event's time.
+**The stand-ins were a mistake.** A package got a time in 2021, the run was repeated with one in 2222, and it failed if the results differed.
+We knew that two samples are no proof, and put that in the manual. A test then tried 14 uses of real packages that depend on the time or on chance.
+All 14 gave a value, and in eight it was not the handler's: `isToday`, `hasSame`, an interval that contains the present, a date with no year.
+The fixed time for a package that was loading had the same flaw, in handlers too: one that notes the year as it loads would have kept 2021.
 
-Random numbers drawn while loading are not frozen, though that costs the snapshot. A package that seeds its ids then would repeat them in every run.
+Now the compiler replaces six reads (`compile/clock_reads.rs`), and nothing at run time knows of packages.
 
-Two samples are no proof. `isToday(date)` is false in both 2021 and 2222, and so passes where it used to throw. We accepted that for luxon,
-which reads the clock in every `fromISO`. The manual says so.
+| Read | Why it cannot show |
+|---|---|
+| lodash's `shortOut` | It decides only whether a function gets annotations that serve debugging and speed. This is also lodash's read as it loads. |
+| lib0's `lastLoggingTime`, as yjs loads | It is used only in a line of the log, which reads the clock again. |
+| luxon's `fromObject`, and `local` or `utc` with a year | The present fills in leading fields that are missing, and gives a first guess at the offset. The guess matters only for a local time that comes twice. The replacement tests for both, and then does read the clock. |
+| luxon's test of a zone's name | It formats the present and drops the text. |
+| luxon's invalid dates | They hold an instant that no method shows. |
+
+**Throwing, as the release did, was not safe either.** We missed the test of a zone's name at first. It caught our exception, and every date in a
+named zone silently became invalid. So asking now ends the run, as passing a limit does, and a read that we miss is an error.
+
+Letting a whole function of luxon's have a stand-in would not have been sound: `fromISO("09:00")` and `fromISO("2027-01-06")` share one read.
+A read is known by its file and the tokens around it, so a version that changes them fails with an error. A version that kept them and used the
+value anew elsewhere would not be noticed. A local time in a named zone now costs luxon two more look-ups of an offset, which was not measured.
+
+dayjs and date-fns never read the clock for a complete date. A `Y.Doc` is lost to derived values: its random id orders concurrent edits and is
+in every update, and telling a document that is only read would take changes all over yjs.
 
 ## Images
 

@@ -74,26 +74,8 @@ static void report_stack(void) {
     __builtin_trap();
 }
 
-static JSAtom module_name;
-
-// Tells the host the lines at which the module's frames stand, innermost first.
-static void report_caller(void) {
-    uint32_t lines[256];
-    size_t count = 0;
-    for (JSStackFrame *frame = rt->current_stack_frame; frame; frame = frame->prev_frame) {
-        JSFunctionBytecode *b = JS_GetFunctionBytecode(frame->cur_func);
-        if (!b || b->filename != module_name || !frame->cur_pc) continue;
-        // Line 0 stands for the frames that do not fit, and counts as the user's.
-        int column, is_last = count == countof(lines) - 1;
-        lines[count++] = is_last ? 0 : find_line_num(ctx, b, frame->cur_pc - b->byte_code_buf - 1, &column);
-        if (is_last) break;
-    }
-    exchange(CallCaller, lines, count * sizeof *lines);
-}
-
 static size_t ask(int call, const void *arguments, size_t length) {
     size_t size = exchange(call, arguments, length);
-    if (size == 1 && reply.bytes[0] == TagWantsCaller) report_caller(), size = exchange(call, arguments, length);
     if (size == 1 && reply.bytes[0] == TagAbort) report_stack();
     return size;
 }
@@ -230,7 +212,6 @@ EXPORT(initialize) {
                          JS_NewCFunction(ctx, copy_properties, "copyProperties", 4)};
     JSValue list = checked(JS_CallFree(ctx, evaluate(PRELUDE, "prelude", 0), JS_UNDEFINED, countof(natives), vc(natives)));
     for (int i = 0; i < HookCount; i++) hooks[i] = JS_GetPropertyUint32(ctx, list, i);
-    module_name = JS_NewAtom(ctx, MODULE_NAME);
     define_on_context("space", CallSpace);
     define_on_context("program", CallProgram);
     define_on_context("config", CallConfig);

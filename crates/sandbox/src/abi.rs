@@ -90,8 +90,6 @@ numbered! {
         Throw,
         /// A whole tape to the guest: the run has failed, and only its stack is still wanted.
         Abort,
-        /// A whole tape to the guest: it is to make `Call::Caller`, and then this call again.
-        WantsCaller,
         /// These three end a tape to the host at a value that is not JSON.
         Cycle,
         TooDeep,
@@ -108,7 +106,6 @@ numbered! {
         Bytecode,
         TakeReply,
         Loaded,
-        Caller,
         // The course of a run.
         Begin,
         Return,

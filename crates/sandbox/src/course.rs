@@ -3,17 +3,16 @@
 //! Each run behaves as if it evaluated its module afresh. If that evaluation asks nothing of the host,
 //! it must come out the same for every run in every space, and so a snapshot stands in for it.
 
-use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_model::program::Code;
-use tidewell_model::{CodeHash, EventError, EventErrorCode};
+use tidewell_model::{CodeHash, EventError};
 
-use crate::calls::{Ending, Job, StandIn, Task};
-use crate::machine::{Export, Image, Loan, Machine, Pool, Snapshot};
+use crate::calls::{Ending, Job, Task};
+use crate::machine::{Export, Image, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
 
 /// Copying in a snapshot of this size and undoing it costs about as much as changing machines.
@@ -76,45 +75,19 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    let (mut machine, ending) = attempt(&pool, job, &mailbox, StandIn::Early).await;
-    let (Some(feature), Ok((result, _))) = (machine.run().stand_ins.used_for, &ending) else { return ending };
-    let job = machine.take_job();
-    drop(machine);
-    let logs = mem::take(&mut mailbox.lock().logs);
-    let (_, repeated) = Box::pin(attempt(&pool, job, &mailbox, StandIn::Late)).await;
-    mailbox.lock().logs = logs;
-    if repeated?.0 != *result {
-        let message =
-            format!("the value depends on {feature}, through a package; that can be used only in a handler");
-        return Err(Box::new(EventError::new(EventErrorCode::HandlerThrew, message)));
-    }
-    ending
-}
-
-async fn attempt<'a>(
-    pool: &'a Pool,
-    job: Job,
-    mailbox: &Arc<Mailbox>,
-    stand_in: StandIn,
-) -> (Loan<'a>, Ending) {
     let modules = &pool.shared().modules;
     let prepared = modules.cache.get(&job.code.hash).map(|module| module.prepared);
     let mut machine =
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
-    machine.begin(job, mailbox.clone());
-    machine.run().stand_ins.given = stand_in;
-    let ending = async {
-        match prepared {
-            Some(Prepared::Evaluated(snapshot)) => machine.restore(snapshot).await?,
-            Some(Prepared::Resident(image)) => machine.hold(image).await?,
-            Some(Prepared::Bytecode(bytecode)) => evaluate(&mut machine, bytecode).await?,
-            None => Box::pin(prepare(&mut machine, modules)).await?,
-        }
-        machine.call(Export::Run).await?;
-        machine.run().take_ending()
-    };
-    let ending = ending.await;
-    (machine, ending)
+    machine.begin(job, mailbox);
+    match prepared {
+        Some(Prepared::Evaluated(snapshot)) => machine.restore(snapshot).await?,
+        Some(Prepared::Resident(image)) => machine.hold(image).await?,
+        Some(Prepared::Bytecode(bytecode)) => evaluate(&mut machine, bytecode).await?,
+        None => Box::pin(prepare(&mut machine, modules)).await?,
+    }
+    machine.call(Export::Run).await?;
+    machine.run().take_ending()
 }
 
 async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<EventError>> {

@@ -8,11 +8,9 @@
 //! - `course` takes one run from code to outcome, through a cached snapshot of the evaluated module.
 //! - `machine` is an instance of the guest, and the reset that makes it clean again.
 //! - `calls` answers the guest: all of `ctx`, and every limit but time and memory.
-//! - `authors` tells a package's lines from the user's.
 //! - `value` moves JSON across.
 
 mod abi;
-mod authors;
 mod calls;
 mod compile;
 mod course;

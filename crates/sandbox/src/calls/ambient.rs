@@ -6,8 +6,7 @@ use serde::Serialize;
 use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLevel, LogLine, Source};
 
-use super::stand_ins::Basis;
-use super::{Refusal, Run};
+use super::{Refusal, Run, Task};
 use crate::value::{Arguments, Reply};
 
 const LOG_LINES: usize = 256;
@@ -71,8 +70,8 @@ pub fn describe(event: &Event) -> Json {
 }
 
 impl Run {
-    pub(super) fn now(&mut self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-        reply.float(self.time_ms()? as f64);
+    pub(super) fn now(&self, reply: &mut Reply<'_>) -> Result<(), Refusal> {
+        reply.float(self.event_or_deploy("the current time")?.map_or(0, |event| event.accepted_at) as f64);
         Ok(())
     }
 
@@ -102,25 +101,34 @@ impl Run {
         Ok(())
     }
 
-    fn draw<const N: usize>(&mut self, feature: &'static str) -> Result<[u8; N], Refusal> {
+    fn draw<const N: usize>(&mut self, feature: &str) -> Result<[u8; N], Refusal> {
         let mut bytes = [0; N];
         self.fill(feature, &mut bytes).map(|()| bytes)
     }
 
-    fn fill(&mut self, feature: &'static str, bytes: &mut [u8]) -> Result<(), Refusal> {
-        let is_seeded = self.ambient.random.is_some();
-        let id = match self.basis(feature)? {
-            _ if is_seeded => String::new(),
-            Basis::Event(event) => event.id.to_string(),
-            Basis::StandIn(stand_in) => stand_in.time_ms().to_string(),
+    fn fill(&mut self, feature: &str, bytes: &mut [u8]) -> Result<(), Refusal> {
+        let mut stream = match self.ambient.random.take() {
+            Some(stream) => stream,
+            None => {
+                let id = self.event_or_deploy(feature)?.map(|event| event.id.to_string()).unwrap_or_default();
+                let mut seed = blake3::Hasher::new_derive_key("tidewell programs' random numbers");
+                Box::new(seed.update(&self.ambient.secret).update(id.as_bytes()).finalize_xof())
+            }
         };
-        let Ambient { secret, random, .. } = &mut self.ambient;
-        let seed = || {
-            let mut seed = blake3::Hasher::new_derive_key("tidewell programs' random numbers");
-            Box::new(seed.update(secret).update(id.as_bytes()).finalize_xof())
-        };
-        random.get_or_insert_with(seed).fill(bytes);
+        stream.fill(bytes);
+        self.ambient.random = Some(stream);
         Ok(())
+    }
+
+    /// A module may use its event's time and random numbers as it is evaluated. A deploy has no event,
+    /// and gives it stand-ins.
+    fn event_or_deploy(&self, feature: &str) -> Result<Option<&Event>, Refusal> {
+        match self.job.event(feature) {
+            _ if matches!(self.job.task, Task::Describe) => Ok(None),
+            // A package could catch an exception and take it for something else, as luxon does for an unknown zone.
+            Err(Refusal::Misuse(message)) => Err(Refusal::Forbidden(message)),
+            event => event.map(Some),
+        }
     }
 
     pub(super) fn log(&mut self, args: &mut Arguments<'_>) -> Result<(), Refusal> {

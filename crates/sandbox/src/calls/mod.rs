@@ -9,7 +9,6 @@ mod effects;
 mod intl;
 mod job;
 mod refusal;
-mod stand_ins;
 mod text;
 mod url;
 
@@ -25,7 +24,6 @@ use tidewell_model::{EventError, EventErrorCode, Json};
 
 pub use self::job::{Job, Task};
 pub use self::refusal::{Refusal, exceeded, out_of_memory, out_of_stack};
-pub use self::stand_ins::StandIn;
 use crate::abi::{Call, Tag};
 use crate::mailbox::Mailbox;
 use crate::stack;
@@ -45,7 +43,6 @@ pub struct Run {
     pub is_untouched: bool,
     /// Where the guest says that its heap ended when the module had been evaluated. `None` until then.
     pub heap_end: Option<usize>,
-    pub stand_ins: stand_ins::StandIns,
     pub failure: Option<Box<EventError>>,
     result: Option<Json>,
     output_bytes: usize,
@@ -64,7 +61,6 @@ impl Run {
             input: Bytes::new(),
             is_untouched: true,
             heap_end: None,
-            stand_ins: Default::default(),
             failure: None,
             result: None,
             output_bytes: 0,
@@ -93,7 +89,6 @@ impl Run {
             Call::Loaded => {
                 self.heap_end = arguments.first_chunk().map(|end| u32::from_le_bytes(*end) as usize)
             }
-            Call::Caller => self.note_caller(arguments),
             _ => {
                 let mut reply = Reply::new(tape);
                 let answered = match self.admit(call, arguments) {
@@ -113,9 +108,8 @@ impl Run {
         let thrown = match refusal {
             Refusal::Misuse(message) => Json::of(&serde_json::json!({ "message": message })),
             Refusal::Raise(description) => description,
-            Refusal::WantsCaller => {
-                tape.clear();
-                tape.push(Tag::WantsCaller as u8);
+            Refusal::Forbidden(message) => {
+                self.refuse(Refusal::fail(EventErrorCode::HandlerThrew, message), tape);
                 return true;
             }
             Refusal::Fail(failure) => {
@@ -186,7 +180,7 @@ impl Run {
                 // A snapshot would not hold an open stream.
                 self.is_untouched &= self.decoders.is_empty();
             }
-            Call::Input | Call::Bytecode | Call::TakeReply | Call::Loaded | Call::Caller | Call::Stack => {}
+            Call::Input | Call::Bytecode | Call::TakeReply | Call::Loaded | Call::Stack => {}
         }
         Ok(())
     }
@@ -199,8 +193,7 @@ impl Run {
         {
             return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
         }
-        // The clock sees to this itself.
-        self.is_untouched &= call == Now;
+        self.is_untouched = false;
         Ok(())
     }
 

@@ -5,10 +5,10 @@ use tidewell_model::{ApiError, EventError, EventErrorCode, Json};
 
 /// Why a call has no ordinary reply.
 pub enum Refusal {
-    /// The answer depends on whose code asks.
-    WantsCaller,
     /// Throws a `TypeError` with this message.
     Misuse(String),
+    /// Ends the run with this message and its stack.
+    Forbidden(String),
     /// Throws an error that this JSON describes.
     Raise(Json),
     /// Ends the run.

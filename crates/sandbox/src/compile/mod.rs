@@ -1,5 +1,6 @@
 //! From a user's source to `Code`.
 
+mod clock_reads;
 mod language;
 mod origin;
 mod print;

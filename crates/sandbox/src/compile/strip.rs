@@ -17,8 +17,7 @@ use tidewell_model::limits::SOURCE_NESTING;
 
 use super::origin::Origin;
 use super::print::print;
-use super::{CompileError, language};
-use crate::authors;
+use super::{CompileError, clock_reads, language};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -37,7 +36,7 @@ pub fn too_deep() -> String {
 pub fn strip(source: &str) -> Result<Stripped, CompileError> {
     let source = source.strip_prefix('\u{feff}').unwrap_or(source);
     let origin = Origin::of(source)?;
-    transform(source, &origin).map_err(|error| origin.locate(error))
+    transform(&clock_reads::remove(source, &origin), &origin).map_err(|error| origin.locate(error))
 }
 
 fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError> {
@@ -62,8 +61,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
 
     let output = print(&arena, &mut program)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));
-    let javascript = output.code + &authors::comment(&map).unwrap_or_default();
-    Ok(Stripped { source_map: map.to_json_string(), javascript })
+    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

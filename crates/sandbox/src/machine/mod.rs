@@ -21,7 +21,7 @@ use wasmtime::{
 
 pub use cards::Snapshot;
 pub use image::Image;
-pub use pool::{Loan, Pool};
+pub use pool::Pool;
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};
@@ -164,11 +164,6 @@ impl Machine {
             (None, Err(_)) if trap == Some(Trap::StackOverflow) => Err(out_of_stack()),
             (None, Err(error)) => Err(engine_failed(error.root_cause())),
         }
-    }
-
-    /// Gives up the run's job, for another machine to begin.
-    pub fn take_job(&mut self) -> Job {
-        self.store.data_mut().run.take().expect("a lent machine has begun a run").job
     }
 
     /// Of the module that was just evaluated.

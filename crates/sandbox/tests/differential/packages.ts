@@ -94,8 +94,22 @@ function probes(random: Random): Record<string, () => unknown> {
     dayjs: () => dayjs(date()).add(random.below(99), "month").startOf("week").format("ddd D MMM YYYY"),
     luxon: () =>
       DateTime.fromISO(date().toISOString(), { zone: "America/New_York" }).plus({ weeks: 9 }).toISO(),
-    "uuid, nanoid": () => [uuid.v5(text(), uuid.v5.URL), uuid.version(uuid.v4()), nanoid().length],
-    yjs: () => {
+    "luxon, local times": () => {
+      const zone = random.pick(["UTC+3", "America/New_York", "Europe/London", "Australia/Lord_Howe"]);
+      // None of these zones repeats an hour after 03:00.
+      const local = `${date().toISOString().slice(0, 11)}${10 + random.below(14)}:30`;
+      return DateTime.fromISO(local, { zone }).toMillis();
+    },
+    uuid: () => uuid.v5(text(), uuid.v5.URL),
+  };
+}
+
+/** These draw random numbers, which a derived value may not. */
+function handlersProbes(random: Random): Record<string, () => unknown> {
+  const text = () => random.several(2, () => random.pick(WORDS)).join(" ");
+  return {
+    "random ids": () => [uuid.version(uuid.v4()), nanoid().length],
+    "random ids in yjs": () => {
       const [here, there] = [new Y.Doc(), new Y.Doc()];
       here.getText().insert(0, text());
       Y.applyUpdate(there, Y.encodeStateAsUpdate(here));
@@ -110,10 +124,12 @@ const validate = new Ajv({ allErrors: true }).compile({
   properties: { name: { type: "string", pattern: "^[a-z]" }, amount: { type: "integer", minimum: 0 } },
 });
 
-const outcomes = (seed: number) =>
-  Object.entries(probes(new Random(seed))).map(([name, probe]) => [name, outcome(probe)]);
+const outcomes = (seed: number, ...groups: (typeof probes)[]) =>
+  groups
+    .flatMap((group) => Object.entries(group(new Random(seed))))
+    .map(([name, probe]) => [name, outcome(probe)]);
 
 export default {
-  on: { go: (_ctx: unknown, seed: number) => outcomes(seed) },
-  derive: { it: (ctx: { get(id: string): number }) => outcomes(ctx.get("payload")) },
+  on: { go: (_ctx: unknown, seed: number) => outcomes(seed, probes, handlersProbes) },
+  derive: { it: (ctx: { get(id: string): number }) => outcomes(ctx.get("payload"), probes) },
 };

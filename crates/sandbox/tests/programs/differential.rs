@@ -37,7 +37,10 @@ fn compare_with_node(topic: &str) {
             space.event.payload = json(&payload);
             space.put("payload", &payload);
             let derived = (!code.manifest.derived.is_empty()).then(|| space.derive(&code));
-            for output in [space.handle(&code)].into_iter().chain(derived) {
+            let mut without_chance = expected.clone();
+            without_chance.retain(|(case, _)| !case.starts_with("random ids"));
+            let derived = derived.map(|output| (output, without_chance));
+            for (output, expected) in [(space.handle(&code), expected)].into_iter().chain(derived) {
                 let result = output.outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
                 let found: Outcomes = serde_json::from_slice(result.as_bytes()).unwrap();
                 assert_eq!(found.len(), expected.len());
