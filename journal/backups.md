@@ -11,7 +11,7 @@ lies between the last row that the source has deleted and the last that it has m
 
 | Option | Verdict |
 |---|---|
-| Snapshots at about one time | Wrong, as measured below. |
+| Snapshots at about one time | Right only if no effect passes between two of them. See below. |
 | Stop all writes (*reasoned*) | Every client waits for the slowest shard. |
 | Chandy–Lamport markers, or a colour on each delivery (*reasoned*) | No pause at all, but a field and a check on the event path, and a snapshot that any delivery can set off. |
 | Keep delivered rows, and mend the cut at the restore (*reasoned*) | Mends a lost effect, but not one whose sender is missing: its handler has run. |
@@ -46,3 +46,16 @@ the empty cluster has run for longer than a retention before the restore.
 
 `restore --space` is ordinary commits and deploys. Putting back a space's queue and marks would double or lose effects with its neighbours,
 which have gone on.
+
+## What the tests found
+
+| Finding | Outcome |
+|---|---|
+| The checker excuses all effects from before a restore of disks, so at first it judged none of a backup's. | A backup has its own entry in the history, which excuses nothing. |
+| It then reported three effects with no sender. Clients had listed their failures in the old cluster, after the cut. | The checker was wrong. Such a listing no longer proves that an effect was sent; a run, a reply or a failure in the new cluster still does. |
+| With the hold taken out, three backups of 56 effects in constant flight were still consistent. The guess was that they would not be. | On loopback the snapshots are probably closer together than a delivery's two commits. So only the shard's own test guards the hold, and the simulator does not take backups yet. |
+| The S3 client turns on HTTP/2 in the HTTP client that programs' requests share. | Those are now held to HTTP/1 by name. |
+
+The measured run was to have 2 million documents, and ran out of disk. In the run at half that size, the median of each second's p99 was 14 ms
+before the first backup, 38 ms during it, 79 ms between the two, 29 ms during the second and 24 ms afterwards. The worst stretch had no
+backup, so other work on the machine outweighs the backup's cost, and whether p99 stays within twice its usual value is not shown.
