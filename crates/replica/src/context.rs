@@ -12,6 +12,7 @@ use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::tickets::{TICKETS, Tickets};
+use crate::window::Window;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
 use crate::{Config, Event};
@@ -43,6 +44,7 @@ pub(crate) struct Fetch {
     pub group: ShardId,
     pub nonce: u64,
     pub after: u64,
+    pub window: Window,
 }
 
 pub(crate) struct Context<T> {

@@ -27,6 +27,7 @@ mod raft_codec;
 mod replicas;
 mod sources;
 mod tickets;
+mod window;
 mod wire;
 mod writes;
 

@@ -10,6 +10,7 @@
 use tidewell_model::Millis;
 
 use crate::Config;
+use crate::window::Window;
 
 /// The pace falls evenly between these thousandths of the thread's time.
 const AT_LEISURE: u64 = 300;
@@ -62,8 +63,8 @@ pub(crate) struct Brake {
 }
 
 impl Brake {
-    pub fn on_request(&mut self, config: &Config, now: Millis) {
-        let credit = self.credit_bytes + config.chunk_bytes as i64 / 2;
+    pub fn on_request(&mut self, config: &Config, window: Window, now: Millis) {
+        let credit = self.credit_bytes + window.bytes(config) as i64 / 2;
         (self.credit_bytes, self.asked_at) = (credit.min(config.pending_bytes as i64), now);
     }
 

@@ -16,7 +16,7 @@ use crate::layout::Record;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
 /// Each holds a view open, which keeps the engine from dropping overwritten rows.
-const MAX_SENDING: usize = 4;
+pub(crate) const MAX_SENDING: usize = 4;
 
 /// A group as the engine held it at one moment.
 pub(crate) struct State {
@@ -128,7 +128,8 @@ impl Sources {
         let Some(state) = state.clone() else { return self.give_up(context, to) };
         self.chunks_sent += 1;
         (*turn, self.is_reading) = (self.chunks_sent, true);
-        self.jobs.push(RowsJob { state, read: Some((to, pull, context.config.chunk_bytes)) });
+        let max_bytes = pull.window.bytes(&context.config);
+        self.jobs.push(RowsJob { state, read: Some((to, pull, max_bytes)) });
     }
 
     /// The error names a group whose rows cannot be read.

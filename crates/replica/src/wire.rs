@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
 use crate::tickets::Ticket;
+use crate::window::Window;
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
@@ -32,6 +33,7 @@ pub(crate) enum Message {
     Fetch {
         nonce: u64,
         after: u64,
+        window: Window,
     },
     /// `None` if the source does not have them.
     Fetched {
@@ -45,7 +47,7 @@ pub(crate) enum Message {
         nonce: u64,
     },
     /// The sender is pulling a snapshot from another copy, and will then fetch entries from this one.
-    KeepLog,
+    KeepLog(Window),
     /// The sender will not be able to keep its log for a copy that goes on at this pace.
     Hurry,
 }
@@ -180,6 +182,7 @@ pub(crate) struct Pull {
     pub from: Cursor,
     /// The source reads the rows but does not send them.
     pub rehearsal: bool,
+    pub window: Window,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

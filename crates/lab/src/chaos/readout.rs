@@ -86,10 +86,12 @@ async fn outlast_delays(clients: &Clients, space: &str) -> Result<()> {
     let last = Script { tag, steps: vec![Step::Set(mark.clone())], end: End::Return };
     let send = Send { delay_ms: LONGEST_DELAY_MS + 100, ..Send::at_once(space, &program, last) };
     let script = Script { tag: clients.new_tag(), steps: vec![Step::Send(send.into())], end: End::Return };
-    clients.post(space, &program, &script, Duration::ZERO, Effort::Retrying).await;
-    until("a delayed send to arrive", async || Ok(!clients.client.get(space, &mark).await?.is_null()))
-        .await
-        .with_context(|| format!("in {space}"))
+    let answer = clients.post(space, &program, &script, Duration::ZERO, Effort::Retrying).await;
+    let has_arrived = async || Ok(!clients.client.get(space, &mark).await?.is_null());
+    let Err(error) = until("a delayed send to arrive", has_arrived).await else { return Ok(()) };
+    let (status, failures) = (clients.client.status(space).await, clients.failures(space).await);
+    let last_failure = failures.map(|mut failures| failures.pop());
+    bail!("in {space}: {error:#}; its post got {answer:?}, and there is {status:?} with {last_failure:?}")
 }
 
 /// Every run and commit changes something here.

@@ -107,6 +107,9 @@ impl<T> Group<T> {
             };
         };
         context.pace.spend(goal.gain(&reply));
+        if let Some(recovery) = self.recovery() {
+            recovery.on_reply(context);
+        }
         let Fetched { term, last, append } = reply;
         self.spend_vote(context, term);
         let committed = self.raft.raft_log.committed;

@@ -16,6 +16,7 @@ use super::{Group, Phase};
 use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, Position, Record, Standing};
+use crate::window::Window;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
 pub(super) struct Install {
@@ -30,7 +31,8 @@ impl Install {
     /// Where either copy is damaged, this one is kept until the other has proved readable throughout.
     pub fn new(source: NodeId, nonce: u64, own: &Record, theirs: &Record) -> Self {
         let rehearsal = own.has_state() && [own.contents, theirs.contents].contains(&Contents::Damaged);
-        Self { source, pull: Pull { nonce, from: Cursor::default(), rehearsal }, applied: None }
+        let pull = Pull { nonce, from: Cursor::default(), rehearsal, window: Window::default() };
+        Self { source, pull, applied: None }
     }
 }
 
@@ -86,7 +88,7 @@ impl<T> Group<T> {
             return self.retry_recovery(context);
         }
         context.pace.spend(chunk.rows.len());
-        let Pull { nonce, mut rehearsal, from } = chunk.pull;
+        let Pull { nonce, mut rehearsal, from, .. } = chunk.pull;
         if !rehearsal {
             if from == Cursor::default() && !self.make_room(context, &chunk.record) {
                 return;
@@ -104,7 +106,8 @@ impl<T> Group<T> {
         }
         mark!("a snapshot takes more than one chunk");
         rehearsal &= chunk.next.is_some();
-        let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal };
+        let window = self.recovery().map(|recovery| recovery.on_reply(context)).unwrap_or_default();
+        let pull = Pull { nonce, from: chunk.next.unwrap_or_default(), rehearsal, window };
         self.set_step(
             context,
             Step::Installing(goal, Install { source, pull, applied: Some(chunk.record.applied) }),

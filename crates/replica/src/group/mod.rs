@@ -147,12 +147,12 @@ impl<T> Group<T> {
             Message::Raft { .. } => self.ask_too(context, from),
             Message::Probe(probe) => self.on_probe(context, from, probe),
             Message::Answer(answer) => self.on_answer(context, from, *answer),
-            Message::Fetch { nonce, after } => {
-                self.on_fetch(context, Fetch { from, group: self.id, nonce, after })
+            Message::Fetch { nonce, after, window } => {
+                self.on_fetch(context, Fetch { from, group: self.id, nonce, after, window })
             }
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
-            Message::KeepLog => self.on_copying(context, from, 0),
+            Message::KeepLog(window) => self.on_copying(context, from, 0, window),
             Message::Hurry => context.pace.hurry(&context.config),
             Message::Pull(_) | Message::Chunk(_) => {}
         }

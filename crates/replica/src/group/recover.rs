@@ -31,6 +31,7 @@ use super::{Election, Group, Phase};
 use crate::context::Context;
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
 use crate::tickets::Recall;
+use crate::window::Window;
 use crate::wire::{Answer, Message};
 
 /// A copy that only lags asks this often before it does without an answer. More answers give it more sources.
@@ -51,11 +52,18 @@ pub(super) struct Recovery {
     pub lagged_in: Option<u64>,
     pub probes_sent: u32,
     pub resend_at: Millis,
+    pub window: Window,
+    asked_at: Millis,
     /// Without progress until then, the attempt is given up for a new one.
     pub stalls_at: Millis,
 }
 
 impl Recovery {
+    pub fn on_reply<T>(&mut self, context: &Context<T>) -> Window {
+        self.window.adapt(&context.config, context.now - self.asked_at);
+        self.window
+    }
+
     fn can_do_without_the_rest(&self) -> bool {
         let has_source = |term| self.answers.values().any(|answer| answer.last.term >= term);
         self.probes_sent >= PROBES_WHEN_LAGGING && self.lagged_in.is_some_and(has_source)
@@ -102,6 +110,8 @@ impl<T> Group<T> {
             lagged_in,
             probes_sent: 0,
             resend_at: context.now,
+            window: Window::default(),
+            asked_at: context.now,
             stalls_at: context.now + context.config.stall_ms(),
         }));
         self.quiet_until = None;
@@ -273,16 +283,18 @@ impl<T> Group<T> {
             Step::Installing(goal, install) => {
                 self.send(context, install.source, Message::Pull(install.pull.clone()));
                 if goal.source != install.source {
-                    self.send(context, goal.source, Message::KeepLog);
+                    self.send(context, goal.source, Message::KeepLog(recovery.window));
                 }
             }
-            Step::Fetching { goal, after } => {
-                self.send(context, goal.source, Message::Fetch { nonce, after: *after })
-            }
+            Step::Fetching { goal, after } => self.send(
+                context,
+                goal.source,
+                Message::Fetch { nonce, after: *after, window: recovery.window },
+            ),
             Step::Rewriting(_) | Step::Finishing => {}
         }
         if let Some(recovery) = self.recovery() {
-            recovery.resend_at = context.now + wait;
+            (recovery.asked_at, recovery.resend_at) = (context.now, context.now + wait);
             recovery.probes_sent = recovery.probes_sent.saturating_add(1);
         }
     }

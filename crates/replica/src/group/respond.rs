@@ -60,8 +60,8 @@ impl<T> Group<T> {
 
     /// The disk is read in whole batches, which hold all groups' entries, so that is left to another thread.
     pub(super) fn on_fetch(&mut self, context: &mut Context<T>, fetch: Fetch) {
-        self.on_copying(context, fetch.from, fetch.after);
-        let stored = self.log().stored_after(fetch.after, context.config.chunk_bytes);
+        self.on_copying(context, fetch.from, fetch.after, fetch.window);
+        let stored = self.log().stored_after(fetch.after, fetch.window.bytes(&context.config));
         match stored.filter(|_| !self.is_reading_entries) {
             Some(stored) => {
                 self.is_reading_entries = true;
@@ -88,7 +88,7 @@ impl<T> Group<T> {
 
     fn answer_fetch(&self, context: &mut Context<T>, fetch: Fetch, read: Option<Run>) {
         let (log, commit) = (self.log(), self.raft.raft_log.committed);
-        let run = read.or_else(|| log.run_after(fetch.after, context.config.chunk_bytes));
+        let run = read.or_else(|| log.run_after(fetch.after, fetch.window.bytes(&context.config)));
         let reply = run.map(|Run { prev, entries }| Fetched {
             term: self.raft.term,
             last: log.last(),

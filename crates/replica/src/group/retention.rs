@@ -10,6 +10,7 @@ use crate::LogWrite;
 use crate::context::Context;
 use crate::layout::Position;
 use crate::pace::HURRY_AT_PERCENT;
+use crate::window::Window;
 use crate::wire::Message;
 
 /// How many flushes' worth of log is kept for a member that lags...
@@ -136,13 +137,13 @@ impl<T> Group<T> {
     }
 
     /// Another copy has asked for a chunk of rows or entries, here or elsewhere.
-    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64) {
+    pub fn on_copying(&mut self, context: &mut Context<T>, copy: NodeId, needs_after: u64, window: Window) {
         self.retention.keep_log(context);
         self.retention.needed_after = needs_after;
         if self.retention.needed_percent >= HURRY_AT_PERCENT {
             mark!("a copy is told to hurry");
             self.send(context, copy, Message::Hurry);
         }
-        self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, context.now));
+        self.leadership.iter_mut().for_each(|it| it.brake.on_request(&context.config, window, context.now));
     }
 }

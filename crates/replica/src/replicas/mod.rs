@@ -134,7 +134,7 @@ impl<E: Engine, T> Replicas<E, T> {
                 self.raise_offspring();
             }
             (Some(group), Message::Pull(pull)) => {
-                group.on_copying(context, from, 0);
+                group.on_copying(context, from, 0, pull.window);
                 self.sources.on_pull(from, id, pull, context.now);
             }
             (Some(group), message) => group.receive(context, from, message),

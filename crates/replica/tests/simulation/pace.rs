@@ -156,3 +156,14 @@ fn a_leader_whose_engine_stays_full_hands_over() {
     cluster.write_everywhere();
     assert_eq!(cluster.history.dropped, 0);
 }
+
+#[test]
+fn a_far_source_sends_several_chunks_for_each_round_trip() {
+    let mut cluster = Cluster::new(1, 4, 1, |config| config.chunk_bytes = 200);
+    fill(&mut cluster);
+    cluster.weather.max_delay_ms = 80;
+    add_fourth_copy(&mut cluster, 0);
+    let took = cluster.await_that("the copy", |cluster| cluster.status(3, 1).is_some_and(|it| it.has_state));
+    assert!(took < 25_000, "{took} simulated ms");
+    cluster.check();
+}
