@@ -194,7 +194,10 @@ impl Outbox {
             self.back_off(name.clone(), now);
             return Ok(0);
         };
-        self.marks.insert(name.clone(), place);
+        // A scan may bring up older rows after the feed's newer ones have gone.
+        if self.marks.get(name).is_none_or(|known| known.number < place.number) {
+            self.marks.insert(name.clone(), place);
+        }
         let passed = place.number - before;
         self.rows_to_trim += passed;
         let at = if self.rows_to_trim >= TRIM_ROWS { now } else { now + TRIM_DELAY };
@@ -277,5 +280,44 @@ impl Outbox {
         let value = edit(target);
         self.row_bytes += target.bytes;
         value
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::Json;
+    use tidewell_model::event::ReplyTo;
+    use tidewell_model::outbox::Parcel;
+
+    use super::*;
+
+    fn row(number: u64) -> OutboxRow {
+        let reply_to = ReplyTo { stream: name(), context: None };
+        let parcel = Parcel::Reply { program: name(), reply_to, outcome: Ok(Json::NULL) };
+        let place = Place { number, ..Place::default() };
+        OutboxRow { place, previous: place.leadership, hops: Default::default(), parcel }
+    }
+
+    fn name() -> Name {
+        Name::new("a").unwrap()
+    }
+
+    #[test]
+    fn a_late_scan_of_older_rows_leaves_no_newer_row_untrimmed() {
+        let (mut outbox, mut mark) = (Outbox::default(), Mark::default());
+        mark.advance_to(row(2).place);
+        let deliver = |outbox: &mut Outbox| {
+            assert!(matches!(outbox.next_errand(), Some(Errand::Deliver { .. })));
+            assert_eq!(outbox.on_delivered(&name(), Some(mark.clone()), 0), Ok(1));
+            assert!(outbox.next_errand().is_none());
+        };
+        outbox.on_feed(&name(), vec![row(2)]);
+        deliver(&mut outbox);
+        let span = OutboxSpan { target: name(), delivered: 0, last: 1, rows: 1 };
+        outbox.on_spans(Page { items: vec![span], more: false }, 0);
+        assert!(matches!(outbox.next_errand(), Some(Errand::Load(_))));
+        outbox.on_rows(name(), vec![row(1)]);
+        deliver(&mut outbox);
+        assert_eq!(outbox.start_trim(TRIM_DELAY), Some(vec![(name(), row(2).place)]));
     }
 }
