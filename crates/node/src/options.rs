@@ -43,8 +43,7 @@ pub struct Options {
     /// Where other nodes reach this one [default: the --listen address]
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise: Option<String>,
-    /// A node to join through; repeat it. Stores that are given the same list, themselves included,
-    /// found a new cluster if none of them knows one
+    /// A node to join through; repeat it. The stores in this list found a new cluster on `cluster init`
     #[arg(long = "seed", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = host_and_port)]
     pub seeds: Vec<String>,
     /// A file with the cluster's secret, the same on every node

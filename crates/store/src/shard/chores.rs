@@ -79,19 +79,25 @@ impl Shard {
         for holder in holders {
             match executors.health(holder, now, self.opened_at) {
                 Health::Well => {}
-                Health::Crowded(crowding) => moving.extend(self.leases.choose_to_shed(holder, now, crowding)),
+                Health::Crowded(crowding) => {
+                    moving
+                        .push(("their holder is crowded", self.leases.choose_to_shed(holder, now, crowding)));
+                }
                 Health::Away => away.push(holder),
-                Health::Gone => moving.extend(self.leases.displace(holder, now, GRANTS_PER_TICK)),
+                Health::Gone => {
+                    moving.push(("their holder is gone", self.leases.displace(holder, now, GRANTS_PER_TICK)));
+                }
             }
         }
-        moving.extend(self.leases.choose_to_recall(&away, now));
+        moving.push(("their leader's machine has room", self.leases.choose_to_recall(&away, now)));
         // With nobody to take them, leases stay where they are: their holder may yet come back.
         if !executors.can_grant(now) {
             return;
         }
-        for space in moving {
+        for (reason, spaces) in moving.into_iter().filter(|(_, spaces)| !spaces.is_empty()) {
             mark!("a lease is taken from a holder that is gone");
-            self.move_lease(context, &space);
+            tracing::info!(count = spaces.len(), reason, "moving leases");
+            spaces.iter().for_each(|space| self.move_lease(context, space));
         }
         for space in [self.leases.homeless(GRANTS_PER_TICK), self.channels.homeless(GRANTS_PER_TICK)].concat()
         {
@@ -106,6 +112,7 @@ impl Shard {
         while let Some((space, due)) = self.leases.next_due(now) {
             if due == Due::Move && context.executors.can_grant(now) {
                 mark!("a lease is taken from a holder that does not answer for it");
+                tracing::info!(%space, reason = "its holder does not answer for it", "moving a lease");
                 self.move_lease(context, &space);
             } else {
                 self.chore(context, &space, |edit| {

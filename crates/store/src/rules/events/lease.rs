@@ -20,7 +20,7 @@ impl Edit<'_> {
         if self.header.lease.is_none()
             && let Some(lessee) = self.setting.executors.choose(self.setting.now.mono, None)
         {
-            self.grant(lessee);
+            self.grant(lessee, "the space needs a holder");
         }
     }
 
@@ -31,8 +31,8 @@ impl Edit<'_> {
         let is_busy = self.header.is_busy() || self.needs_holder();
         match is_busy.then(|| self.setting.executors.choose(self.setting.now.mono, Some(old.node))).flatten()
         {
-            Some(lessee) => self.grant(lessee),
-            None => self.end_lease()?,
+            Some(lessee) => self.grant(lessee, "the last was revoked"),
+            None => self.end_lease("it was revoked")?,
         }
         Ok(())
     }
@@ -46,10 +46,11 @@ impl Edit<'_> {
         match self.header.lease.filter(|_| self.header.epoch.leadership != self.setting.leadership) {
             Some(lessee) if self.header.is_busy() => {
                 mark!("a new leader grants a lease anew");
-                self.grant(self.setting.executors.choose(self.setting.now.mono, None).unwrap_or(lessee));
+                let lessee = self.setting.executors.choose(self.setting.now.mono, None).unwrap_or(lessee);
+                self.grant(lessee, "the last ended with its leadership");
                 Ok(())
             }
-            Some(_) => self.end_lease(),
+            Some(_) => self.end_lease("its leadership has ended"),
             None => Ok(()),
         }
     }
@@ -60,7 +61,7 @@ impl Edit<'_> {
             self.repeat_feed = true;
             return Ok(false);
         }
-        self.end_lease()?;
+        self.end_lease("its holder gave it back")?;
         Ok(true)
     }
 
@@ -69,7 +70,8 @@ impl Edit<'_> {
         (self.repeat_feed, self.nudge) = (true, true);
     }
 
-    fn grant(&mut self, lessee: Lessee) {
+    fn grant(&mut self, lessee: Lessee, reason: &str) {
+        tracing::debug!(space = %self.space(), holder = ?lessee.node, reason, "granting a lease");
         self.header.epoch =
             Epoch { number: self.header.epoch.number + 1, leadership: self.setting.leadership };
         self.header.lease = Some(lessee);
@@ -77,7 +79,8 @@ impl Edit<'_> {
         self.counters.leases_granted += 1;
     }
 
-    fn end_lease(&mut self) -> Result<()> {
+    fn end_lease(&mut self, reason: &str) -> Result<()> {
+        tracing::debug!(space = %self.space(), reason, "ending a lease");
         self.header.lease = None;
         self.header.last_wave = None;
         if self.header.derived_change > 0 {
