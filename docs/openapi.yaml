@@ -34,10 +34,22 @@ paths:
                   pendingEffects: *count
                   oldestPendingMs: *count
                   stuck: { type: boolean }
+                  deleting: { type: boolean }
                   unreadable: { type: [string, "null"] }
                   overloaded: { type: boolean }
                   rollbackNoticedAt: { type: [integer, "null"] }
         default: &error { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteSpace
+      summary: Erase the space, for the admin. After a 202, repeat it under the same key
+      parameters: [$ref: "#/components/parameters/key"]
+      responses:
+        "200":
+          description: The deletion has completed
+          content: &deletion
+            application/json: { schema: { type: object, required: [status], properties: { status: { enum: [deleted, deleting] } } } }
+        "202": { description: It goes on by itself, content: *deletion }
+        default: *error
 
   /v1/spaces/{space}/programs/{program}/streams/{stream}:
     parameters:
@@ -398,6 +410,108 @@ paths:
                     items: { type: object, properties: { space: *text, pending: *count, delivered: *count, waitingFor: *text } }
                   delayedSends: *count
                   httpRequests: *count
+        default: *error
+
+  /v1/spaces/{space}/timers:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listTimers
+      summary: A page of delayed sends, soonest first
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [timers, next]
+                properties:
+                  next: *next
+                  timers:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, dueAt, program, key, to, payload]
+                      properties:
+                        id: *text
+                        dueAt: *count
+                        program: *text
+                        key: { type: [string, "null"] }
+                        to: *text
+                        payload: {}
+        default: *error
+
+  /v1/spaces/{space}/timers/{id}:
+    parameters: *eventPath
+    delete: { operationId: cancelTimer, summary: Cancel a delayed send, parameters: *keyed, responses: *committed }
+
+  /v1/spaces/{space}/requests:
+    parameters: [$ref: "#/components/parameters/space"]
+    get:
+      operationId: listRequests
+      summary: A page of HTTP requests without an answer, soonest first
+      parameters: *paged
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requests, next]
+                properties:
+                  next: *next
+                  requests:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, dueAt, program, method, url, tries]
+                      properties:
+                        id: *text
+                        dueAt: *count
+                        program: *text
+                        method: *text
+                        url: *text
+                        tries: *count
+        default: *error
+
+  /v1/spaces/{space}/requests/{id}:
+    parameters: *eventPath
+    delete: { operationId: cancelRequest, summary: Cancel an HTTP request, parameters: *keyed, responses: *committed }
+
+  /v1/spaces:
+    get:
+      operationId: listSpaces
+      summary: A page of spaces, for the admin. The figures may be seconds old
+      parameters:
+        - { name: prefix, in: query, schema: *text }
+        - { name: failing, in: query, schema: { type: boolean } }
+        - { name: order, in: query, description: "`attention` gives one page: failing spaces, then the busiest", schema: { enum: [name, attention] } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [spaces, next]
+                properties:
+                  next: *next
+                  spaces:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, bytes, failures, pendingEvents, eventsPerSecond, deleting]
+                      properties:
+                        name: *text
+                        bytes: *count
+                        failures: *count
+                        pendingEvents: *count
+                        eventsPerSecond: { type: number }
+                        deleting: { type: boolean }
         default: *error
 
   /v1/connect:

@@ -8,8 +8,9 @@ import { openSocket, type WebSocketClass } from "./socket.js";
 import { type Stop, within } from "./timing.js";
 
 export interface Request {
-  /** Within the space. */
+  /** Within the space, unless it starts with `/`. */
   path: string;
+  method?: "DELETE";
   /** Makes it a POST. */
   body?: string;
   key?: string;
@@ -46,8 +47,8 @@ export class Carrier {
   attempt(request: Request, attempt: Attempt, stop: Stop): Promise<Answer> {
     const { path, body, key, waitMs } = request;
     const query = waitMs === undefined ? "" : `?wait=${(waitMs / 1000).toFixed(3)}`;
-    const target = `/v1/spaces/${this.space}/${path}${query}`;
-    const method = body === undefined ? "GET" : "POST";
+    const target = path.startsWith("/") ? path : `/v1/spaces/${this.space}/${path}${query}`;
+    const method = request.method ?? (body === undefined ? "GET" : "POST");
     const isSmall = (key !== undefined || waitMs !== undefined) && (body ?? "").length <= LONGEST_SHARED_BODY;
     const link = isSmall && this.#linkFor(attempt);
     if (!link) return this.#fetch(method, target, request, attempt, stop);

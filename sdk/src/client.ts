@@ -4,6 +4,7 @@ import type { EventError, Untyped } from "./context.js";
 import { EventFailedError, PendingError, RejectedError } from "./errors.js";
 import { stringify } from "./json.js";
 import { Live } from "./live.js";
+import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import type { Definition } from "./program.js";
 import { refusal } from "./refusal.js";
@@ -284,12 +285,4 @@ function derivedIn(snapshot: Snapshot, id: string): Untyped {
 
 function expected(id: string, { ifVersion }: VersionOptions): Commit["expect"] {
   return ifVersion === undefined ? undefined : { [id]: ifVersion };
-}
-
-/** Names go into paths as they are. */
-function checkedName(name: string): string {
-  if (typeof name === "string" && /^\w[\w.-]{0,127}$/.test(name)) return name;
-  throw new TypeError(
-    `${JSON.stringify(name)} is not a name: use up to 128 letters, digits, "_", "." and "-"`,
-  );
 }

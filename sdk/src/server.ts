@@ -1,6 +1,8 @@
 // For an application's own server. The signing key must never reach a browser.
 import { SignJWT } from "jose";
 
+export * from "./admin.js";
+
 export type Right =
   | "read"
   | "write"
@@ -40,6 +42,7 @@ export async function signToken({
   return new SignJWT({ space, can })
     .setProtectedHeader({ alg: "HS256" })
     .setSubject(user)
+    .setIssuedAt()
     .setExpirationTime(Date.now() / 1000 + expiresInSeconds)
     .sign(new TextEncoder().encode(key));
 }

@@ -17,7 +17,8 @@ use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    backups, deploy, docs, failures, logs, members, post, programs, status, token, transfer, watch,
+    backups, deploy, docs, failures, logs, members, post, programs, queue, secrets, spaces, status, token,
+    transfer, watch,
 };
 use crate::project::Project;
 
@@ -57,6 +58,12 @@ enum Command {
     Logs(logs::Logs),
     /// List, retry or dismiss failed events and undeliverable effects
     Failures(failures::Failures),
+    /// Show what a space has yet to do, or list and cancel its timers and HTTP requests
+    Queue(queue::Queue),
+    /// Set or delete a secret for a space's HTTP requests
+    Secrets(secrets::Secrets),
+    /// List the cluster's spaces, or delete one
+    Spaces(spaces::Spaces),
     /// Write documents from JSON Lines of { id, value }
     Import(transfer::Import),
     /// Print a space's documents as JSON Lines of { id, value }
@@ -142,6 +149,9 @@ fn run(command: Command) -> Result<()> {
         Command::Watch(command) => command.run(),
         Command::Logs(command) => command.run(),
         Command::Failures(command) => command.run(),
+        Command::Queue(command) => command.run(),
+        Command::Secrets(command) => command.run(),
+        Command::Spaces(command) => command.run(),
         Command::Import(command) => command.run(),
         Command::Export(command) => command.run(),
         Command::Backup(command) => command.run(),

@@ -14,3 +14,8 @@ pub fn read_key(secret_file: &Path) -> Result<TokenKey> {
 pub fn expiry(lifetime: Duration) -> Result<u64> {
     Ok(UNIX_EPOCH.elapsed()?.saturating_add(lifetime).as_secs_f64().ceil() as u64)
 }
+
+/// Rounded down, so that no token seems younger than a deletion that follows it.
+pub fn this_second() -> Result<u64> {
+    Ok(UNIX_EPOCH.elapsed()?.as_secs())
+}

@@ -293,7 +293,7 @@ mod tests {
 
     fn row(number: u64) -> OutboxRow {
         let reply_to = ReplyTo { stream: name(), context: None };
-        let parcel = Parcel::Reply { program: name(), reply_to, outcome: Ok(Json::NULL) };
+        let parcel = Parcel::Reply { answers: 1, program: name(), reply_to, outcome: Ok(Json::NULL) };
         let place = Place { number, ..Place::default() };
         OutboxRow { place, previous: place.leadership, hops: Default::default(), parcel }
     }

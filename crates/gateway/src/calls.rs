@@ -16,7 +16,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text, UnixMs};
 use tokio::sync::{Notify, oneshot};
 
 use crate::roll_call::RollCall;
@@ -78,16 +78,39 @@ impl Calls {
         space: &Name,
         request: Request,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
-        self.call(Call::Space(space.clone(), request), self.deadline())
+        self.ask_as(space, request, None)
+    }
+
+    /// With a right that was given at `issued`, and that a deletion of the space ends.
+    pub fn ask_as(
+        &self,
+        space: &Name,
+        request: Request,
+        issued: Option<UnixMs>,
+    ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
+        self.call(Call::to_space(space, request, issued), self.deadline())
+    }
+
+    /// Watchers share what they are shown, so a user's token is checked apart, once the first update is in hand.
+    pub async fn check_issued(&self, space: &Name, issued: Option<UnixMs>) -> Result<(), ApiError> {
+        match issued {
+            Some(_) => self.ask_as(space, Request::CheckIssued, issued).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
     /// that does not answer may have lost the lease, so the store is asked anew. Or it may be busy with the very
     /// reads that were given up, so it then gets longer.
-    pub async fn select(&self, space: &Name, selection: Selection) -> Result<Docs, ApiError> {
+    pub async fn select(
+        &self,
+        space: &Name,
+        selection: Selection,
+        issued: Option<UnixMs>,
+    ) -> Result<Docs, ApiError> {
         let (deadline, mut holder_took) = (self.deadline() + selection.wait(), 0);
         loop {
-            let read = Call::Space(space.clone(), Request::Read(selection.clone()));
+            let read = Call::to_space(space, Request::Read(selection.clone()), issued);
             let response = self.read(space, read, deadline).await?;
             let answer = match response {
                 Response::AskExecutor(holder) => {
@@ -199,7 +222,7 @@ impl Calls {
         };
         for (copy, space) in questions {
             let id = CallId { boot: self.boot, lane: ROLL_CALL_LANE, number: copy.0 };
-            self.backend.send(copy, Message::Call { id, space, request: Request::Status });
+            self.backend.send(copy, Message::Call { id, space, request: Request::Status, issued: None });
         }
         for waiter in hopeless {
             let message = "this node cannot reach most of the space's copies; the request may or may not have taken effect";

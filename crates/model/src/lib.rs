@@ -7,7 +7,9 @@ mod seams;
 mod space;
 
 pub use basics::{error, ids, json, limits, time};
-pub use protocol::{backup, caller, cluster, feed, load, message, request, routing, watch, wave, wire};
+pub use protocol::{
+    backup, caller, cluster, feed, load, message, request, roster, routing, watch, wave, wire,
+};
 pub use seams::{mark, prefetch, run, storage};
 pub use space::{backlog, era, event, hops, index, outbox, program};
 

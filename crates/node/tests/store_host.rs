@@ -103,7 +103,8 @@ impl Store {
 
     fn send(&mut self, space: &Name, request: Request) {
         let id = CallId { boot: 1, lane: 0, number: self.now.mono };
-        let call = LaneInput::Message(GATEWAY, Message::Call { id, space: space.clone(), request });
+        let call =
+            LaneInput::Message(GATEWAY, Message::Call { id, space: space.clone(), request, issued: None });
         self.round(LaneId::of(space.space_hash(), LANES).index, Some(call));
     }
 

@@ -126,7 +126,11 @@ fn main() -> Result<(), ReadError> {
                 route: &route,
                 out: &mut out,
             };
-            shard.handle(context, node, Message::Call { id, space: space.clone(), request: request.clone() });
+            shard.handle(
+                context,
+                node,
+                Message::Call { id, space: space.clone(), request: request.clone(), issued: None },
+            );
             out.held.clear();
         }
     };

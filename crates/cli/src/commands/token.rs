@@ -11,7 +11,7 @@ use tidewell_model::Name;
 
 use crate::local::{self, Folder};
 use crate::output;
-use crate::signing::{expiry, read_key};
+use crate::signing::{expiry, read_key, this_second};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("kind").required(true).args(["space", "admin", "signing_key"])))]
@@ -59,9 +59,9 @@ impl Token {
         }
         let expires_at = expiry(self.expires)?;
         let token = key.sign(&match (self.space, self.user, self.can) {
-            (Some(space), Some(user), Some(can)) => {
-                Claims::user(space, &user, can, expires_at).map_err(anyhow::Error::msg)?
-            }
+            (Some(space), Some(user), Some(can)) => Claims::user(space, &user, can, expires_at)
+                .map_err(anyhow::Error::msg)?
+                .issued_at(this_second()?),
             _ if self.admin => Claims::admin(expires_at),
             _ => anyhow::bail!("give --space, --user and --can"),
         });

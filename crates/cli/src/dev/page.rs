@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 use super::assets::{self, Asset};
 use crate::project::Project;
-use crate::signing::expiry;
+use crate::signing::{expiry, this_second};
 
 const LOOPBACK_NAMES: [&str; 3] = ["localhost", "127.0.0.1", "[::1]"];
 const PAGE_RIGHTS: &str = "read,write,post";
@@ -179,7 +179,7 @@ impl Site {
         let user = user.map_or("developer".into(), |(_, user)| user);
         let rights = PAGE_RIGHTS.parse().expect("they are valid");
         let claims = Claims::user(space.clone(), &user, rights, expiry(TOKEN_LIFETIME)?);
-        let token = self.key.sign(&claims.map_err(anyhow::Error::msg)?);
+        let token = self.key.sign(&claims.map_err(anyhow::Error::msg)?.issued_at(this_second()?));
         Ok(Json::of(&json!({ "url": self.nodes, "space": space, "user": user, "token": token })))
     }
 }

@@ -9,6 +9,7 @@ mod faults;
 mod graph;
 mod handshake;
 mod operations;
+mod pending;
 mod programs;
 pub mod queries;
 mod queue;
@@ -16,6 +17,7 @@ mod reads;
 mod route;
 mod scope;
 mod secrets;
+mod spaces;
 mod status;
 mod versions;
 mod watches;
@@ -157,6 +159,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Console(name) => console::file(name),
         Route::Metrics => status::metrics(gateway, &*admit()?),
         Route::Cluster => Box::pin(cluster::status(gateway, &*admit()?)).await,
+        Route::Spaces => Box::pin(spaces::list(gateway, &*admit()?, query)).await,
         Route::Found => Box::pin(cluster::found(gateway, &*admit()?)).await,
         Route::Resume => Box::pin(cluster::resume(gateway, &*admit()?, body)).await,
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
@@ -204,6 +207,11 @@ async fn follow_in_space(scope: &Scope<'_>, route: SpaceRoute<'_>, body: &mut Up
         SpaceRoute::DismissFailure(id) => operations::dismiss(scope, id).await,
         SpaceRoute::Logs => operations::logs(scope).await,
         SpaceRoute::Queue => queue::queue(scope).await,
+        SpaceRoute::Timers => pending::timers(scope).await,
+        SpaceRoute::CancelTimer(id) => pending::cancel_timer(scope, id).await,
+        SpaceRoute::Requests => pending::requests(scope).await,
+        SpaceRoute::CancelRequest(id) => pending::cancel_request(scope, id).await,
+        SpaceRoute::DeleteSpace => spaces::delete(scope).await,
         SpaceRoute::PutSecret(name) => secrets::put(scope, name, body).await,
         SpaceRoute::DeleteSecret(name) => secrets::delete(scope, name).await,
         SpaceRoute::List => reads::list(scope).await,

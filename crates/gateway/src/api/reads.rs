@@ -76,6 +76,8 @@ async fn list_pinned(
     snapshot: &str,
     selection: Selection,
 ) -> Result<(Docs, Option<Pin>), ApiError> {
+    // A snapshot outlasts a deletion, and its pages do not pass the leader.
+    scope.gateway.calls.check_issued(&scope.space, scope.claims.issued()).await?;
     let space = scope.space.clone();
     let call = match snapshot.parse::<Pin>() {
         Ok(pin) => Call::Pinned(pin.node, Some(space), PinnedRead::Docs(pin, selection)),

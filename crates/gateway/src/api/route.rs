@@ -24,6 +24,7 @@ pub enum Route<'a> {
     InjectFault,
     ClearFaults,
     Connect,
+    Spaces,
     Watch(&'a str),
     Space(&'a str, SpaceRoute<'a>),
 }
@@ -51,6 +52,11 @@ pub enum SpaceRoute<'a> {
     DismissFailure(&'a str),
     Logs,
     Queue,
+    Timers,
+    CancelTimer(&'a str),
+    Requests,
+    CancelRequest(&'a str),
+    DeleteSpace,
     PutSecret(&'a str),
     DeleteSecret(&'a str),
     List,
@@ -97,6 +103,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/backup/rows") => Self::BackupRows,
             ("GET", "/v1/restore") => Self::Occupancy,
             ("POST", "/v1/restore") => Self::Restore,
+            ("GET", "/v1/spaces") => Self::Spaces,
             ("GET", "/v1/connect") => Self::Connect,
             ("POST", "/v1/faults") => Self::InjectFault,
             ("DELETE", "/v1/faults") => Self::ClearFaults,
@@ -118,6 +125,7 @@ impl<'a> Route<'a> {
             Self::InjectFault | Self::ClearFaults => "faults",
             Self::Cut | Self::BackupRows | Self::Occupancy | Self::Restore => "backup",
             Self::Connect => "connect",
+            Self::Spaces => "spaces",
             Self::Watch(_) => "watch",
             Self::Space(_, route) => route.label(),
         }
@@ -140,19 +148,22 @@ impl<'a> Route<'a> {
         use SpaceRoute::*;
         matches!(
             self,
-            Self::Space(
-                _,
-                Post { .. }
-                    | Event(_)
-                    | Programs
-                    | Graph
-                    | Failures
-                    | Logs
-                    | List
-                    | Get(None)
-                    | Put(None)
-                    | Delete(None)
-            )
+            Self::Spaces
+                | Self::Space(
+                    _,
+                    Post { .. }
+                        | Timers
+                        | Requests
+                        | Event(_)
+                        | Programs
+                        | Graph
+                        | Failures
+                        | Logs
+                        | List
+                        | Get(None)
+                        | Put(None)
+                        | Delete(None)
+                )
         )
     }
 }
@@ -173,6 +184,7 @@ impl<'a> SpaceRoute<'a> {
             ("POST", &["programs", program, "streams", stream]) => Self::Post { program, stream },
             ("POST", &["programs", program, "queries", name]) => Self::Query { program, name },
             ("GET", [""]) => Self::Status,
+            ("DELETE", [""]) => Self::DeleteSpace,
             ("GET", ["events", id]) => Self::Event(id),
             ("GET", ["programs"]) => Self::Programs,
             ("GET", ["programs", name]) => Self::Program(name),
@@ -185,6 +197,10 @@ impl<'a> SpaceRoute<'a> {
             ("DELETE", ["failures", id]) => Self::DismissFailure(id),
             ("GET", ["logs"]) => Self::Logs,
             ("GET", ["queue"]) => Self::Queue,
+            ("GET", ["timers"]) => Self::Timers,
+            ("DELETE", ["timers", id]) => Self::CancelTimer(id),
+            ("GET", ["requests"]) => Self::Requests,
+            ("DELETE", ["requests", id]) => Self::CancelRequest(id),
             ("PUT", ["secrets", name]) => Self::PutSecret(name),
             ("DELETE", ["secrets", name]) => Self::DeleteSecret(name),
             ("GET", ["docs"]) => Self::List,
@@ -198,6 +214,8 @@ impl<'a> SpaceRoute<'a> {
     fn label(self) -> &'static str {
         match self {
             Self::Status | Self::Queue => "status",
+            Self::Timers | Self::CancelTimer(_) | Self::Requests | Self::CancelRequest(_) => "pending",
+            Self::DeleteSpace => "spaces",
             Self::PutSecret(_) | Self::DeleteSecret(_) => "secrets",
             Self::Post { .. } => crate::metrics::POST,
             Self::Query { .. } => "read",

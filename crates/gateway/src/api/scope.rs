@@ -23,11 +23,11 @@ pub struct Scope<'a> {
 
 impl Scope<'_> {
     pub fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ApiError>> + use<> {
-        self.gateway.calls.ask(&self.space, request)
+        self.gateway.calls.ask_as(&self.space, request, self.claims.issued())
     }
 
     pub async fn select(&self, selection: Selection) -> Result<Docs, ApiError> {
-        self.gateway.calls.select(&self.space, selection).await
+        self.gateway.calls.select(&self.space, selection, self.claims.issued()).await
     }
 
     /// Makes a write under the request's idempotency key. `given` tells it from any other with that key.

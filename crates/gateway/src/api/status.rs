@@ -33,6 +33,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "unreadable": status.unreadable,
         "overloaded": status.overloaded,
         "rollbackNoticedAt": status.rollback_noticed_at,
+        "deleting": status.is_being_deleted,
     })))
 }
 

@@ -34,8 +34,10 @@ pub async fn serve(
     ids.retain(|id| !id.is_empty());
     let targets = targets(ids, prefixes)?;
     require_rights(&claims, &space, &targets)?;
-    let watch = Watch { watcher: Watcher::new(gateway, space, targets)?, gateway: gateway.clone(), claims };
+    let watch =
+        Watch { watcher: Watcher::new(gateway, space.clone(), targets)?, gateway: gateway.clone(), claims };
     let first = watch.next().await?;
+    gateway.calls.check_issued(&space, watch.claims.issued()).await?;
     let rest = stream::unfold(Some(watch), |watch| async {
         let watch = watch?;
         Some(match watch.next().await {

@@ -71,18 +71,39 @@ pub struct Claims {
     exp: serde_json::Number,
     #[serde(skip_serializing_if = "Option::is_none")]
     nbf: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    iat: Option<serde_json::Number>,
 }
 
 impl Claims {
     pub fn admin(expires_at_s: u64) -> Self {
         let exp = expires_at_s.into();
-        Self { sub: ADMIN_USER.into(), admin: true, space: None, can: Rights::default(), exp, nbf: None }
+        Self {
+            sub: ADMIN_USER.into(),
+            admin: true,
+            space: None,
+            can: Rights::default(),
+            exp,
+            nbf: None,
+            iat: None,
+        }
     }
 
     pub fn user(space: Name, user: &str, can: Rights, expires_at_s: u64) -> Result<Self, String> {
         let exp = expires_at_s.into();
-        let claims = Self { sub: user.into(), admin: false, space: Some(space), can, exp, nbf: None };
+        let claims =
+            Self { sub: user.into(), admin: false, space: Some(space), can, exp, nbf: None, iat: None };
         claims.check_form().map(|()| claims)
+    }
+
+    pub fn issued_at(self, seconds: u64) -> Self {
+        Self { iat: Some(seconds.into()), ..self }
+    }
+
+    /// `None` for the admin, whose rights outlast a deletion. A token that does not say counts as old.
+    pub(crate) fn issued(&self) -> Option<UnixMs> {
+        let seconds = || self.iat.as_ref().and_then(serde_json::Number::as_f64).unwrap_or_default();
+        (!self.admin).then(|| (seconds() * 1000.0) as UnixMs)
     }
 
     fn check_form(&self) -> Result<(), String> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{ApiError, Name};
+use tidewell_model::{ApiError, Name, UnixMs};
 use tokio::time::{Instant, sleep_until};
 
 use super::topic::{Entry, Update};
@@ -24,19 +24,20 @@ pub struct QueryWatcher {
     gateway: Arc<Gateway>,
     space: Name,
     call: QueryCall,
+    issued: Option<UnixMs>,
     next_poll: Instant,
 }
 
 impl QueryWatcher {
-    pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall) -> Self {
-        Self { gateway: gateway.clone(), space, call, next_poll: Instant::now() }
+    pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall, issued: Option<UnixMs>) -> Self {
+        Self { gateway: gateway.clone(), space, call, issued, next_poll: Instant::now() }
     }
 
     pub async fn next(&mut self, framing: Framing) -> Result<Bytes, ApiError> {
         loop {
             sleep_until(self.next_poll).await;
             let (began, selection) = (Instant::now(), Selection::Query(Box::new(self.call.clone())));
-            let mut docs = self.gateway.calls.select(&self.space, selection).await?;
+            let mut docs = self.gateway.calls.select(&self.space, selection, self.issued).await?;
             let Some((id, Some(found))) = docs.docs.pop() else { return Err(wrong_response()) };
             let digest = Some(QueryCall::digest(&found.value));
             self.next_poll = began + AFTER_NONE;

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response, Selection};
 use tidewell_model::watch::ChannelId;
-use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
+use tidewell_model::{ApiError, ErrorCode, Millis, Seq, UnixMs, mark};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hub::{Chore, Errand};
@@ -84,6 +84,8 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
 
 async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
     let (mut overdue, mut give_up_at) = (0, None);
+    // A topic ends with a deletion of its space, so that none of its watchers sees the next tenant's documents.
+    let began = Some(gateway.backend.now().wall);
     loop {
         let subscribes = match next_step(gateway, &errand, overdue) {
             Step::Remove => return Box::pin(remove(gateway, &errand)).await,
@@ -102,7 +104,7 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
         let limit = *give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
         let out_of_touch = |_| unavailable(format!("the space could not be reached for {PATIENCE:?}"));
         // Boxed, so that a topic at rest stays small.
-        let called = Box::pin(timeout_at(limit, call(gateway, &errand, subscribes))).await;
+        let called = Box::pin(timeout_at(limit, call(gateway, &errand, subscribes, began))).await;
         match called.map_err(out_of_touch) {
             Ok(Ok(true)) => give_up_at = None,
             Ok(Ok(false)) => {}
@@ -113,6 +115,12 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
                 sleep(RETRY_PAUSE).await;
             }
             Ok(Err(error)) | Err(error) => {
+                let error = match error.code {
+                    ErrorCode::Unauthorized => {
+                        unavailable("the space has been deleted since the watch began")
+                    }
+                    _ => error,
+                };
                 let mut hub = gateway.watches.0.lock();
                 hub.slot(errand.id).topic.end(error);
                 hub.account(errand.id);
@@ -122,32 +130,41 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
 }
 
 /// True if the topic has got a state.
-async fn call(gateway: &Gateway, errand: &Errand, subscribes: bool) -> Result<bool, ApiError> {
+async fn call(
+    gateway: &Gateway,
+    errand: &Errand,
+    subscribes: bool,
+    began: Option<UnixMs>,
+) -> Result<bool, ApiError> {
     let _turn = errand.calls.acquire().await;
-    if subscribes { subscribe(gateway, errand).await.map(|()| false) } else { read(gateway, errand).await }
+    if subscribes {
+        subscribe(gateway, errand, began).await.map(|()| false)
+    } else {
+        read(gateway, errand, began).await
+    }
 }
 
-async fn subscribe(gateway: &Gateway, errand: &Errand) -> Result<(), ApiError> {
+async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<UnixMs>) -> Result<(), ApiError> {
     let (stamp, seen) = {
         let mut hub = gateway.watches.0.lock();
         (hub.next_number(), hub.slot(errand.id).topic.seen())
     };
     let request = Request::Watch { targets: errand.targets.to_vec(), stamp, seen };
-    let Response::Channel(position) = gateway.calls.ask(&errand.space, request).await? else {
+    let Response::Channel(position) = gateway.calls.ask_as(&errand.space, request, began).await? else {
         return Err(wrong_response());
     };
     gateway.watches.0.lock().attach(errand.id, &position);
     Ok(())
 }
 
-async fn read(gateway: &Gateway, errand: &Errand) -> Result<bool, ApiError> {
+async fn read(gateway: &Gateway, errand: &Errand, began: Option<UnixMs>) -> Result<bool, ApiError> {
     let (last_reader, seen) = {
         let mut hub = gateway.watches.0.lock();
         hub.counts.reads += 1;
         hub.slot(errand.id).is_in_doubt = false;
         (hub.next_number(), hub.slot(errand.id).topic.seen())
     };
-    let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec())).await;
+    let read = gateway.calls.select(&errand.space, Selection::Targets(errand.targets.to_vec()), began).await;
     let read = match read {
         Ok(read) if read.more => return Err(too_large()),
         Err(error) if error.code == ErrorCode::LimitExceeded => return Err(too_large()),

@@ -13,7 +13,7 @@ use hyper::StatusCode;
 use hyper::header::HeaderValue;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, ErrorCode, Name};
+use tidewell_model::{ApiError, ErrorCode, Name, UnixMs};
 
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
@@ -200,22 +200,41 @@ impl<'a> Session<'a> {
             Watched::Targets(space, targets) => {
                 Source::Targets(Watcher::new(self.gateway, space.clone(), targets.clone())?)
             }
-            Watched::Query(space, call) => {
-                Source::Query(Box::new(QueryWatcher::new(self.gateway, space.clone(), (**call).clone())))
-            }
+            Watched::Query(space, call) => Source::Query(Box::new(QueryWatcher::new(
+                self.gateway,
+                space.clone(),
+                (**call).clone(),
+                claims.issued(),
+            ))),
         };
-        self.await_update(id, watched, watcher);
+        let unchecked = match &watched {
+            Watched::Targets(space, _) => Some((space.clone(), claims.issued())),
+            Watched::Query(..) => None,
+        };
+        self.await_update(id, watched, watcher, unchecked);
         Ok(())
     }
 
-    fn await_update(&mut self, id: u64, watched: Watched, mut watcher: Source) {
+    fn await_update(
+        &mut self,
+        id: u64,
+        watched: Watched,
+        mut watcher: Source,
+        unchecked: Option<(Name, Option<UnixMs>)>,
+    ) {
+        let calls = &self.gateway.calls;
         self.watches.start(id, watched, async move {
             let update = match &mut watcher {
                 Source::Targets(watcher) => watcher.next(Framing::Message { id }).await,
                 // Boxed, so that the other watches stay small.
                 Source::Query(watcher) => Box::pin(watcher.next(Framing::Message { id })).await,
             };
-            (watcher, update)
+            match (unchecked, update) {
+                (Some((space, issued)), Ok(first)) => {
+                    (watcher, Box::pin(calls.check_issued(&space, issued)).await.map(|()| first))
+                }
+                (_, update) => (watcher, update),
+            }
         });
     }
 
@@ -255,7 +274,7 @@ impl<'a> Session<'a> {
     fn next_update(&mut self, context: &mut Context<'_>) -> Option<Bytes> {
         let (id, watched, (watcher, update)) = self.watches.next_finished(context)?;
         if update.is_ok() {
-            self.await_update(id, watched, watcher);
+            self.await_update(id, watched, watcher, None);
         }
         Some(update.unwrap_or_else(|error| wire::refusal(id, &error)))
     }

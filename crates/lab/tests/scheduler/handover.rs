@@ -54,13 +54,17 @@ fn a_wave_that_is_refused_for_good_is_rebuilt_and_its_events_finish() {
     let sent = world.record(is_wave);
     let event = world.post("p", increment("count"));
     world.run_until("the wave is sent", |_| !sent.borrow().is_empty());
-    let Message::Call { id, space, request: Request::Wave(mut wave) } = sent.take().remove(0) else {
+    let Message::Call { id, space, request: Request::Wave(mut wave), .. } = sent.take().remove(0) else {
         panic!()
     };
     Arc::make_mut(&mut wave).handled[0].seq += 1_000;
     world.filter = Box::new(|_| Some(0));
     let holder = world.holder();
-    world.deliver(world.nodes[holder].id, STORE, Message::Call { id, space, request: Request::Wave(wave) });
+    world.deliver(
+        world.nodes[holder].id,
+        STORE,
+        Message::Call { id, space, request: Request::Wave(wave), issued: None },
+    );
     assert_eq!(world.result(&event), 2);
     world.finish();
 }

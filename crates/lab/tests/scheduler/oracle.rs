@@ -46,7 +46,7 @@ impl History {
     }
 
     pub fn note_request(&mut self, message: &Message) {
-        let Message::Call { id, space, request } = message else { return };
+        let Message::Call { id, space, request, .. } = message else { return };
         match request {
             Request::Wave(wave) => {
                 let first =

@@ -32,7 +32,7 @@ impl World {
     /// Gives the number of the call.
     pub fn request(&mut self, space: &str, request: Request) -> u64 {
         let id = self.call_id();
-        self.deliver(CLIENT, STORE, Message::Call { id, space: name(space), request });
+        self.deliver(CLIENT, STORE, Message::Call { id, space: name(space), request, issued: None });
         id.number
     }
 

@@ -13,8 +13,9 @@ use crate::backup::{CutStep, PinnedRead};
 use crate::feed::Holder;
 use crate::message::CallId;
 use crate::request::{Refusal, Request, Response, Selection};
+use crate::roster::Filter;
 use crate::routing::{Route, Router};
-use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash};
+use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash, UnixMs};
 
 /// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
 /// leader that is only slow.
@@ -45,6 +46,9 @@ pub const FOREVER: Millis = Millis::MAX;
 #[derive(Debug)]
 pub enum Call {
     Space(Name, Request),
+    /// With when the right to ask was given: see [`Message::Call`].
+    Issued(Name, Request, UnixMs),
+    Survey(SpaceHash, Filter),
     ClearFaults(SpaceHash),
     Cut(SpaceHash, CutStep),
     /// To the store that keeps a snapshot.
@@ -57,18 +61,25 @@ pub enum Call {
 }
 
 impl Call {
+    pub fn to_space(space: &Name, request: Request, issued: Option<UnixMs>) -> Self {
+        match issued {
+            Some(at) => Self::Issued(space.clone(), request, at),
+            None => Self::Space(space.clone(), request),
+        }
+    }
+
     fn hash(&self) -> Option<SpaceHash> {
         match self {
-            Self::Space(space, _) => Some(space.space_hash()),
-            Self::ClearFaults(hash) | Self::Cut(hash, _) => Some(*hash),
+            Self::Space(space, _) | Self::Issued(space, ..) => Some(space.space_hash()),
+            Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) => Some(*hash),
             Self::Query(..) | Self::Inspect(..) | Self::Pinned(..) => None,
         }
     }
 
     fn may_resend(&self) -> bool {
         match self {
-            Self::Space(_, request) => request.is_repeatable(),
-            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) => true,
+            Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
+            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) => true,
             Self::Query(..) | Self::Inspect(..) => false,
         }
     }
@@ -76,7 +87,13 @@ impl Call {
     fn message(&self, id: CallId) -> Message {
         match self {
             Self::Space(space, request) => {
-                Message::Call { id, space: space.clone(), request: request.clone() }
+                Message::Call { id, space: space.clone(), request: request.clone(), issued: None }
+            }
+            Self::Issued(space, request, at) => {
+                Message::Call { id, space: space.clone(), request: request.clone(), issued: Some(*at) }
+            }
+            Self::Survey(hash, filter) => {
+                Message::Survey { id, hash: *hash, filter: Box::new(filter.clone()) }
             }
             Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
             &Self::Cut(hash, step) => Message::Cut { id, hash, step },
@@ -220,7 +237,7 @@ impl<T> Caller<T> {
     /// Ends the calls to spaces that `is_hopeless` picks, given their shards' copies, and returns their notes.
     pub fn abandon(&mut self, mut is_hopeless: impl FnMut(&T, &Name, &[NodeId]) -> bool) -> Vec<T> {
         let hopeless = self.pending.values().filter(|pending| match &pending.call {
-            Call::Space(space, _) => (self.router.route(space.space_hash()))
+            Call::Space(space, _) | Call::Issued(space, _, _) => (self.router.route(space.space_hash()))
                 .is_some_and(|route| is_hopeless(&pending.token, space, &route.replicas)),
             _ => false,
         });
@@ -318,10 +335,14 @@ impl<T> Caller<T> {
 
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
         let (target, wait) = match &pending.call {
-            Call::Space(space, request) => (self.target(now, space.space_hash(), &pending), request.wait()),
+            Call::Space(space, request) | Call::Issued(space, request, _) => {
+                (self.target(now, space.space_hash(), &pending), request.wait())
+            }
             Call::Query(_, holder, selection, wait) => (Some(holder.node), selection.wait() + wait),
             Call::Inspect(_, holder) => (Some(holder.node), 0),
-            Call::ClearFaults(hash) | Call::Cut(hash, _) => (self.target(now, *hash, &pending), 0),
+            Call::ClearFaults(hash) | Call::Cut(hash, _) | Call::Survey(hash, _) => {
+                (self.target(now, *hash, &pending), 0)
+            }
             Call::Pinned(node, ..) => (Some(*node), 0),
         };
         let Some(target) = target else {
@@ -329,7 +350,8 @@ impl<T> Caller<T> {
             return self.retry(now, pending);
         };
         let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
-        let only_chance = matches!(pending.call, Call::Space(..)) && !pending.call.may_resend();
+        let only_chance =
+            matches!(pending.call, Call::Space(..) | Call::Issued(..)) && !pending.call.may_resend();
         (pending.sent_to, pending.has_news) = (Some(target), false);
         pending.lost_at = now + wait + LOST_AFTER;
         pending.has_scouted = self.scout_at.contains_key(&target);

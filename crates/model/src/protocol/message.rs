@@ -7,8 +7,9 @@ use crate::backup::{CutStep, PinnedRead};
 use crate::cluster::ClusterMessage;
 use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
+use crate::roster::Filter;
 use crate::watch::Push;
-use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash};
+use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash, UnixMs};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -17,6 +18,14 @@ pub enum Message {
         id: CallId,
         space: Name,
         request: Request,
+        /// When the right to ask was given, as to a user's token. A deletion of the space since then ends it.
+        issued: Option<UnixMs>,
+    },
+    /// To the leader of the shard that holds `hash`, which answers with the `Spaces` of that hash's lane.
+    Survey {
+        id: CallId,
+        hash: SpaceHash,
+        filter: Box<Filter>,
     },
     /// To the leader of the shard that holds `hash`: ends its injected faults.
     ClearFaults {

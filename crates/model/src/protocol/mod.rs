@@ -7,6 +7,7 @@ pub mod feed;
 pub mod load;
 pub mod message;
 pub mod request;
+pub mod roster;
 pub mod routing;
 pub mod watch;
 pub mod wave;

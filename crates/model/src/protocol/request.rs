@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::backlog::{Backlog, Waits};
+use crate::backlog::{Backlog, Pending, PendingKind, Waits};
 use crate::backup::{Part, Pin, PinnedRead, RestoreStep, RowPage};
 use crate::event::{EventId, EventStatus, ListedFailure, LogLine, Outcome};
 use crate::feed::Holder;
 use crate::load::{LoadBatch, LoadReply, Page, Versioned};
 use crate::outbox::{Mark, OutboxRow, Place};
 use crate::program::{Code, Program};
+use crate::roster::{Figures, Surveyed};
 use crate::routing::Route;
 use crate::watch::{Position, Target};
 use crate::wave::{GraphNode, IdRange, Wave};
@@ -59,6 +60,18 @@ pub enum Request {
     Status,
     /// `Backlog`.
     Backlog,
+    /// `Figures`.
+    Figures,
+    /// `Pending`, soonest first.
+    Pending { kind: PendingKind, after: Option<(UnixMs, u64)>, limit: u32 },
+    /// `Committed`. By when it is due, and its number.
+    CancelTimer(UnixMs, u64),
+    /// `Committed`.
+    CancelRequest(EventId),
+    /// `Deleted`. Begins to delete the space, unless a deletion has begun since the seq `seen`, or under this key.
+    Delete { seen: Seq, key: Option<u64> },
+    /// `Done`, if the call's right to ask still holds.
+    CheckIssued,
     /// `Committed`. `None` deletes.
     SetSecret { name: Name, value: Option<Secret> },
     /// A write of programs, a secret or a failure, with that write's response.
@@ -112,6 +125,8 @@ impl Request {
             | Self::Upgrade { .. }
             | Self::RemoveProgram(_)
             | Self::SetSecret { .. }
+            | Self::CancelTimer(..)
+            | Self::CancelRequest(_)
             | Self::RetryFailure(_)
             | Self::DismissFailure(_) => false,
             _ => true,
@@ -286,6 +301,11 @@ pub enum Response {
     Status(SpaceStatus),
     Backlog(Backlog),
     Waits(Waits),
+    Spaces(Surveyed),
+    Figures(Figures),
+    Pending(Page<Pending>),
+    /// Whether the deletion has completed.
+    Deleted(bool),
     Channel(Position),
     Loaded(LoadReply),
     /// The epoch's lease has ended.
@@ -358,4 +378,5 @@ pub struct SpaceStatus {
     pub overloaded: bool,
     /// When it was last found to have lost commits.
     pub rollback_noticed_at: Option<UnixMs>,
+    pub is_being_deleted: bool,
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::event::EventId;
 use crate::feed::Holder;
 use crate::outbox::OutboxSpan;
-use crate::{Millis, Name, Text};
+use crate::{Json, Millis, Name, Text, UnixMs};
 
 /// The store's part. The holder knows what each entry waits for: see [`crate::Message::Inspect`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,4 +36,36 @@ pub struct Waits {
     pub others: Option<String>,
     pub programs: Vec<(Name, String)>,
     pub targets: Vec<(Name, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PendingKind {
+    Timers,
+    Requests,
+}
+
+/// A delayed send, or an HTTP request that has no answer yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pending {
+    pub due: UnixMs,
+    /// Orders those that are due at once.
+    pub number: u64,
+    pub program: Name,
+    pub what: PendingEffect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PendingEffect {
+    /// `to` is `space/program/stream`.
+    Timer {
+        key: Option<Text>,
+        to: String,
+        payload: Json,
+    },
+    Request {
+        id: EventId,
+        method: Text,
+        url: String,
+        tries: u32,
+    },
 }

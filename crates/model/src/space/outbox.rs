@@ -48,6 +48,15 @@ pub enum MaybeSecret {
     Secret(Name),
 }
 
+impl MaybeSecret {
+    pub fn shown(&self) -> &str {
+        match self {
+            Self::Plain(text) => text,
+            Self::Secret(_) => "[secret]",
+        }
+    }
+}
+
 /// Names a row of the outbox of one space for one target. The default is the place before the first row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Place {
@@ -114,6 +123,8 @@ pub enum Parcel {
     },
     /// The outcome of a letter with `reply_to`, for the program that sent it. Never refused.
     Reply {
+        /// The letter's number in its outbox, or 0 in format 1.
+        answers: u64,
         program: Name,
         reply_to: ReplyTo,
         outcome: Outcome,

@@ -169,12 +169,13 @@ impl<S: View> Leaders<S> {
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Call { id, space, request } => {
+            Message::Call { id, space, request, issued } => {
                 let is_congested = is_congested(&self.led, space.space_hash(), self.around.pending_bytes);
-                let call = self.around.admission.offer(Arrival { from, id, space, request }, is_congested);
+                let call =
+                    self.around.admission.offer(Arrival { from, id, space, request, issued }, is_congested);
                 call.into_iter().for_each(|call| self.take_in(call));
             }
-            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } => {
+            Message::ClearFaults { hash, .. } | Message::Cut { hash, .. } | Message::Survey { hash, .. } => {
                 self.pass_to_shard(hash, from, message)
             }
             Message::Alive { ref space, .. } => self.pass_to_shard(space.space_hash(), from, message),
@@ -188,8 +189,8 @@ impl<S: View> Leaders<S> {
         if call.is_new_work() {
             serving(&mut self.led, hash).into_iter().for_each(|led| led.taken_in += 1);
         }
-        let Arrival { from, id, space, request } = call;
-        self.pass_to_shard(hash, from, Message::Call { id, space, request });
+        let Arrival { from, id, space, request, issued } = call;
+        self.pass_to_shard(hash, from, Message::Call { id, space, request, issued });
     }
 
     fn pass_to_shard(&mut self, hash: SpaceHash, from: NodeId, message: Message) {
@@ -197,7 +198,13 @@ impl<S: View> Leaders<S> {
             (Some(led), message) => {
                 led.run(&mut self.around, |rules, context| rules.handle(context, from, message))
             }
-            (None, Message::Call { id, .. } | Message::ClearFaults { id, .. } | Message::Cut { id, .. }) => {
+            (
+                None,
+                Message::Call { id, .. }
+                | Message::ClearFaults { id, .. }
+                | Message::Cut { id, .. }
+                | Message::Survey { id, .. },
+            ) => {
                 self.reports.push(Report::Stray(from, id, hash));
             }
             (None, _) => {}

@@ -14,6 +14,7 @@ pub struct Arrival {
     pub id: CallId,
     pub space: Name,
     pub request: Request,
+    pub issued: Option<tidewell_model::UnixMs>,
 }
 
 #[derive(Debug)]

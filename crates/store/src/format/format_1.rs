@@ -54,7 +54,9 @@ impl From<OldParcel> for Parcel {
     fn from(parcel: OldParcel) -> Self {
         match parcel {
             OldParcel::Letter(sender, attempt, letter) => Self::Letter { sender, attempt, letter },
-            OldParcel::Reply(program, reply_to, outcome) => Self::Reply { program, reply_to, outcome },
+            OldParcel::Reply(program, reply_to, outcome) => {
+                Self::Reply { answers: 0, program, reply_to, outcome }
+            }
             OldParcel::Bounce(number, sender, attempt, letter, reason) => {
                 Self::Bounce { place: place_of(number), sender, attempt, letter, reason }
             }
@@ -115,6 +117,8 @@ impl Row for Header {
             oldest_stamp,
             has_faults,
             secrets: Secrets::Unknown,
+            is_in_use: seq > 0,
+            failures_uncounted: last_failure > 0 || deriving_programs > 0,
             ..Self::default()
         })
     }
@@ -157,7 +161,7 @@ impl Row for Mark {
 
 impl Row for OutboxEnds {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|(delivered, last)| Self { delivered, last: place_of(last) })
+        whole(bytes).map(|(delivered, last)| Self { delivered, last: place_of(last), disowned: 0 })
     }
 }
 

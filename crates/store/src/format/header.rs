@@ -64,6 +64,35 @@ pub struct Header {
     pub secrets: Secrets,
     /// The backup that its rows are being written from.
     pub restoring: Option<u64>,
+
+    /// It has been given something to store since it was last deleted.
+    pub is_in_use: bool,
+    pub listed_failures: u64,
+    pub derived_errors: u64,
+    /// Format 1 kept neither count.
+    pub failures_uncounted: bool,
+    pub deletion: Option<Deletion>,
+}
+
+/// The space's last deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    pub stage: Stage,
+    /// The seq at which it began.
+    pub seq: Seq,
+    /// A fingerprint of its idempotency key.
+    pub key: Option<u64>,
+    /// Tokens that were issued before this belong to the former tenant.
+    pub tokens_from: UnixMs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Its rows are being deleted, and no executor may see them.
+    Erasing,
+    /// Its committed effects are being delivered.
+    Draining,
+    Complete,
 }
 
 /// How a space's secrets are stored, so that a new leader need not look.
@@ -91,7 +120,19 @@ impl Header {
 
     /// Whether the space must have a lease holder.
     pub fn has_work(&self) -> bool {
-        self.pending_events > 0 || self.outbox_rows > 0 || self.derived_change > 0
+        (self.pending_events > 0 || self.outbox_rows > 0 || self.derived_change > 0) && !self.is_erasing()
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.deletion.is_some_and(|it| it.stage == Stage::Erasing)
+    }
+
+    pub fn is_being_deleted(&self) -> bool {
+        self.deletion.is_some_and(|it| it.stage != Stage::Complete)
+    }
+
+    pub fn failures(&self) -> u64 {
+        self.listed_failures + self.derived_errors
     }
 
     /// Whether the holder has something left to do. It may give up stale values that it cannot compute.

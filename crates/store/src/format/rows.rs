@@ -92,6 +92,8 @@ pub struct CodeUse {
 pub struct OutboxEnds {
     pub delivered: u64,
     pub last: Place,
+    /// The rows up to this number were sent before the space was last deleted.
+    pub disowned: u64,
 }
 
 /// A space's keys and rows, in bytes: what its last count found, and what it has written since.

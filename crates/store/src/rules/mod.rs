@@ -3,16 +3,19 @@
 //! The rules are in `events`, `effects` and `direct`. All stand on `edit`, `writes`, `cache`, `room` and `rollback`.
 
 mod cache;
+mod deletion;
 mod direct;
 mod edit;
 mod effects;
 mod events;
+mod figures;
 mod restore;
 mod rollback;
 mod room;
 mod writes;
 
 pub use cache::Cache;
+pub use deletion::{Erasure, being_deleted};
 pub use direct::deploy::no_such_program;
 pub use edit::{Edit, MAX_WRITTEN_BYTES, Setting};
 pub use effects::http::Due;

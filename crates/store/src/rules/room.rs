@@ -44,13 +44,22 @@ impl Edit<'_> {
     }
 
     pub(super) fn is_full(&mut self) -> Result<bool> {
-        let is_full = self.size()?.counted > self.setting.space_bytes;
+        let is_full = self.size()?.counted > self.setting.space_bytes && !self.header.is_being_deleted();
         // Rows may have been deleted, or have expired.
         self.needs_count |= is_full;
         Ok(is_full)
     }
 
+    /// For a list of spaces, which shows a large one's last count.
+    pub(super) fn recount_if_outdated(&mut self) -> Result<()> {
+        let Size { counted, written } = self.size()?;
+        self.needs_count |= written > counted / 16;
+        Ok(())
+    }
+
+    /// Comes before all that a client adds to the space.
     pub(super) fn check_room(&mut self) -> Result<()> {
+        self.header.is_in_use = true;
         if !self.is_full()? {
             return Ok(());
         }
@@ -61,6 +70,9 @@ impl Edit<'_> {
 
     /// Comes after every rule.
     pub(super) fn note_growth(&mut self) -> Result<()> {
+        if self.header.is_erasing() {
+            return Ok(());
+        }
         let limit = self.setting.space_bytes;
         self.cache.unsaved_growth += self.writes.bytes() as u64;
         if self.cache.unsaved_growth < MAX_STEP.min(limit / 64) {
@@ -76,6 +88,9 @@ impl Edit<'_> {
 
     /// Visits about `budget` bytes. Returns the count if it is not finished.
     pub fn count(&mut self, mut count: Count, mut budget: usize) -> Result<Option<Count>> {
+        if self.header.is_being_deleted() {
+            return Ok(None);
+        }
         let written = self.size()?.written;
         let written_before = *count.written.get_or_insert(written);
         if count.tables.is_empty() {

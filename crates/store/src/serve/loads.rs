@@ -153,7 +153,7 @@ impl Snapshot<'_> {
         self.page(&OUTBOX_ENDS, &Span::all().after(after), u32::MAX, |key, row| {
             let found =
                 name_in(key).zip(decode::<OutboxEnds>(row).filter(|ends| ends.delivered < ends.last.number));
-            let Some((target, ends @ OutboxEnds { delivered, last })) = found else { return Ok(None) };
+            let Some((target, ends @ OutboxEnds { delivered, last, .. })) = found else { return Ok(None) };
             Ok(Some(OutboxSpan {
                 rows: self.rows.outbox_count(&target, ends)?,
                 target,

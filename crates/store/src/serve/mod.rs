@@ -6,8 +6,10 @@
 mod backlog;
 mod clients;
 mod faults;
+mod figures;
 mod loads;
 mod pages;
+mod pending;
 mod pins;
 mod rows;
 
@@ -20,6 +22,7 @@ pub(crate) use self::clients::involves_derived_values;
 pub use self::pins::{Pins, SharedView};
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
+use crate::rules::being_deleted;
 
 #[derive(Debug)]
 pub struct Served {
@@ -88,7 +91,11 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         return Ok(None);
     }
     match &job.request {
+        Request::Figures => snapshot.figures().map(Some),
+        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
         Request::Load(batch) => snapshot.load_batch(batch, notes),
+        // It began after the leader let this read pass.
+        _ if snapshot.header.is_erasing() => Err(being_deleted(&job.space)),
         Request::Read(selection) => snapshot.read(selection),
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
         Request::Program(name) => snapshot.program(name).map(Some),
@@ -100,7 +107,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         }
         Request::Failures { after, limit } => snapshot.failures(*after, *limit).map(Some),
         Request::Logs { after, limit } => snapshot.logs(*after, *limit).map(Some),
-        Request::Backlog => snapshot.backlog().map(|backlog| Some(Response::Backlog(backlog))),
+        Request::Pending { kind, after, limit } => snapshot.pending(*kind, *after, *limit).map(Some),
         _ => Ok(None),
     }
 }

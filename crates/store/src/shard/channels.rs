@@ -196,6 +196,11 @@ impl Channels {
         }
     }
 
+    /// Their nodes start again with a read, as after a change of leader.
+    pub fn close_those_watching(&mut self, space: &Name) {
+        self.close_where(|channel| channel.targets.contains_key(space));
+    }
+
     fn close_where(&mut self, ends: impl Fn(&Channel) -> bool) {
         let closed: Vec<_> = self.open.extract_if(.., |_, channel| ends(channel)).collect();
         for (subscriber, channel) in closed {

@@ -64,7 +64,7 @@ impl Shard {
     fn end_hold(&mut self, context: &mut Context<'_>) {
         self.holds.lapses_at = None;
         for (asker, space, request) in std::mem::take(&mut self.holds.deliveries) {
-            self.call(context, asker, &space, request);
+            self.call(context, asker, &space, request, None);
         }
     }
 }

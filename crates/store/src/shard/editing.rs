@@ -89,7 +89,7 @@ impl Shard {
         let cached = resident.cache.bytes();
         self.residents.resize(cached_before, cached);
         self.totals.counters = edited.counters;
-        self.track(space, &before, &edited.header, context.now.mono);
+        self.track(space, &before, &edited.header, runs.events, context.now.mono);
         if is_watched {
             self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
         }
@@ -104,7 +104,7 @@ impl Shard {
     }
 
     /// Keeps all that is known across spaces in step with one space's header.
-    pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+    pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
         let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
         adjust(&mut self.totals.spaces, |header| {
             u64::from(*header != Header::default() && header.restoring.is_none())
@@ -114,7 +114,11 @@ impl Shard {
         adjust(&mut self.spaces_with_events, |header| u64::from(header.pending_events > 0));
         adjust(&mut self.totals.pending_effects, Header::pending_effects);
         self.age_recorded = self.age_recorded.max(new.age);
-        self.leases.track(space, old, new, now);
+        self.leases.track(space, old, new, handled, now);
+        self.roster.track(space, old, new);
+        if old.is_being_deleted() != new.is_being_deleted() {
+            self.deletions.track(space, new.is_being_deleted());
+        }
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);
         }

@@ -77,6 +77,8 @@ struct Watch {
     /// It went to its holder because the one before had failed.
     is_displaced: bool,
     recent_seqs: Fading,
+    /// In thousandths.
+    recent_events: Fading,
     pending_events: u64,
 }
 
@@ -119,7 +121,7 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn track(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+    pub fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
         if old.lease != new.lease {
             self.change_holder(space, old.lease, new.lease);
         }
@@ -130,7 +132,7 @@ impl Leases {
             _ => {}
         }
         if new.lease.is_some() {
-            self.track_progress(space, old, new, now);
+            self.track_progress(space, old, new, handled, now);
         } else if old.lease.is_some() {
             self.watches.remove(space);
             self.stalled.remove(space);
@@ -150,7 +152,7 @@ impl Leases {
         }
     }
 
-    fn track_progress(&mut self, space: &Name, old: &Header, new: &Header, now: Millis) {
+    fn track_progress(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
         let watch = self.watches.entry(space.clone()).or_default();
         let (was_granted, has_begun) = (watch.epoch != new.epoch, !watch.busy && new.is_busy());
         let new_wave = new.last_wave.filter(|_| new.last_wave != old.last_wave);
@@ -158,6 +160,7 @@ impl Leases {
         // Neither a space's whole past, which a new leader sees as one step, nor a leap is load.
         let has_leapt = was_granted || old.rollback != new.rollback;
         watch.recent_seqs.add(if has_leapt { 0 } else { new.seq.saturating_sub(old.seq) }, now);
+        watch.recent_events.add(handled * 1_000, now);
         watch.pending_events = new.pending_events;
         if was_granted {
             (watch.epoch, watch.granted_at) = (new.epoch, now);
@@ -235,6 +238,12 @@ impl Leases {
         for space in spaces {
             self.watches.entry(space.clone()).and_modify(&change);
         }
+    }
+
+    /// A steady rate leaves a count of one half-life's worth, and what has come since the last halving.
+    pub fn events_in_1000_s(&self, space: &Name, now: Millis) -> u64 {
+        let count = self.watches.get(space).map_or(0, |watch| watch.recent_events.at(now));
+        count * 1_000 / (HALF_LIFE_OF_LOAD + now % HALF_LIFE_OF_LOAD)
     }
 
     pub fn leased(&self) -> Vec<Name> {

@@ -9,6 +9,7 @@ mod channels;
 mod chores;
 mod counts;
 mod cuts;
+mod deletions;
 mod editing;
 mod feeds;
 mod leases;
@@ -16,6 +17,7 @@ mod meter;
 mod outbound;
 mod reencryption;
 mod residents;
+mod roster;
 mod turns;
 mod unreadable;
 mod waiters;
@@ -30,10 +32,12 @@ use self::agenda::Agenda;
 use self::channels::Channels;
 use self::counts::Counts;
 use self::cuts::Holds;
+use self::deletions::Deletions;
 use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
 use self::residents::Residents;
+use self::roster::Roster;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
 use self::waiters::Waiters;
@@ -69,6 +73,8 @@ pub struct Shard {
     /// The periods that this leadership has lately dropped.
     expired: BTreeSet<Period>,
     counts: Counts,
+    deletions: Deletions,
+    roster: Roster,
     outbound: Outbound,
     /// By the monotonic clock.
     reencryptions: Agenda,
@@ -132,6 +138,8 @@ impl Shard {
             sweeping: None,
             expired: BTreeSet::new(),
             counts: Counts::default(),
+            deletions: Deletions::default(),
+            roster: Roster::default(),
             outbound: Outbound::default(),
             reencryptions: Agenda::default(),
             with_faults: BTreeSet::new(),
@@ -140,21 +148,25 @@ impl Shard {
             spaces_with_events: 0,
         };
         for (space, header) in &headers {
-            shard.track(space, &Header::default(), header, now.mono);
+            shard.track(space, &Header::default(), header, 0, now.mono);
         }
         Ok(shard)
     }
 
-    /// Takes a `Call`, a `ClearFaults`, a `Cut` or an `Alive`.
+    /// Takes a `Call`, a `ClearFaults`, a `Cut`, a `Survey` or an `Alive`.
     pub fn handle(&mut self, context: &mut Context<'_>, from: NodeId, message: Message) {
         match message {
-            Message::Call { id, space, request } => {
+            Message::Call { id, space, request, issued } => {
                 let (asker, hash) = (Asker { node: from, id }, space.space_hash());
                 if !self.range.contains(hash) {
                     return redirect(context, asker);
                 }
                 self.meter.count(hash);
-                self.call(context, asker, &space, request);
+                self.call(context, asker, &space, request, issued);
+            }
+            Message::Survey { id, hash, filter } if self.range.contains(hash) => {
+                let spaces = self.survey(&filter, context.now.mono);
+                context.out.held.push(Asker { node: from, id }.reply(Ok(spaces)));
             }
             Message::ClearFaults { id, hash } if self.range.contains(hash) => {
                 self.clear_faults(context, Asker { node: from, id }, hash);
@@ -162,7 +174,7 @@ impl Shard {
             Message::Cut { id, hash, step } if self.range.contains(hash) => {
                 self.cut(context, Asker { node: from, id }, step)
             }
-            Message::ClearFaults { id, .. } | Message::Cut { id, .. } => {
+            Message::ClearFaults { id, .. } | Message::Cut { id, .. } | Message::Survey { id, .. } => {
                 redirect(context, Asker { node: from, id })
             }
             Message::Alive { space, epoch } => self.leases.on_alive(&space, epoch, context.now.mono),

@@ -62,6 +62,10 @@ impl Outbound {
         }
     }
 
+    pub fn has_any_of(&self, space: &Name) -> bool {
+        self.spaces.contains_key(space)
+    }
+
     /// Changes a lane, and then gives it a turn or drops it, as it needs.
     fn with_lane<T>(
         &mut self,

@@ -88,6 +88,13 @@ impl Waiters {
         }
     }
 
+    pub fn refuse_all_of(&mut self, space: &Name, error: &ApiError, out: &mut Vec<Action>) {
+        let own = self.by_deadline.iter().filter(|(_, waiter)| waiter.space == *space);
+        for ticket in own.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+            out.push(self.remove(ticket).asker.reply(Err(error.clone().into())));
+        }
+    }
+
     pub fn into_askers(self) -> impl Iterator<Item = Asker> {
         self.by_deadline.into_values().map(|waiter| waiter.asker)
     }

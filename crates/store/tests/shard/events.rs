@@ -234,7 +234,12 @@ fn a_batch_of_posts_makes_one_feed_unless_it_is_large() {
     world.install("a");
     for (payload, feeds) in [("1".to_owned(), 1), ("1".repeat(200_000), 2)] {
         let ids = [(); 10].map(|()| world.call_id());
-        let calls = ids.map(|id| Message::Call { id, space: name("a"), request: post(&payload, None, 0) });
+        let calls = ids.map(|id| Message::Call {
+            id,
+            space: name("a"),
+            request: post(&payload, None, 0),
+            issued: None,
+        });
         world.drive(|shard, context| calls.into_iter().for_each(|call| shard.handle(context, CLIENT, call)));
         assert_eq!((world.feeds.len(), world.take_items().len()), (feeds, 10));
     }

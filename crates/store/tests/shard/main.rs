@@ -2,6 +2,7 @@
 
 mod backups;
 mod damage;
+mod deletion;
 mod documents;
 mod effects;
 mod events;

@@ -225,6 +225,7 @@ fn a_late_copy_of_a_request_for_a_turn_blocks_nobody() {
         id: world.call_id(),
         space: name("a"),
         request: Request::TakeTurn { epoch: epoch(1) },
+        issued: None,
     };
     take_turn(world);
     world.commit_wave("a", |_| {});

@@ -288,7 +288,7 @@ impl World {
         }
         let id = self.call_id();
         self.drive(|shard, context| {
-            shard.handle(context, CLIENT, Message::Call { id, space: name(space), request })
+            shard.handle(context, CLIENT, Message::Call { id, space: name(space), request, issued: None })
         });
         id.number
     }

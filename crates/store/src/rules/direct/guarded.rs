@@ -44,6 +44,8 @@ impl Edit<'_> {
                 let EventStatus { id, seq, .. } = self.retry_failure(&id)?;
                 FirstAnswer::Retried(id, seq)
             }
+            Request::CancelTimer(due, number) => FirstAnswer::Seq(self.cancel_timer_at((due, number))?),
+            Request::CancelRequest(id) => FirstAnswer::Seq(self.cancel_request(&id)?),
             Request::DismissFailure(id) => FirstAnswer::Seq(self.dismiss_failure(&id)?),
             _ => return Err(Problem::refused(ErrorCode::BadRequest, "this request takes no guard")),
         })

@@ -5,13 +5,15 @@
 //! After a rollback of either side no row may follow the mark. The source then says which comes next, and that
 //! holds only while the mark stands still: a compare-and-swap on a value that never recurs.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tidewell_model::event::{EventId, Outcome, ReplyTo, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
 use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
-use crate::format::rows::MARKS;
+use crate::format::rows::{Installed, MARKS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -55,6 +57,9 @@ impl Edit<'_> {
     }
 
     fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
+        if self.is_for_former_tenant(source, &parcel)? {
+            return Ok(());
+        }
         let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {
             Parcel::Letter { sender, attempt, letter } => {
@@ -69,7 +74,7 @@ impl Edit<'_> {
                 (event.id, event.attempt, event.hops, event.reply_to) = (id, attempt, hops, letter.reply_to);
                 self.accept(event)
             }
-            Parcel::Reply { program, reply_to, outcome } => {
+            Parcel::Reply { program, reply_to, outcome, .. } => {
                 self.accept_reply(Some(id), hops, program, reply_to, &outcome)
             }
             Parcel::Bounce { place, sender, attempt, letter, reason } => {
@@ -84,7 +89,7 @@ impl Edit<'_> {
 
     fn reason_to_refuse(&mut self, source: &Name, sender: &Name, letter: &Letter) -> Result<Option<String>> {
         let (space, Letter { program, stream, .. }) = (self.space(), letter);
-        let installed = match self.program(program) {
+        let installed = match self.program_unless_deleted(program) {
             Err(problem @ Problem::Malformed(_)) => return Ok(Some(problem.into_error().message)),
             installed => installed?,
         };
@@ -98,6 +103,10 @@ impl Edit<'_> {
             Some(row) if row.program.manifest.streams.contains(stream) => None,
             Some(_) => Some(format!("the program \"{space}/{program}\" has no stream {stream:?}")),
         })
+    }
+
+    fn program_unless_deleted(&mut self, name: &Name) -> Result<Option<Arc<Installed>>> {
+        if self.header.is_being_deleted() { Ok(None) } else { self.program(name) }
     }
 
     /// One that did not come through an outbox gets a local id.

@@ -76,6 +76,31 @@ impl Edit<'_> {
         self.delete(&REQUESTS, &key);
     }
 
+    /// For an operator. A program that awaits the reply gets an error. An attempt under way may still arrive.
+    pub(in crate::rules) fn cancel_request(&mut self, id: &EventId) -> Result<Seq> {
+        let (space, mut found) = (self.space(), None);
+        self.stored.scan(&REQUESTS, &Span::all().from(&self.header.request_floor), |key, row| {
+            let is_it = |key: &RequestKey| matches!(id, EventId::Local { seq, .. } if *seq == key.1);
+            if let Some(key) = pair_in(key).filter(is_it) {
+                found = Some((key, REQUESTS.decode(row)?));
+            }
+            Ok(found.is_none())
+        })?;
+        let (key, pending) = found
+            .filter(|(key, it)| {
+                *id == EventId::Local { space: space.clone(), seq: key.1, leadership: it.leadership }
+            })
+            .ok_or_else(|| Problem::not_found(format!("the space has no pending request \"{id}\"")))?;
+        self.remove_request(key, Some(&pending.request));
+        if let Some(reply_to) = pending.request.reply_to.clone()
+            && !self.is_orphan(key, &pending)?
+        {
+            let error = EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request");
+            self.accept_reply(None, pending.hops, pending.program, reply_to, &Err(Box::new(error)))?;
+        }
+        Ok(self.next_seq())
+    }
+
     /// Finds the requests that are due and not `known`, as far as `budget` goes. All before `cursor` are known.
     pub fn find_due_requests(
         &mut self,
@@ -124,6 +149,9 @@ impl Edit<'_> {
     /// Prepares an attempt at each of these that is still to be made.
     pub fn start_requests(&mut self, host: Host, keys: &[RequestKey]) -> Result<Vec<HttpJob>> {
         let mut jobs = Vec::new();
+        if self.header.is_being_deleted() {
+            return Ok(jobs);
+        }
         for &key in keys {
             let pending = match self.stored.get(&REQUESTS, &key) {
                 Err(Problem::Malformed(kind)) => {

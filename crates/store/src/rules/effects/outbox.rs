@@ -138,14 +138,14 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {
+    pub(in crate::rules) fn outbox_ends(&mut self, target: &Name) -> Result<Option<OutboxEnds>> {
         match self.cache.outbox_ends.get(target) {
             Some(ends) => Ok(Some(ends)),
             None => self.get(&OUTBOX_ENDS, target),
         }
     }
 
-    fn set_outbox_ends(&mut self, target: &Name, ends: OutboxEnds) {
+    pub(in crate::rules) fn set_outbox_ends(&mut self, target: &Name, ends: OutboxEnds) {
         self.put(&OUTBOX_ENDS, target, &ends);
         self.cache.outbox_ends.set(target, ends);
     }

@@ -17,7 +17,8 @@ use crate::{HttpBody, HttpResult};
 impl Edit<'_> {
     /// Records how an attempt ended, unless another's end has been recorded first.
     pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
-        let Some(mut pending) = self.stored.get(&REQUESTS, &key)? else { return Ok(()) };
+        let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
+        let Some(mut pending) = pending else { return Ok(()) };
         if self.is_orphan(key, &pending)? {
             pending.request.reply_to = None;
         }

@@ -63,6 +63,15 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// For an operator.
+    pub(in crate::rules) fn cancel_timer_at(&mut self, timer_key: TimerKey) -> Result<Seq> {
+        let gone = || Problem::not_found("the space has no such timer: it may have fallen due");
+        let Timer { sender, key, .. } = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
+        self.delete(&TIMER_KEYS, &(sender, timer_name(key.as_ref(), timer_key.1)));
+        self.delete_timer(timer_key)?;
+        Ok(self.next_seq())
+    }
+
     fn delete_timer(&mut self, timer_key: TimerKey) -> Result<()> {
         // A malformed timer leaves its key behind when it goes, and one that is due goes with its marker.
         let exists = absent_if_malformed(self.get(&TIMERS, &timer_key).map(|row| Some(row.is_some())))?;

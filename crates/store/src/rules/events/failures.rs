@@ -5,7 +5,7 @@
 use serde::Serialize;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure};
 use tidewell_model::hops::Hops;
-use tidewell_model::outbox::{Letter, MaybeSecret, Parcel, Place};
+use tidewell_model::outbox::{Letter, Parcel, Place};
 use tidewell_model::{ErrorCode, EventError, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::{is_foreign, user_of};
@@ -56,11 +56,7 @@ impl Edit<'_> {
             url: &'a str,
         }
         let PendingRequest { leadership, program, request, attempt, .. } = pending;
-        let url = match &request.url {
-            MaybeSecret::Plain(url) => url,
-            MaybeSecret::Secret(_) => "[secret]",
-        };
-        let payload = Json::of(&Shown { method: &request.method, url });
+        let payload = Json::of(&Shown { method: &request.method, url: request.url.shown() });
         let id = EventId::Local { space: self.space().clone(), seq, leadership };
         let (stream, failed_at) = (Text::default(), self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
@@ -79,6 +75,7 @@ impl Edit<'_> {
 
     fn list(&mut self, row: &FailureRow) {
         self.header.last_failure += 1;
+        self.header.listed_failures += 1;
         let number = self.header.last_failure;
         self.put(&FAILURES, &number, row);
         self.put(&FAILURE_NUMBERS, &row.failure.id, &number);
@@ -92,6 +89,7 @@ impl Edit<'_> {
             number.ok_or_else(|| Problem::not_found(format!("the space has no failure \"{id}\"")))?;
         self.delete(&FAILURE_NUMBERS, id);
         self.delete(&FAILURES, &number);
+        self.header.listed_failures = self.header.listed_failures.saturating_sub(1);
         Ok(number)
     }
 

@@ -12,7 +12,8 @@ use crate::rules::Edit;
 impl Edit<'_> {
     /// Watchers keep a space warm, but do not bring one into being.
     pub(in crate::rules) fn needs_holder(&self) -> bool {
-        self.header.has_work() || (self.setting.is_watched && self.header.seq > 0)
+        self.header.has_work()
+            || (self.setting.is_watched && self.header.seq > 0 && !self.header.is_erasing())
     }
 
     /// Grants the lease if nobody holds it and an executor can take it.

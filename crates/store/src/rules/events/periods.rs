@@ -52,7 +52,7 @@ pub fn next_expiry(header: &Header, retention: Millis) -> Option<Millis> {
 }
 
 impl Reader<'_> {
-    pub(in crate::rules) fn periods(&self) -> Result<Periods> {
+    pub fn periods(&self) -> Result<Periods> {
         let mut periods = Periods::new();
         self.scan(&PERIODS, &Span::all(), |key, _| {
             periods.insert(0, Period(key.try_into().map_err(|_| PERIODS.malformed())?));

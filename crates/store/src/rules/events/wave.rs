@@ -108,7 +108,8 @@ impl Edit<'_> {
                 if let Some(node) = node {
                     self.put(&GRAPH, id, node);
                 }
-                if value.is_some() {
+                if let Some(outcome) = value {
+                    self.count_derived_error(id, outcome.is_err())?;
                     self.write_value(id, value.clone(), seq);
                 }
                 Ok(())
@@ -124,6 +125,7 @@ impl Edit<'_> {
             DerivedUpdate::Remove { id } => {
                 self.delete(&GRAPH, id);
                 if !id.is_index() {
+                    self.count_derived_error(id, false)?;
                     self.write_value(id, None, seq);
                 }
                 Ok(())

@@ -5,7 +5,7 @@ mod holder;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
-use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, UnixMs, mark};
 
 use super::{Shard, report};
 use crate::context::Asker;
@@ -30,11 +30,20 @@ fn can_outdate_a_wave(request: &Request) -> bool {
 }
 
 impl Shard {
-    pub(super) fn call(&mut self, context: &mut Context<'_>, asker: Asker, space: &Name, request: Request) {
+    pub(super) fn call(
+        &mut self,
+        context: &mut Context<'_>,
+        asker: Asker,
+        space: &Name,
+        request: Request,
+        issued: Option<UnixMs>,
+    ) {
         let is_for_running_ahead =
             request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
                 && matches!(request, Request::Wave(_) | Request::TakeTurn { .. } | Request::Release { .. });
-        let answer = self.answer(&mut Call { context, asker, space }, request);
+        let answer = self
+            .check_tenancy(context, space, &request, issued)
+            .and_then(|()| self.answer(&mut Call { context, asker, space }, request));
         if matches!(&answer, Err(Problem::Refused(error)) if error.code == ErrorCode::Overloaded) {
             self.totals.counters.overload_refusals += 1;
         }
@@ -63,6 +72,8 @@ impl Shard {
             | Request::Upgrade { .. }
             | Request::RemoveProgram(_)
             | Request::SetSecret { .. }
+            | Request::CancelTimer(..)
+            | Request::CancelRequest(_)
             | Request::RetryFailure(_)
             | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
 
@@ -80,11 +91,20 @@ impl Shard {
             | Request::Failures { .. }
             | Request::Logs { .. }
             | Request::Pinned(_)
+            | Request::Pending { .. }
             | Request::Backlog => self.pass_to_reader(call, request),
             Request::Restore(backup, step) => {
                 self.edit_in_any_state(call.context, call.space, |edit| edit.restore(backup, step))?;
                 Ok(Some(Response::Done))
             }
+            Request::Figures => {
+                self.edit(call.context, call.space, |edit| edit.refresh_figures())?;
+                self.pass_to_reader(call, request)
+            }
+            Request::Delete { seen, key } => self
+                .delete(call.context, call.space, seen, key)
+                .map(|is_done| Some(Response::Deleted(is_done))),
+            Request::CheckIssued => Ok(Some(Response::Done)),
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
@@ -236,6 +256,7 @@ impl Shard {
                 unreadable,
                 overloaded,
                 rollback_noticed_at: edit.header.rollback.map(|(at, _)| at),
+                is_being_deleted: edit.header.is_being_deleted(),
             }))
         })
     }
@@ -249,7 +270,7 @@ impl Shard {
     /// Lets all the direct writes through that have waited for the space's turn to end.
     pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
         for (asker, request) in self.turns.end(space) {
-            self.call(context, asker, space, request);
+            self.call(context, asker, space, request, None);
         }
     }
 

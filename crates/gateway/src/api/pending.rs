@@ -1,0 +1,98 @@
+//! Delayed sends and HTTP requests that are still to go out.
+
+use std::str::FromStr;
+
+use serde::Serialize;
+use serde_json::json;
+use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
+use tidewell_model::request::{Request, Response};
+use tidewell_model::{Json, Name, Text, UnixMs};
+
+use super::{Answer, Scope, page_reply};
+use crate::auth::Right;
+use crate::calls::wrong_response;
+use crate::http::{bad_request, decode, page_limit, parse_param, query_params};
+
+/// `DUE-NUMBER`: a timer's id, and the cursor of both lists.
+struct Place(UnixMs, u64);
+
+impl FromStr for Place {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (due, number) = text.split_once('-').unwrap_or((text, ""));
+        Ok(Self(due.parse()?, number.parse()?))
+    }
+}
+
+fn place_of(pending: &Pending) -> String {
+    format!("{}-{}", pending.due, pending.number)
+}
+
+#[derive(Serialize)]
+#[serde(untagged, rename_all_fields = "camelCase")]
+enum Shown<'a> {
+    Timer {
+        id: String,
+        due_at: UnixMs,
+        program: &'a Name,
+        key: &'a Option<Text>,
+        to: &'a str,
+        payload: &'a Json,
+    },
+    Request {
+        id: String,
+        due_at: UnixMs,
+        program: &'a Name,
+        method: &'a str,
+        url: &'a str,
+        tries: u32,
+    },
+}
+
+fn show(pending: &Pending) -> Shown<'_> {
+    let (due_at, program) = (pending.due, &pending.program);
+    match &pending.what {
+        PendingEffect::Timer { key, to, payload } => {
+            Shown::Timer { id: place_of(pending), due_at, program, key, to, payload }
+        }
+        PendingEffect::Request { id, method, url, tries } => {
+            Shown::Request { id: id.to_string(), due_at, program, method, url, tries: *tries }
+        }
+    }
+}
+
+async fn list(scope: &Scope<'_>, kind: PendingKind, field: &str) -> Answer {
+    scope.claims.require_any(Right::Operate)?;
+    let [after, limit] = query_params(scope.query, ["after", "limit"])?;
+    let after =
+        parse_param("after", after, "the `next` of an earlier page")?.map(|Place(due, number)| (due, number));
+    let Response::Pending(page) =
+        scope.ask(Request::Pending { kind, after, limit: page_limit(limit)? }).await?
+    else {
+        return Err(wrong_response());
+    };
+    Ok(page_reply(field, &page, show, place_of))
+}
+
+pub async fn timers(scope: &Scope<'_>) -> Answer {
+    list(scope, PendingKind::Timers, "timers").await
+}
+
+pub async fn requests(scope: &Scope<'_>) -> Answer {
+    list(scope, PendingKind::Requests, "requests").await
+}
+
+pub async fn cancel_timer(scope: &Scope<'_>, id: &str) -> Answer {
+    scope.claims.require_any(Right::Operate)?;
+    let Place(due, number) = decode(id)?
+        .parse()
+        .map_err(|_| bad_request("a timer's id is two numbers with a hyphen, as listed"))?;
+    scope.change(Request::CancelTimer(due, number), json!(["cancel timer", due, number]), None).await
+}
+
+pub async fn cancel_request(scope: &Scope<'_>, id: &str) -> Answer {
+    scope.claims.require_any(Right::Operate)?;
+    let id = decode(id)?;
+    scope.change(Request::CancelRequest(id.parse()?), json!(["cancel request", id]), None).await
+}

@@ -1,0 +1,123 @@
+//! Listing and deleting spaces.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hyper::StatusCode;
+use serde_json::json;
+use tidewell_model::caller::Call;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
+use tidewell_model::wire::LaneId;
+use tidewell_model::{ApiError, Millis, Name, SpaceHash};
+
+use super::{Answer, Scope, ok};
+use crate::Gateway;
+use crate::auth::Claims;
+use crate::calls::{Calls, unavailable, wrong_response};
+use crate::http::{bad_request, json_reply, page_limit, parse_param, query_params};
+
+const MEASURED_AT_ONCE: usize = 64;
+/// How long the answer waits for a deletion to complete, and how often it asks.
+const DELETION_WAIT: Millis = 4_000;
+const DELETION_POLL: Duration = Duration::from_millis(50);
+
+pub async fn list(gateway: &Gateway, claims: &Claims, query: &str) -> Answer {
+    claims.require_admin()?;
+    let (calls, filter) = (&gateway.calls, filter_of(query)?);
+    let mut listed = survey_all(calls, &filter).await?;
+    let has_more = listed.len() > filter.limit as usize;
+    listed.truncate(filter.limit as usize);
+    let next = listed.last().filter(|_| has_more && !filter.by_attention).map(|last| last.name.clone());
+    let measured = stream::iter(listed).map(|space| measure(calls, space)).buffered(MEASURED_AT_ONCE);
+    let mut spaces: Vec<_> = measured.try_collect().await?;
+    spaces.retain(|(_, figures)| !filter.only_failing || figures.failures > 0);
+    let shown = |(space, figures): &(Listed, Figures)| {
+        json!({
+            "name": space.name,
+            "bytes": figures.bytes,
+            "failures": figures.failures,
+            "pendingEvents": figures.pending_events,
+            "eventsPerSecond": space.events_in_1000_s as f64 / 1000.0,
+            "deleting": figures.is_being_deleted,
+        })
+    };
+    Ok(ok(&json!({ "spaces": spaces.iter().map(shown).collect::<Vec<_>>(), "next": next })))
+}
+
+fn filter_of(query: &str) -> Result<Filter, ApiError> {
+    let [prefix, after, limit, failing, order] =
+        query_params(query, ["prefix", "after", "limit", "failing", "order"])?;
+    let by_attention = match order.as_deref() {
+        None | Some("name") => false,
+        Some("attention") if after.is_none() => true,
+        Some("attention") => {
+            return Err(bad_request("`order=attention` has one page, so it takes no `after`"));
+        }
+        Some(_) => return Err(bad_request("`order` must be `name` or `attention`")),
+    };
+    Ok(Filter {
+        prefix: prefix.unwrap_or_default().into(),
+        after: after.as_deref().map(Name::new).transpose()?,
+        only_failing: parse_param("failing", failing, "`true` or `false`")?.unwrap_or(false),
+        by_attention,
+        limit: page_limit(limit)?,
+    })
+}
+
+/// Walks the shards by what each says of its own end, so a split on the way cannot hide a space.
+async fn survey_all(calls: &Calls, filter: &Filter) -> Result<Vec<Listed>, ApiError> {
+    let (mut best, mut next) = (Vec::new(), Some(0));
+    while let Some(first) = next {
+        let Surveyed { spaces, layout: layout @ (last, lanes) } = survey(calls, first, filter).await?;
+        best.extend(spaces);
+        let others = (0..lanes)
+            .map(|index| LaneId { index, count: lanes })
+            .filter(|lane| !lane.has(first))
+            .filter_map(|lane| (first..=last).find(|&hash| lane.has(hash)));
+        for other in try_join_all(others.map(|hash| survey(calls, hash, filter))).await? {
+            if other.layout != layout {
+                return Err(unavailable("a shard changed while its spaces were being listed"));
+            }
+            best.extend(other.spaces);
+        }
+        filter.keep_best(&mut best);
+        next = last.checked_add(1);
+    }
+    Ok(best)
+}
+
+async fn survey(calls: &Calls, hash: SpaceHash, filter: &Filter) -> Result<Surveyed, ApiError> {
+    match calls.call(Call::Survey(hash, filter.clone()), calls.deadline()).await? {
+        Response::Spaces(surveyed) if surveyed.layout.0 >= hash => Ok(surveyed),
+        _ => Err(wrong_response()),
+    }
+}
+
+async fn measure(calls: &Calls, space: Listed) -> Result<(Listed, Figures), ApiError> {
+    match calls.ask(&space.name, Request::Figures).await? {
+        Response::Figures(figures) => Ok((space, figures)),
+        _ => Err(wrong_response()),
+    }
+}
+
+pub async fn delete(scope: &Scope<'_>) -> Answer {
+    scope.claims.require_admin()?;
+    let key = scope.idempotency_key()?.map(|key| scope.gateway.tokens.fingerprint(key.as_bytes()));
+    let now = || scope.gateway.backend.now().mono;
+    let until = now() + DELETION_WAIT;
+    let Response::Status(status) = scope.ask(Request::Status).await? else { return Err(wrong_response()) };
+    // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
+    let seen = if status.is_being_deleted { 0 } else { status.seq };
+    loop {
+        match scope.ask(Request::Delete { seen, key }).await? {
+            Response::Deleted(true) => return Ok(ok(&json!({ "status": "deleted" }))),
+            Response::Deleted(false) if now() < until => tokio::time::sleep(DELETION_POLL).await,
+            Response::Deleted(false) => {
+                return Ok(json_reply(StatusCode::ACCEPTED, &json!({ "status": "deleting" })));
+            }
+            _ => return Err(wrong_response()),
+        }
+    }
+}

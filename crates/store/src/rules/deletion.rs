@@ -1,0 +1,162 @@
+//! Deleting a space.
+//!
+//! One write shuts clients out, ends the lease and empties the header. The leader then erases the rows in steps,
+//! which any successor can begin again, and a holder delivers what is left in the outbox. What stays is a tombstone:
+//! the header's counters, the marks and the outbox counters. So no id recurs and no effect is taken twice.
+
+use tidewell_model::event::{Event, EventId, Source};
+use tidewell_model::outbox::{Letter, Parcel};
+use tidewell_model::storage::{Scan, Table};
+use tidewell_model::{Name, Seq, mark};
+
+use super::{Cache, Edit};
+use crate::format::rows::{EVENTS, MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS};
+use crate::format::{Deletion, Header, Span, Stage, decode, name_in, successor, tables_of};
+use crate::problem::{Problem, Result};
+
+const ROWS_PER_STEP: usize = 2_000;
+const BYTES_PER_STEP: usize = 2 << 20;
+/// A token tells its age in whole seconds.
+const TOKEN_RESOLUTION: u64 = 1_000;
+
+/// The table that is being erased, and the last key visited in it.
+#[derive(Debug, Default)]
+pub struct Erasure(Option<(Table, Vec<u8>)>);
+
+pub fn being_deleted(space: &Name) -> Problem {
+    Problem::not_found(format!("the space {space:?} is being deleted"))
+}
+
+impl Edit<'_> {
+    /// Returns whether it began a deletion. A late or repeated request must spare the name's next tenant.
+    pub fn begin_deletion(&mut self, seen: Seq, key: Option<u64>) -> bool {
+        let is_repeat = |last: Deletion| last.seq > seen || (key.is_some() && last.key == key);
+        if self.header.is_being_deleted() || self.header.deletion.is_some_and(is_repeat) {
+            return false;
+        }
+        mark!("a deletion begins");
+        let (seq, old) = (self.next_seq(), self.header);
+        let tokens_from = (self.setting.now.wall + 1).next_multiple_of(TOKEN_RESOLUTION);
+        self.header = Header {
+            seq,
+            epoch: old.epoch,
+            change_floor: seq,
+            outbox_rows: old.outbox_rows,
+            last_timer: old.last_timer,
+            last_failure: old.last_failure,
+            last_log: old.last_log,
+            age: old.age,
+            periods: old.periods,
+            deletion: Some(Deletion { stage: Stage::Erasing, seq, key, tokens_from }),
+            ..Header::default()
+        };
+        *self.cache = Cache::default();
+        true
+    }
+
+    /// Erases some rows of one table. After the last it lets the outbox drain.
+    pub fn erase(&mut self, Erasure(at): Erasure) -> Result<Erasure> {
+        // Queues come first, since their events add to the outbox. Periods come last and in order, as some may expire.
+        let mut tables = vec![Table::Queues, Table::Data, Table::History];
+        tables.extend(self.periods()?.into_iter().rev().flat_map(tables_of).map(Table::Period));
+        let prefix = self.stored.prefix.bytes();
+        let (table, start) = at.unwrap_or((Table::Queues, prefix.to_vec()));
+        let (mut rows, mut bytes, end) = (Vec::new(), 0, successor(prefix.to_vec()));
+        let mut is_cut = false;
+        let scan = Scan { table, start: &start, end: Some(&end), reverse: false };
+        self.stored.view.scan(scan, &mut |key, row| {
+            rows.push((key.to_vec(), row.to_vec()));
+            bytes += row.len();
+            is_cut = rows.len() >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP;
+            !is_cut
+        })?;
+        for (key, row) in &rows {
+            self.erase_row(table, key, row)?;
+        }
+        if let Some((last, _)) = rows.last().filter(|_| is_cut) {
+            return Ok(Erasure(Some((table, [&last[..], &[0]].concat()))));
+        }
+        let next = match table {
+            Table::Period(_) => tables.iter().find(|&&other| other > table),
+            _ => tables.iter().skip_while(|&&other| other != table).nth(1),
+        };
+        if next.is_none() {
+            self.enter_stage(Stage::Draining);
+            *self.cache = Cache::default();
+        }
+        Ok(Erasure(next.map(|&next| (next, prefix.to_vec()))))
+    }
+
+    fn erase_row(&mut self, table: Table, key: &[u8], row: &[u8]) -> Result<()> {
+        let (tag, own_key) = key[self.stored.prefix.bytes().len()..].split_first().unzip();
+        let is = |family_table, family_tag| (table, tag) == (family_table, Some(&family_tag));
+        if is(OUTBOX_ENDS.table, OUTBOX_ENDS.tag) {
+            if let Some((target, ends)) = own_key.and_then(name_in).zip(decode::<OutboxEnds>(row)) {
+                self.set_outbox_ends(&target, OutboxEnds { disowned: ends.last.number, ..ends });
+            }
+            return Ok(());
+        }
+        if is(MARKS.table, MARKS.tag) || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
+            return Ok(());
+        }
+        if is(EVENTS.table, EVENTS.tag)
+            && let Some(event) = decode(row)
+        {
+            self.return_to_sender(event)?;
+        }
+        self.writes.push(table, |text| text.extend_from_slice(key), None::<&()>);
+        Ok(())
+    }
+
+    /// Another space's effect must not vanish unhandled, least of all one that awaits a reply.
+    fn return_to_sender(&mut self, event: Event) -> Result<()> {
+        let Event { id, source, program, stream, payload, reply_to, attempt, hops, .. } = event;
+        let (EventId::Effect { place, .. }, Source::Effect { space, program: sender }, Ok(stream)) =
+            (id, source, Name::new(&stream))
+        else {
+            return Ok(());
+        };
+        if space == *self.space() {
+            return Ok(());
+        }
+        let letter = Letter { program, stream, payload, reply_to };
+        let reason = format!("the space {:?} was deleted before it handled the effect", self.space());
+        self.send(&space, hops.through_send(), Parcel::Bounce { place, sender, attempt, letter, reason })
+            .map(drop)
+    }
+
+    /// Bounces that were made later are not waited for, since a sender may never stop.
+    pub fn complete_deletion_if_drained(&mut self) -> Result<()> {
+        if self.header.deletion.is_some_and(|it| self.setting.now.wall < it.tokens_from) {
+            return Ok(());
+        }
+        let mut is_drained = true;
+        self.stored.scan(&OUTBOX_ENDS, &Span::all(), |_, row| {
+            is_drained = decode::<OutboxEnds>(row).is_none_or(|ends| ends.delivered >= ends.disowned);
+            Ok(is_drained)
+        })?;
+        if is_drained {
+            mark!("a deletion completes");
+            self.enter_stage(Stage::Complete);
+        }
+        Ok(())
+    }
+
+    fn enter_stage(&mut self, stage: Stage) {
+        self.header.deletion = self.header.deletion.map(|deletion| Deletion { stage, ..deletion });
+    }
+
+    /// Whether a parcel from `source` is meant for a tenant that has been deleted, and nobody is left to tell.
+    pub(super) fn is_for_former_tenant(&mut self, source: &Name, parcel: &Parcel) -> Result<bool> {
+        if self.header.deletion.is_none() {
+            return Ok(false);
+        }
+        let number = match parcel {
+            Parcel::Letter { .. } => return Ok(self.header.is_being_deleted() && source == self.space()),
+            Parcel::Reply { answers, .. } => *answers,
+            Parcel::Bounce { place, .. } => place.number,
+        };
+        let disowned = self.outbox_ends(source)?.map_or(0, |ends| ends.disowned);
+        Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))
+    }
+}

@@ -1,0 +1,115 @@
+//! Takes deletions through their stages, and keeps clients out of them.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::request::Request;
+use tidewell_model::{ErrorCode, Name, Seq, UnixMs};
+
+use super::Shard;
+use super::agenda::Agenda;
+use super::chores::RETRY_AFTER;
+use crate::Context;
+use crate::problem::{Problem, Result};
+use crate::rules::{Edit, Erasure, being_deleted};
+
+const LOOK_AGAIN_AFTER: u64 = 50;
+
+#[derive(Debug, Default)]
+pub struct Deletions {
+    under_way: BTreeMap<Name, Erasure>,
+    /// By the monotonic clock.
+    agenda: Agenda,
+}
+
+impl Deletions {
+    pub fn track(&mut self, space: &Name, is_under_way: bool) {
+        self.agenda.set(space, is_under_way.then_some(0));
+        match is_under_way {
+            true => self.under_way.insert(space.clone(), Erasure::default()),
+            false => self.under_way.remove(space),
+        };
+    }
+
+    pub fn any_is_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+}
+
+/// Effects go on, operators may see what a deletion waits for, and a channel serves other spaces too.
+fn goes_on_during_a_deletion(request: &Request) -> bool {
+    use Request::*;
+    request.lease().is_some()
+        || matches!(
+            request,
+            Deliver { .. }
+                | Trim { .. }
+                | Delete { .. }
+                | Status
+                | Backlog
+                | Figures
+                | Unwatch { .. }
+                | RenewChannel
+        )
+}
+
+impl Shard {
+    /// Refuses a call that a deletion has shut out. A space that is not being deleted costs the admin no look-up.
+    pub(super) fn check_tenancy(
+        &mut self,
+        context: &Context<'_>,
+        space: &Name,
+        request: &Request,
+        issued: Option<UnixMs>,
+    ) -> Result<()> {
+        if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
+            return Err(being_deleted(space));
+        }
+        match issued {
+            Some(at) if self.header(context, space)?.deletion.is_some_and(|it| at < it.tokens_from) => {
+                let message = "the token's `iat` is missing, or from before the space was deleted";
+                Err(Problem::refused(ErrorCode::Unauthorized, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the deletion has completed.
+    pub(super) fn delete(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        seen: Seq,
+        key: Option<u64>,
+    ) -> Result<bool> {
+        if self.edit(context, space, |edit| Ok(edit.begin_deletion(seen, key)))? {
+            tracing::info!(%space, "deleting a space, as the admin asked");
+            self.waiters.refuse_all_of(space, &being_deleted(space).into_error(), &mut context.out.held);
+            self.channels.close_those_watching(space);
+            self.end_turn(context, space);
+        }
+        Ok(!self.deletions.under_way.contains_key(space))
+    }
+
+    /// One step of one space in each tick, in turn.
+    pub(super) fn go_on_deleting(&mut self, context: &mut Context<'_>) {
+        let now = context.now.mono;
+        let Some(space) = self.deletions.agenda.first_due(now) else { return };
+        let erasure = self.deletions.under_way.get_mut(&space).map(std::mem::take).unwrap_or_default();
+        // An attempt that has begun may not have left yet.
+        let is_sending = self.outbound.has_any_of(&space);
+        let step = |edit: &mut Edit<'_>| {
+            if edit.header.is_erasing() {
+                return Ok((edit.erase(erasure)?, 0));
+            }
+            if !is_sending {
+                edit.complete_deletion_if_drained()?;
+            }
+            Ok((erasure, LOOK_AGAIN_AFTER))
+        };
+        let (erasure, pause) = self.chore(context, &space, step).unwrap_or((Erasure::default(), RETRY_AFTER));
+        if let Some(under_way) = self.deletions.under_way.get_mut(&space) {
+            *under_way = erasure;
+            self.deletions.agenda.set(&space, Some(now + pause));
+        }
+    }
+}

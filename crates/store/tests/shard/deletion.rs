@@ -1,0 +1,45 @@
+//! What a deletion leaves, whichever leaders carry it out.
+
+use tidewell_model::ErrorCode;
+use tidewell_model::request::{Request, Response};
+use tidewell_model::storage::Table;
+
+use crate::shorthand::*;
+use crate::world::*;
+
+#[test]
+fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_change_of_leader() {
+    in_every_mode(|world| {
+        ["gone", "b"].into_iter().for_each(|space| world.install(space));
+        world.put("b", "doc", "1");
+        for batch in 0..10 {
+            let ids = Vec::from_iter((0..500).map(|n| format!("doc/{batch}/{n}")));
+            let writes = Vec::from_iter(ids.iter().map(|id| (id.as_str(), Some("\"private\""))));
+            world.ok("gone", Request::Commit(commit(&writes)));
+        }
+        world.emit("gone", vec![send("b", letter("p", "1")), send_later("\"private\"", 500, Some("k"))]);
+        world.ok("gone", post("\"private\"", Some("key"), 0));
+        let seen = world.status("gone").seq;
+        let delete = || Request::Delete { seen, key: None };
+
+        for pause in [0, 10, 10, 20, 2_000] {
+            assert_eq!(world.ok("gone", delete()), Response::Deleted(false));
+            assert_eq!(code_of(world.call("gone", read(&["doc/9/1"]))), ErrorCode::NotFound);
+            world.change_leader();
+            world.pass(pause);
+        }
+        assert_eq!(world.outbox("gone", "b").len(), 1, "the timer must not fire");
+        world.drain("gone", "b");
+        world.pass(200);
+        assert_eq!(world.ok("gone", delete()), Response::Deleted(true));
+
+        let own = world.disk.tables.0.keys().filter(|(_, key)| key[8..].starts_with(b"gone\0"));
+        let left = Vec::from_iter(own.map(|(table, key)| (*table, key.get(13).copied())));
+        assert_eq!(left, [(Table::Spaces, None), (Table::Data, Some(b's')), (Table::History, Some(b'p'))]);
+        assert_eq!(world.get("b", "doc").as_deref(), Some("1"));
+
+        assert!(world.put("gone", "doc", "2") > seen);
+        assert_eq!(world.ok("gone", delete()), Response::Deleted(true));
+        assert_eq!(world.get("gone", "doc").as_deref(), Some("2"), "a late copy spares the next tenant");
+    });
+}

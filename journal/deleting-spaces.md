@@ -1,0 +1,34 @@
+# Deleting and listing spaces
+
+**Problem.** A team with 500 tenants could neither see nor erase them. Erasing must break no promise to other spaces, and cost the event path nothing.
+Nothing here was benchmarked; the choices were made by reading the code and by the tests.
+
+## Deletion
+
+| Option | Verdict |
+|---|---|
+| A generation in every key, so that deleting is one write | Needs a new key format and a migration of every row. |
+| One range deletion in the log | A leader's pending layers know only puts and deletes, and marks and outbox rows lie among the rows that must go. |
+| **Steps of 2,000 deletes, behind a stage in the header** | Chosen. The cursor is in memory only: a new leader starts again, and finds less. |
+
+The first plan drained the outbox and then erased. But a holder that drains would also run the queue. So the rows go first, with no lease,
+and the ordinary holder then finds a space that is nothing but an outbox.
+
+- "The outbox is empty" is no test of completion, since each effect that arrives adds a bounce. Making senders wait instead would deadlock two
+  spaces that are deleted together. Each outbox counter keeps the last number of the former tenant, and completion waits for those.
+- The same number finds late replies. A bounce named its letter already, and a reply now does too.
+- An effect that was accepted but not handled would have left its sender waiting for ever. It bounces as it is erased.
+- A call names the seq that its gateway saw, and the tombstone keeps the client's key, so that no repeat deletes the next tenant.
+
+## Tokens
+
+Only the leader knows of a deletion, so a call carries its token's `iat`. A wrapper around the request was dropped: admission
+matches on the kind of request, and would silently have let users' posts pass. `iat` has whole seconds, so a deletion completes only
+once the next second has begun. A first draft signed with the second rounded up, as for `exp`, which let a token from just before the deletion through.
+Watchers share one state, so the shared topic is dated by its own start, and each user's token is checked after its first update.
+
+## The list
+
+Scanning headers would block a lane for as long as the shard is large. Each lane keeps its spaces' names in order, changed only when one comes,
+goes, or begins or ceases to fail. It gives its best page, and only the merged page is measured, on reader threads.
+The estimate behind the size limit could not serve as the size: it is absent below 1 MiB and counts overwritten bytes.

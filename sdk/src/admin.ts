@@ -1,0 +1,108 @@
+// Operating a cluster's spaces.
+import { v7 } from "uuid";
+import { Carrier, type Request } from "./carrier.js";
+import type { ClientOptions } from "./client.js";
+import type { Untyped } from "./context.js";
+import { checkedName } from "./names.js";
+import { Nodes } from "./nodes.js";
+import { Tokens } from "./tokens.js";
+import { type CallOptions, Transport, type WriteOptions } from "./transport.js";
+
+/** The figures may be seconds old. */
+export interface ListedSpace {
+  name: string;
+  bytes: number;
+  /** Listed failures, and derived values that hold an error. */
+  failures: number;
+  pendingEvents: number;
+  eventsPerSecond: number;
+  deleting: boolean;
+}
+
+export interface PendingTimer {
+  id: string;
+  dueAt: number;
+  program: string;
+  key: string | null;
+  /** `space/program/stream`. */
+  to: string;
+  payload: unknown;
+}
+
+export interface PendingRequest {
+  id: string;
+  /** Of its next attempt. */
+  dueAt: number;
+  program: string;
+  method: string;
+  url: string;
+  tries: number;
+}
+
+const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
+
+/** Spaces need the admin token. For timers and requests, the right `operate` will do. */
+export class Admin {
+  readonly #transport: Transport;
+  readonly #timeoutMs: number;
+
+  constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
+    const carrier = new Carrier("", options.fetch ?? fetch, undefined);
+    this.#transport = new Transport(new Nodes(options.url), new Tokens(options.token), carrier);
+    this.#timeoutMs = options.timeoutMs ?? 30_000;
+  }
+
+  /** In order of name. */
+  spaces(options: CallOptions & { prefix?: string; failing?: boolean } = {}): AsyncGenerator<ListedSpace> {
+    const query = { prefix: options.prefix ?? "", failing: `${options.failing ?? false}` };
+    return this.#pages("/v1/spaces", "spaces", query, options);
+  }
+
+  /** Erases it for good, and returns once that has completed. It goes on even if this call times out. */
+  async deleteSpace(space: string, options: WriteOptions = {}): Promise<void> {
+    const request = { method: "DELETE", path: pathOf(space), key: options.key ?? v7() } as const;
+    const deadline = Date.now() + (options.timeoutMs ?? this.#timeoutMs);
+    let status: string;
+    do ({ status } = await this.#transport.request(request, deadline, options.signal));
+    while (status !== "deleted");
+  }
+
+  timers(space: string, options: CallOptions = {}): AsyncGenerator<PendingTimer> {
+    return this.#pages(`${pathOf(space)}/timers`, "timers", {}, options);
+  }
+
+  requests(space: string, options: CallOptions = {}): AsyncGenerator<PendingRequest> {
+    return this.#pages(`${pathOf(space)}/requests`, "requests", {}, options);
+  }
+
+  cancelTimer(space: string, id: string, options: WriteOptions = {}): Promise<void> {
+    return this.#cancel(`${pathOf(space)}/timers`, id, options);
+  }
+
+  /** An attempt under way may still arrive. */
+  cancelRequest(space: string, id: string, options: WriteOptions = {}): Promise<void> {
+    return this.#cancel(`${pathOf(space)}/requests`, id, options);
+  }
+
+  async #cancel(list: string, id: string, options: WriteOptions): Promise<void> {
+    // In a path, these would lead to another request.
+    if (/^\.{0,2}$/.test(id)) throw new TypeError(`${JSON.stringify(id)} is not an id`);
+    const path = `${list}/${encodeURIComponent(id)}`;
+    await this.#request({ method: "DELETE", path, key: options.key ?? v7() }, options);
+  }
+
+  async *#pages(path: string, field: string, query: Record<string, string>, options: CallOptions) {
+    for (let after: string | null = ""; after !== null; ) {
+      const page: Untyped = await this.#request(
+        { path: `${path}?${new URLSearchParams({ ...query, after })}` },
+        options,
+      );
+      yield* page[field];
+      after = page.next;
+    }
+  }
+
+  #request(request: Request, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<Untyped> {
+    return this.#transport.request(request, Date.now() + timeoutMs, signal);
+  }
+}

@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Admin } from "tidewell/server";
+import { Cluster, scratchFolder } from "./support.js";
+
+const CLOCK = `import { program } from "tidewell";
+export default program({ on: { set(ctx) { ctx.send("clock/set", 7, { delayMs: 3600000 }); } } });`;
+
+async function all<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
+  const found = [];
+  for await (const item of items) found.push(item);
+  return found;
+}
+
+test("an admin lists spaces, cancels a timer and deletes a space", async (t) => {
+  const cluster = await Cluster.start(1, 1);
+  t.after(() => cluster.stop());
+  const admin = new Admin({ url: cluster.nodes.map((node) => node.url), token: cluster.token });
+  const source = join(scratchFolder(), "clock.ts");
+  writeFileSync(source, CLOCK);
+  await cluster.command("deploy", "--space", "a", source);
+  await cluster.client("a").program("clock").call("set", null);
+  await cluster.client("b").put("doc", 1);
+  const names = async () => (await all(admin.spaces())).map((space) => space.name);
+  assert.deepEqual(await names(), ["a", "b"]);
+
+  const [timer] = await all(admin.timers("a"));
+  assert.deepEqual([timer?.to, timer?.payload], ["a/clock/set", 7]);
+  await assert.rejects(admin.cancelTimer("a", ".."), TypeError);
+  await admin.cancelTimer("a", timer?.id ?? "");
+  assert.deepEqual([await all(admin.timers("a")), await all(admin.requests("a"))], [[], []]);
+
+  await admin.deleteSpace("b");
+  assert.deepEqual([await names(), await cluster.client("b").get("doc")], [["a"], undefined]);
+});
