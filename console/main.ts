@@ -1,4 +1,5 @@
 // The frame: signing in, choosing a space and a view. The URL's fragment holds both choices.
+import { address } from "./address.js";
 import { Api } from "./api.js";
 import { cluster } from "./cluster.js";
 import { documents } from "./documents.js";
@@ -7,6 +8,7 @@ import { failures } from "./failures.js";
 import { logs } from "./logs.js";
 import { overview } from "./overview.js";
 import { programs } from "./programs.js";
+import { spaces } from "./spaces.js";
 import type { View } from "./view.js";
 
 const SPACE_VIEWS = {
@@ -16,15 +18,13 @@ const SPACE_VIEWS = {
   Logs: logs,
   Failures: failures,
 };
-const VIEWS: [string, View][] = Object.entries({ Cluster: cluster, ...SPACE_VIEWS });
+const VIEWS: [string, View][] = Object.entries({ Spaces: spaces, Cluster: cluster, ...SPACE_VIEWS });
 /** Names go into paths, where `.` or `..` would lead somewhere else. */
 const NAME = /^\w[\w.-]*$/;
 const TOKEN_KEY = "tidewell-token";
 
 let leaving = new AbortController();
 
-const address = (view: string, space: string) =>
-  `#${new URLSearchParams({ view: view.toLowerCase(), space })}`;
 const brand = () => h("h1", {}, h("img", { src: "/console/icon.svg", alt: "" }), "tidewell");
 
 /** A token in the fragment moves to the tab's storage, so that a copied address does not hold it. */
@@ -77,7 +77,16 @@ function navigation(current: string, space: string) {
   };
   const chooser = form(choose, h("label", {}, "Space", input));
   const links = Object.keys(SPACE_VIEWS).map(link);
-  return h("nav", {}, brand(), link("Cluster"), chooser, ...links, button("Sign out", signOut));
+  return h(
+    "nav",
+    {},
+    brand(),
+    link("Spaces"),
+    link("Cluster"),
+    chooser,
+    ...links,
+    button("Sign out", signOut),
+  );
 }
 
 function render(): void {
@@ -91,7 +100,7 @@ function render(): void {
   }
   const space = place.get("space") || spaceOf(token) || "";
   const wanted = VIEWS.find(([name]) => name.toLowerCase() === place.get("view"));
-  const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Cluster", cluster]);
+  const [name, view] = wanted ?? (spaceOf(token) ? ["Overview", overview] : ["Spaces", spaces]);
   const panels =
     name in SPACE_VIEWS && !NAME.test(space)
       ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]

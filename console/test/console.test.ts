@@ -40,9 +40,10 @@ test("it shows nothing without a good token, and then the nodes and their traffi
   };
   await photograph(page, "sign-in");
   await signIn("wrong");
-  await sees(page, "Nodes and shards", "(unauthorized)");
+  await sees(page, "Spaces", "(unauthorized)");
   await page.getByRole("button", { name: "Sign out" }).click();
   await signIn(cluster.token);
+  await page.getByRole("link", { name: "Cluster" }).click();
   await sees(page, "Nodes and shards", "4 of 4", "store-1 (this node)", "executor-1");
 
   const client = cluster.client("busy", { url: node });

@@ -38,6 +38,7 @@ macro_rules! scripts {
 
 static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     scripts!(
+        "address",
         "api",
         "cluster",
         "documents",
@@ -50,6 +51,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "overview",
         "plot",
         "programs",
+        "spaces",
         "view"
     )
     .into()
