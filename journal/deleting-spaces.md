@@ -32,3 +32,9 @@ Watchers share one state, so the shared topic is dated by its own start, and eac
 Scanning headers would block a lane for as long as the shard is large. Each lane keeps its spaces' names in order, changed only when one comes,
 goes, or begins or ceases to fail. It gives its best page, and only the merged page is measured, on reader threads.
 The estimate behind the size limit could not serve as the size: it is absent below 1 MiB and counts overwritten bytes.
+
+## A nearly full disk
+
+Measuring only the leader's disk would protect one copy in three, since a follower must store whatever commits. So each store warns the leaders of its shards
+five times a second, and a warning lapses by itself: nothing is stored, and no message says that the trouble is over. The price is that one
+full follower now stops new data, where it used to exit and leave a majority. Accepted events still run, since failing them would store more than it saves.

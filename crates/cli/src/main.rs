@@ -80,7 +80,7 @@ enum Command {
     #[command(subcommand)]
     Cluster(Cluster),
     /// Run one node of a real cluster
-    Node(tidewell_node::Options),
+    Node(Box<tidewell_node::Options>),
 }
 
 #[derive(Subcommand)]
@@ -164,7 +164,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Init(command)) => command.run(),
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
-        Command::Node(options) => run_node(options),
+        Command::Node(options) => run_node(*options),
     }
 }
 

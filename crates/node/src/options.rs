@@ -70,6 +70,9 @@ pub struct Options {
     /// The most that one space may store [default: a fifth of the store's disk]
     #[arg(long, value_name = "SIZE")]
     pub space_size: Option<ByteSize>,
+    /// With less free disk than this, a store's shards refuse new data [default: a tenth of the disk, at most 4 GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub disk_reserve: Option<ByteSize>,
     /// How long idempotency keys and outcomes are kept
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     pub retention: Duration,

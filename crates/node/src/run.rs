@@ -179,7 +179,16 @@ impl Node {
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
             jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
             let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };
-            store = Some(store::start(&self.switchboard, stop, self.clock, config, disk, &self.options)?);
+            let reserve = store::Reserve::new(data, self.options.disk_reserve);
+            store = Some(store::start(
+                &self.switchboard,
+                stop,
+                self.clock,
+                config,
+                disk,
+                reserve,
+                &self.options,
+            )?);
         }
         lanes::start(self.info.id(), &lanes, &self.switchboard, stop, &jobs)?;
         // The rest of an executor's is for paused runs, which come with a backlog.

@@ -11,6 +11,7 @@ mod derived;
 mod documents;
 mod effects;
 mod events;
+mod full_disk;
 mod globals;
 mod guards;
 mod handlers;

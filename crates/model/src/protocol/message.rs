@@ -77,6 +77,9 @@ pub enum Message {
     /// From a leader to the gateway of a node that serves watches.
     Push(Push),
 
+    /// From a store to the leaders of its shards, again and again while its disk is nearly full.
+    NearlyFull,
+
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),
     Cluster(ClusterMessage),

@@ -74,7 +74,9 @@ impl Label {
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,
             Message::Cluster(ClusterMessage::ToMember(_)) => Self::Member,
-            Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => Self::Store,
+            Message::NearlyFull | Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => {
+                Self::Store
+            }
         }
     }
 

@@ -31,7 +31,9 @@ impl<S> News<S> {
         self.items.iter().any(|item| match item {
             Item::Applied { is_awaited, .. } => *is_awaited,
             Item::Route(_) | Item::Tick { .. } => false,
-            Item::Begin(..) | Item::End(_) | Item::Congested(..) | Item::Http(_) => true,
+            Item::Begin(..) | Item::End(_) | Item::Congested(..) | Item::NearlyFull(_) | Item::Http(_) => {
+                true
+            }
         })
     }
 }
@@ -44,6 +46,8 @@ pub enum Item {
     Route(Route),
     /// Whether the shard should take no new work, for the sake of its disks or a new copy.
     Congested(Session, bool),
+    /// The disk of one of the shard's copies is nearly full.
+    NearlyFull(Session),
     Applied {
         session: Session,
         layer: u64,

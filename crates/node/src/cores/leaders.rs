@@ -110,6 +110,10 @@ impl<S: View> Leaders<S> {
                 Item::Congested(session, is_congested) => {
                     self.of(session).into_iter().for_each(|led| led.is_group_congested = is_congested);
                 }
+                Item::NearlyFull(session) => {
+                    let now = self.around.now.mono;
+                    self.of(session).into_iter().for_each(|led| led.rules.on_nearly_full_disk(now));
+                }
                 Item::Applied { session, layer, .. } => {
                     self.of(session).into_iter().for_each(|led| led.on_applied(layer));
                 }

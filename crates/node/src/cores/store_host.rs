@@ -4,7 +4,7 @@
 //! delegated to the lanes. What those hold is passed to the Raft group with their writes, and leaves only when the
 //! group releases it: this is the output gate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -120,6 +120,11 @@ impl<E: Engine> StoreHost<E> {
             // Until the map has come, this node may be the double of a running one.
             Message::Replica(_) if !self.steering.has_map() => {}
             Message::Replica(bytes) => self.replicas.receive(from, bytes),
+            Message::NearlyFull => {
+                for shard in self.delegated.values().filter(|shard| shard.route.replicas.contains(&from)) {
+                    tell_all(&mut self.news, || Item::NearlyFull(shard.session));
+                }
+            }
             Message::Reread(job) => self.reads.push(*job),
             Message::Pinned { id, space, read } => self.reads.push(ReadJob::pinned(from, id, space, *read)),
             Message::Cluster(ClusterMessage::ToController(bytes)) => {
@@ -130,6 +135,13 @@ impl<E: Engine> StoreHost<E> {
             }
             _ => {}
         }
+    }
+
+    /// A follower must store all that its leader takes, so it is the leaders that refuse new data.
+    pub fn warn_leaders_of_full_disk(&mut self) {
+        let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
+        let leaders = BTreeSet::from_iter(shards.filter_map(|group| group.route?.leader));
+        self.work.messages.extend(leaders.into_iter().map(|leader| (leader, Message::NearlyFull)));
     }
 
     pub fn on_report(&mut self, report: Report) {

@@ -3,6 +3,7 @@
 pub mod inbox;
 mod readers;
 mod requests;
+mod reserve;
 mod resolver;
 mod responses;
 
@@ -17,6 +18,7 @@ use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 use self::inbox::{Input, StoreInbox};
 pub use self::requests::AllowedHost;
 use self::requests::Requester;
+pub(crate) use self::reserve::Reserve;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
@@ -34,6 +36,7 @@ pub(crate) fn start(
     clock: Clock,
     config: Config,
     disk: Disk,
+    reserve: Reserve,
     options: &Options,
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let node = config.replica.node;
@@ -52,6 +55,7 @@ pub(crate) fn start(
         log_queue: log_queue.clone(),
         snapshot_queue: snapshot_queue.clone(),
         requester: Requester::new(options.allowed_hosts.clone()),
+        reserve,
         has_map: false,
     };
     let (log_inbox, snapshot_inbox) = (inbox.clone(), inbox.clone());
@@ -97,6 +101,7 @@ struct Driver {
     log_queue: Arc<Mailbox<LogBatch>>,
     snapshot_queue: Arc<Mailbox<SnapshotJob>>,
     requester: Arc<Requester>,
+    reserve: Reserve,
     has_map: bool,
 }
 
@@ -120,6 +125,10 @@ impl Driver {
                 self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
+                if self.reserve.is_touched() {
+                    self.host.warn_leaders_of_full_disk();
+                    patience = Duration::ZERO;
+                }
                 let readings = self.host.readings();
                 *self.inbox.readings.lock() = Some((now, readings));
             }

@@ -41,6 +41,8 @@ pub struct Setting<'a> {
     pub wave_bytes: usize,
     pub trigger_bytes: usize,
     pub space_bytes: u64,
+    /// The disk of one of the shard's copies is nearly full.
+    pub lacks_disk: bool,
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,

@@ -59,6 +59,10 @@ impl Edit<'_> {
 
     /// Comes before all that a client adds to the space.
     pub(super) fn check_room(&mut self) -> Result<()> {
+        if self.setting.lacks_disk {
+            let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
+            return Err(Problem::refused(ErrorCode::LimitExceeded, message));
+        }
         self.header.is_in_use = true;
         if !self.is_full()? {
             return Ok(());

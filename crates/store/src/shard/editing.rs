@@ -41,6 +41,7 @@ impl Shard {
             wave_bytes: self.config.wave_bytes,
             trigger_bytes: self.config.trigger_bytes,
             space_bytes: self.config.space_bytes,
+            lacks_disk: context.now.mono < self.lacks_disk_until,
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),

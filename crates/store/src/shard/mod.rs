@@ -47,6 +47,9 @@ use crate::problem::{Problem, Result};
 use crate::rules::Sweep;
 use crate::{Burden, Config, Context, Output, Stats};
 
+/// A store repeats its warning several times in this while.
+const DISK_WARNING_LASTS: Millis = 3_000;
+
 #[derive(Debug)]
 pub struct Shard {
     config: Config,
@@ -73,6 +76,8 @@ pub struct Shard {
     /// The periods that this leadership has lately dropped.
     expired: BTreeSet<Period>,
     counts: Counts,
+    /// Until then, some copy's disk counts as nearly full.
+    lacks_disk_until: Millis,
     deletions: Deletions,
     roster: Roster,
     outbound: Outbound,
@@ -138,6 +143,7 @@ impl Shard {
             sweeping: None,
             expired: BTreeSet::new(),
             counts: Counts::default(),
+            lacks_disk_until: 0,
             deletions: Deletions::default(),
             roster: Roster::default(),
             outbound: Outbound::default(),
@@ -210,6 +216,10 @@ impl Shard {
             cache_bytes: self.residents.bytes() as u64,
             ..self.totals
         }
+    }
+
+    pub fn on_nearly_full_disk(&mut self, now: Millis) {
+        self.lacks_disk_until = now + DISK_WARNING_LASTS;
     }
 
     /// The shards that a node leads share its memory.

@@ -33,7 +33,9 @@ impl Edit<'_> {
                 continue;
             }
             let must_wait = matches!(row.parcel, Parcel::Letter { .. })
-                && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS || self.is_full()?);
+                && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS
+                    || (self.setting.lacks_disk && !self.header.is_being_deleted())
+                    || self.is_full()?);
             if after != mark.head() || must_wait {
                 mark!("an effect comes ahead of its turn");
                 break;

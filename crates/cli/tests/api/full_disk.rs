@@ -1,0 +1,44 @@
+//! Stores that are short of disk.
+
+use std::sync::Arc;
+
+use tidewell_lab::local::LocalCluster;
+
+use crate::support::{COUNTER, Space, assert_contains, eventually, options};
+
+fn restart_with(space: Space, node: &str, change: impl FnOnce(&mut Vec<String>)) -> Space {
+    let name = space.name.clone();
+    let mut cluster = space.into_cluster();
+    change(&mut cluster.nodes.iter_mut().find(|it| it.name == node).unwrap().command);
+    cluster.restart(node).unwrap();
+    Space::once_ready(cluster, &name)
+}
+
+#[test]
+fn a_nearly_full_leader_or_follower_refuses_new_data_and_serves_all_else() {
+    let mut space = Space::on(Arc::new(LocalCluster::start(options("")).unwrap()), "tenant");
+    space.deploy("p", COUNTER);
+    space.put("kept", 1);
+    let names = Vec::from_iter(space.cluster.nodes.iter().map(|node| node.name.clone()));
+    let leader = space.send("GET", "").is(200)["leader"].take();
+    let follower = names.iter().find(|name| leader != **name).unwrap();
+    // First a follower alone, and then all, the leader among them.
+    for full in [std::slice::from_ref(follower), &names] {
+        space.put("spare", 1);
+        for node in full {
+            space = restart_with(space, node, |command| command.push("--disk-reserve=1000PB".into()));
+        }
+        let refused =
+            eventually("a refusal", || Some(space.send("PUT docs/new", 1)).filter(|it| it.status != 200));
+        assert_contains(refused.fails(413, "limit_exceeded"), "nearly full");
+        eventually("a post's refusal", || (space.post("add", 0).status == 413).then_some(()));
+        assert_eq!(space.doc("kept"), 1);
+        space.delete("docs/spare").is(200);
+        space.cluster.check_health().unwrap();
+
+        for node in full {
+            space = restart_with(space, node, |command| drop(command.pop()));
+        }
+        eventually("room", || (space.send("PUT docs/new", 2).status == 200).then_some(()));
+    }
+}
