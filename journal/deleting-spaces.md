@@ -20,6 +20,12 @@ and the ordinary holder then finds a space that is nothing but an outbox.
 - An effect that was accepted but not handled would have left its sender waiting for ever. It bounces as it is erased.
 - A call names the seq that its gateway saw, and the tombstone keeps the client's key, so that no repeat deletes the next tenant.
 
+## Freeing the disk
+
+Deleting rows freed nothing: tombstones are small, and compaction starts at 16 files, which a quiet store may never write. A hint in the log would have had to
+pass through every layer of the replica. Instead the engine notes which spaces shrank in a file, and compacts those that have next to nothing left.
+It must first let go of its previous snapshot, which an idle store did only at its next write.
+
 ## Tokens
 
 Only the leader knows of a deletion, so a call carries its token's `iat`. A wrapper around the request was dropped: admission

@@ -167,3 +167,25 @@ fn a_deletion_survives_a_crash_and_then_nothing_is_sent() {
     eventually("the witness", || (server.requests().into_iter().filter(is_its).count() >= 3).then_some(()));
     assert!(server.requests()[sent..].iter().all(is_its));
 }
+
+#[test]
+fn a_deleted_space_gives_its_disk_back() {
+    const MIB: u64 = 1 << 20;
+    // A small store writes its state out after 32 MiB of entries, where a quiet one takes five minutes.
+    let cluster = Arc::new(LocalCluster::start(options("--memory 128MiB")).unwrap());
+    let [space, neighbour] = ["large", "neighbour"].map(|name| Space::on(cluster.clone(), name));
+    let noise = |seed: u64| {
+        let words =
+            (0..50_000u64).map(|n| format!("{:016x}", (seed << 32 | n).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        format!("\"{}\"", words.collect::<String>())
+    };
+    let flush = || (0..45).for_each(|n| _ = neighbour.put("doc", noise(n)));
+    let sizes = || cluster.nodes.iter().map(|node| node.data_bytes()["state"]);
+    (0..40).for_each(|n| _ = space.put(&format!("doc/{n}"), noise(n)));
+    flush();
+    eventually("the rows to reach the disk", || sizes().all(|bytes| bytes > 25 * MIB).then_some(()));
+    delete(&space);
+    flush();
+    eventually("the disk to be freed", || sizes().all(|bytes| bytes < 10 * MIB).then_some(()));
+    assert_eq!(neighbour.get("docs/doc").text, noise(44));
+}

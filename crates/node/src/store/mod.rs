@@ -145,7 +145,10 @@ impl Driver {
             }
             Input::Absent(node) => self.host.replicas().on_absent(node),
             Input::LogSynced(token) => self.host.replicas().log_synced(token),
-            Input::EngineFlushed => self.host.replicas().engine_flushed(),
+            Input::EngineFlushed => {
+                self.host.replicas().engine_mut().retire_buffers()?;
+                self.host.replicas().engine_flushed()
+            }
             Input::ChunkRead(read) => self.host.replicas().chunk_read(read),
             Input::WriteFailed(error) => return Err(error),
             Input::HttpDone(done) => self.host.on_http(done.0, done.1),

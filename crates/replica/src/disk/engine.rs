@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
-use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
+use tidewell_model::{ShardId, SpaceHash};
 
 use super::buffer::BatchNumber;
 use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
@@ -37,6 +37,8 @@ pub struct DiskEngine {
     last_batch: BatchNumber,
     write_back: Worker<Job>,
     written: Receiver<Written>,
+    /// Takes the spaces that have shrunk.
+    compactor: Worker<Vec<SpaceHash>>,
     failure: Option<WriteError>,
     rocks: Arc<Rocks>,
     _reclaimer: Reclaimer,
@@ -52,6 +54,9 @@ impl DiskEngine {
         // RocksDB starts its threads as it opens.
         let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
         let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
+        let compacted = rocks.clone();
+        let compact = move |spaces| compacted.compact_emptied(spaces);
+        let compactor = giving_way(COMPACTION_NICENESS, || Worker::start("state-compact", compact))?;
         // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
         let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
@@ -62,6 +67,7 @@ impl DiskEngine {
             last_batch: 0,
             write_back,
             written,
+            compactor,
             failure: None,
             rocks,
             _reclaimer: Reclaimer::start(folder.state_path())?,
@@ -110,13 +116,17 @@ impl DiskEngine {
     }
 
     /// Lets go of the buffers that RocksDB has taken. Waits only if it is so far behind that memory would grow.
-    fn retire_buffers(&mut self) -> Result<(), WriteError> {
+    pub fn retire_buffers(&mut self) -> Result<(), WriteError> {
         while self.failure.is_none() && (self.is_into_last_buffer(1.0) || !self.written.is_empty()) {
             match self.written.recv().expect("the write-back thread has panicked") {
-                Ok(base) => {
+                Ok((base, shrunk)) => {
                     let oldest = self.buffers.pop().expect("a written buffer is among the layers");
                     self.top.keep_buffers(self.buffers.len(), base);
                     self.spares.keep(oldest, &self.buffers);
+                    // Only now, since the snapshot before would have kept their rows.
+                    if !shrunk.is_empty() {
+                        self.compactor.give(shrunk);
+                    }
                 }
                 Err(failure) => self.failure = Some(failure),
             }

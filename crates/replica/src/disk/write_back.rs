@@ -7,16 +7,17 @@ use std::io;
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
+use tidewell_model::SpaceHash;
 use tidewell_model::storage::Table;
 
 use super::layers::SharedBuffer;
-use super::rocks::{Rocks, RocksSnapshot};
+use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
 use super::worker::Worker;
 use crate::{EngineWrite, WriteError};
 
 pub type Flushed = Box<dyn FnOnce(Result<(), WriteError>) + Send>;
-/// RocksDB just after a buffer went in.
-pub type Written = Result<RocksSnapshot, WriteError>;
+/// RocksDB just after a buffer went in, and the spaces that shrank by it.
+pub type Written = Result<(RocksSnapshot, Vec<SpaceHash>), WriteError>;
 
 pub enum Job {
     Write(Arc<SharedBuffer>),
@@ -61,7 +62,8 @@ impl WriteBack {
             _ => true,
         };
         self.rocks.admit(buffer.periods());
-        self.rocks.write(buffer.net_writes().filter(is_needed))?;
-        Ok(self.rocks.snapshot())
+        let mut shrinkage = Shrinkage::default();
+        self.rocks.write(buffer.net_writes().filter(is_needed).inspect(|write| shrinkage.count(write)))?;
+        Ok((self.rocks.snapshot(), shrinkage.spaces().collect()))
     }
 }

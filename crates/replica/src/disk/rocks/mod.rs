@@ -1,5 +1,6 @@
 //! RocksDB, as a keeper of sorted files. Nothing goes through its write-ahead log or its memtables.
 
+mod emptied;
 mod keys;
 mod new_file;
 mod periods;
@@ -21,6 +22,7 @@ use rocksdb::{
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
+pub use self::emptied::Shrinkage;
 use self::keys::{RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 use super::leisure::Leisure;
