@@ -96,3 +96,8 @@ handicaps and the shedding of leases. The planner's other constants are as they 
 
 The first small fleet in the tests had 20 slow machines under the load of 100, and never settled, with either control plane. Some machines were
 saturated for good, so their copies never caught up. The simulator charges handlers nothing, so nothing refused that load. It now follows the fleet's size.
+
+That was half the truth. Under the smaller load, seeds of the same fleet still took two minutes to settle after half its machines returned. Their logs showed
+saturated stores that led a shard for 10 ms every 1.5 s, in one term. A handover timed out 0.9 s after it began, and such a store needed longer to commit its last
+writes. So it served again just when it could have asked its successor, and the standing order began the next handover. The time now counts from the asking:
+until then the leader could not serve anyway. Seed 1 took 121 s before, and seeds 1 to 4 take 39, 50, 33 and 85 s after, on code that has also gained the admission controller.
