@@ -184,8 +184,12 @@ impl LocalCluster {
         self.node(name).pid.is_some_and(|pid| self.group.is_running(pid))
     }
 
+    /// Returns once it stands still. Its other threads run on until one has had a core to take the signal.
     pub fn pause(&self, name: &str) {
         self.signal(name, Signal::STOP);
+        let is_still = || !self.is_running(name) || self.node(name).pid.is_some_and(process::is_stopped);
+        wait_for("a node to stand still", || Ok(is_still().then_some(())))
+            .expect("SIGSTOP cannot be ignored");
     }
 
     pub fn resume(&self, name: &str) {

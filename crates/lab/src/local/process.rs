@@ -77,6 +77,10 @@ pub fn has_ended(pid: u32) -> bool {
     matches!(fields[0].as_str(), "Z" | "X") && fields[17] == "1"
 }
 
+pub fn is_stopped(pid: u32) -> bool {
+    stat(pid).is_some_and(|fields| fields[0] == "T")
+}
+
 /// The CPU time of all its threads so far.
 pub fn cpu_time(pid: u32) -> Option<Duration> {
     let fields = stat(pid)?;
