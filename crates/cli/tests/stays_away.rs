@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
 use serde_json::json;
 use tidewell_lab::chaos::until;
 use tidewell_lab::client::{Client, Method, Request};
@@ -27,11 +28,11 @@ async fn start(stores: usize) -> Result<(LocalCluster, Client)> {
 }
 
 async fn write_everywhere(client: &Client, text: &str) -> Result<()> {
-    for space in 0..SPACES {
+    let write = async |space| {
         let put = Request::doc(Method::PUT, &format!("space-{space}"), "note").json(&json!(text));
-        client.send_retrying(&put).await?.success()?;
-    }
-    Ok(())
+        client.send_retrying(&put).await?.success()
+    };
+    try_join_all((0..SPACES).map(write)).await.map(drop)
 }
 
 async fn demand_everywhere(client: &Client, text: &str) -> Result<()> {
@@ -49,6 +50,22 @@ fn cut_power(cluster: &mut LocalCluster) -> Result<()> {
     cluster.kill_all()?;
     let secret = read_secret(&cluster.dir.join("secret"))?;
     cluster.names(Role::Store).iter().try_for_each(|store| Ok(fs::remove_file(marker_path(&secret, store)?)?))
+}
+
+/// Store-2 lacks the last writes. If they take so long that it is demoted, that is another case, in which the
+/// survivors are no majority.
+async fn lose_power_while_a_voter_is_behind() -> Result<(LocalCluster, Client)> {
+    for _ in 0..3 {
+        let (mut cluster, client) = start(3).await?;
+        cluster.pause("store-2");
+        write_everywhere(&client, "last").await?;
+        cut_power(&mut cluster)?;
+        let log_of = |store| fs::read_to_string(cluster.log_path(store));
+        if !(log_of("store-1")? + &log_of("store-3")?).contains("Demoted") {
+            return Ok((cluster, client));
+        }
+    }
+    bail!("the writes beside a paused store took so long that it was demoted")
 }
 
 fn start_all_but(cluster: &mut LocalCluster, away: &str) -> Result<()> {
@@ -99,10 +116,7 @@ async fn a_restart_on_a_sound_disk_logs_no_corruption() -> Result<()> {
 
 #[tokio::test]
 async fn after_a_loss_of_power_one_command_goes_on_without_the_store_that_stays_away() -> Result<()> {
-    let (mut cluster, client) = start(3).await?;
-    cluster.pause("store-2");
-    write_everywhere(&client, "last").await?;
-    cut_power(&mut cluster)?;
+    let (mut cluster, client) = lose_power_while_a_voter_is_behind().await?;
     start_all_but(&mut cluster, "store-3")?;
     await_naming(&cluster, "store-3").await?;
     ensure!(refusal(&cluster, &["remove", "store-3"])?.contains("cluster resume --without store-3"));
