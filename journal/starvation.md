@@ -73,3 +73,10 @@ before, and under 0.4 s in samples afterwards. At 2,000 reads a second they stil
 - **Making reads wait for one of the 16 jobs.** A read that waits for a slow load would then hold up other reads.
 - **Answering with a value that the wave leaves out.** The value is right, but it has no version yet. If it then changed
   back, the stored one would keep its old version, and a client would see versions fall.
+
+## A turn that waited for its own wave
+
+In strained seeds an event could stand still for 10 s on an idle thread. A line of log at each step showed a held turn, and a shielded
+handler that waited for an index. The index had made more rows than a wave carries, and waited for the wave; the turn kept the wave for
+the handler, until it lapsed. A turn now waits for no job whose chain of waits ends at the wave. In one seed the longest time without
+a wave fell from 2.4 s to 0.7 s, in another from 4.3 s only to 3.3 s, and in a third it stayed at 1.8 s. So other causes remain.

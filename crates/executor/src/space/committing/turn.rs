@@ -147,13 +147,23 @@ impl Space {
 
     /// Whether the turn's favourite has yet to get as far as the wave.
     pub(in crate::space) fn is_favourite_busy(&self) -> bool {
-        self.contention.favourite.and_then(|id| self.jobs.get(&id)).is_some_and(|job| job.wait != Wait::Wave)
+        self.contention.favourite.is_some_and(|id| self.can_go_on_without_wave(id))
     }
 
-    /// The job itself, or the one that it waits for in the end, if that can run.
-    fn ready_for(&self, id: JobId) -> Option<JobId> {
+    /// A turn must not keep its wave back for a job that waits for that wave, even through others.
+    fn can_go_on_without_wave(&self, id: JobId) -> bool {
+        self.end_of_waits(id).is_some_and(|(_, wait)| *wait != Wait::Wave)
+    }
+
+    /// The job itself, or the one that it waits for in the end.
+    fn end_of_waits(&self, id: JobId) -> Option<(JobId, &Wait)> {
         let last = std::iter::successors(Some(id), |id| self.awaited_by(*id)).last()?;
-        (self.jobs.get(&last)?.wait == Wait::Nothing).then_some(last)
+        Some((last, &self.jobs.get(&last)?.wait))
+    }
+
+    /// The end of the job's waits, if that can run.
+    fn ready_for(&self, id: JobId) -> Option<JobId> {
+        self.end_of_waits(id).filter(|(_, wait)| **wait == Wait::Nothing).map(|(last, _)| last)
     }
 
     /// Behind a crowd of reads, it would not finish before the turn lapses.
@@ -277,7 +287,7 @@ impl Space {
             Turn::Held(seq) => {
                 let is_awaited = |(_, id): &(Millis, JobId)| {
                     let is_favourite = self.contention.favourite == Some(*id);
-                    self.jobs[id].is_writer() || (is_favourite && self.is_favourite_busy())
+                    (self.jobs[id].is_writer() || is_favourite) && self.can_go_on_without_wave(*id)
                 };
                 let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);
                 seq <= self.seq && (all_in || self.journal.is_full())
