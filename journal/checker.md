@@ -361,3 +361,17 @@ For the first time, `chaos` judged every node's memory and log as level. These a
 | A store's log | 546, 547, 546, 546, 547, 548 |
 
 The hour restarts nodes every few seconds, so it could hide a slow leak. Its benchmark says nothing about speed: 7% of its events missed at their first try, and all of those were answered when repeated, the slowest after 29 s.
+
+## A review after admission and the two layouts
+
+| Change | Verdict |
+|---|---|
+| The tests of runaways use a node of both roles | **Weaker**: it has two lanes, so the neighbour need not share a thread. Undone. |
+| The throttle's tests were replaced | **Weaker**: nothing showed any more that chains, scatters and periodic jobs are not slowed. Both tests are back, with bounds in simulated time. |
+| Admission's tests replace those of three mechanisms | **Weaker** twice. That a flood's neighbour does not wait is checked again. And the bursts after a flood were made milder. With the old ones (a wait that rises to 300 ms in each second and stays there) a space was released 3 s after the flood, and now it is not within 50 s, since its backlog fills its room. The test's waits do not answer to refusals, so the harm is unknown. **That is not fixed.** |
+| A lost majority always has a separate executor | The test was wrong, but that dropped a layout. The client now asks the nodes that are left. |
+| Expiry is checked in the periods' tables | It would have missed a row in the old table, which is now searched too. |
+| A small fleet gets a fifth of the load | **Weaker, and left so.** Nothing tests that copies catch up on saturated machines. |
+| A split stops both parts for a moment | The behaviour changed. Both must serve again within the same 200 ms. |
+| Tests of memory and of answers run without the limit on CPU time | As strict about what they name. The tests of that limit keep it. |
+| Seqs are forgotten at a restore; delays are judged by the clocks' errors | Right; and stricter, since two exemptions went. |

@@ -11,7 +11,7 @@ use crate::watches::metric;
 
 /// A space with a counter, on a cluster whose one handler thread all spaces must share.
 fn bystander() -> Space {
-    let cluster = LocalCluster::start(Options { stores: 1, ..options("--memory 256MiB") });
+    let cluster = LocalCluster::start(Options { stores: 1, executors: 1, ..options("--memory 256MiB") });
     let space = Space::on(Arc::new(cluster.unwrap()), "bystander");
     space.deploy("p", COUNTER);
     space

@@ -58,11 +58,7 @@ pub fn run_copies_behind_the_map(seed: u64) -> Result<Passed> {
 /// they send gets out.
 pub fn run_lost_majority(seed: u64) -> Result<Passed> {
     run_alone(async move {
-        // The client needs a node that outlasts the last store that it knows.
-        let world = World::new(seed, |rng| {
-            let knobs = Knobs::draw(rng);
-            Knobs { stores: 3, executors: knobs.executors.max(1), ..knobs }
-        });
+        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::draw(rng) });
         tokio::task::spawn_local(world.clone().carry_packets());
         let mut machines = Machine::all(&world);
         machines.iter_mut().for_each(Machine::start);
@@ -112,6 +108,7 @@ pub fn run_lost_majority(seed: u64) -> Result<Passed> {
         }
         await_three_copies(&client).await?;
         rest[0].kill().await;
+        let client = connect(&*lost)?;
         for space in spaces() {
             ensure!(client.get(&space, "note").await? == "after", "{space} has lost a write");
         }

@@ -145,6 +145,19 @@ fn events_that_multiply_fill_a_slow_log_but_keep_its_queue_short_and_all_run_in_
     world.finish();
 }
 
+#[test]
+fn long_chains_and_wide_scatters_are_not_slowed() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.post("p", tree(&world, SPACE, 20, 3));
+    world.post("p", vec![world.send_op("p", tree(&world, SPACE, 1, 10)); 2_000]);
+    world.run_for(2_000);
+    assert_eq!(world.total(|stats| stats.events_committed), 8_421 + 22_001);
+    world.settle();
+    assert_eq!(world.value("leaves"), 10_000);
+    world.finish();
+}
+
 /// How long it takes until 10,000 leaves have grown from these posts.
 fn time_to_grow(posts: impl Fn(&World) -> Vec<Vec<Op>>) -> Millis {
     let mut world = World::default();
@@ -192,6 +205,19 @@ fn relay(world: &World, width: usize, rounds: usize) -> Vec<Op> {
     (0..rounds).fold(increment("leaves"), |next, _| {
         vec![world.send_op("p", vec![world.send_op("p", next), Op::Delay(1_000)]); width]
     })
+}
+
+#[test]
+fn periodic_jobs_are_not_slowed() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    let start = [world.send_op("p", relay(&world, 1, 3)), Op::Delay(1_000)];
+    world.post("p", start.iter().cycle().take(2 * 8_000).cloned().collect());
+    // Four of these seconds are the timers'.
+    world.run_for(6_000);
+    assert_eq!(world.value("leaves"), 8_000);
+    world.settle();
+    assert_eq!(world.value("leaves"), 8_000);
 }
 
 #[test]

@@ -12,6 +12,7 @@ struct Second {
     finished: usize,
     refused: usize,
     quiet_refused: usize,
+    quiet_wait: Millis,
     waits: Vec<Millis>,
 }
 
@@ -125,6 +126,7 @@ impl Lane {
             let second = &mut self.seconds[self.now as usize / 1_000];
             second.finished += 1;
             second.waits.push(self.now - id.boot);
+            second.quiet_wait = second.quiet_wait.max(if space == QUIET { self.now - id.boot } else { 0 });
             self.finished_keys.push(id.number);
         }
         self.now += STEP;
@@ -187,9 +189,10 @@ fn a_flood_is_cut_again_soon_after_the_lane_slows_down_or_stalls() {
 
 #[test]
 fn the_neighbour_of_a_flood_is_spared() {
-    for spaces in [1, 30] {
+    for (spaces, wait) in [(1, 0), (30, STEP)] {
         let seconds = Lane::new(spaces, 20).play(|_| 200, |_| 100);
         assert_eq!(seconds.iter().map(|second| second.quiet_refused).sum::<usize>(), 0, "{spaces}");
+        assert!(seconds.iter().all(|second| second.quiet_wait <= wait), "{spaces}");
     }
 }
 

@@ -304,8 +304,8 @@ impl World {
 
     /// Those of all periods.
     pub fn aging_keys(&self, space: &str, tag: char) -> Vec<(Table, Bytes)> {
-        let periods = self.disk.tables.periods().into_iter();
-        periods.flat_map(|period| self.keys(Table::Period(period), space, tag)).collect()
+        let periods = self.disk.tables.periods().into_iter().map(Table::Period);
+        periods.chain([Table::History]).flat_map(|table| self.keys(table, space, tag)).collect()
     }
 
     /// The keys of a space's rows of one family.
