@@ -135,3 +135,33 @@ fn a_handler_that_changes_a_cold_document_commits_in_one_wave_with_its_index() {
     assert_eq!(world.history.waves.len(), waves + 1);
     world.finish();
 }
+
+/// The turn kept its wave for the handler, whose index waited for that wave, until the turn lapsed.
+#[test]
+fn a_turn_sends_the_wave_that_its_handlers_index_waits_for() {
+    for max_delay in [1, 5, 20] {
+        let executor = Config { derived_bytes: 200, ..Config::new(0, 0) };
+        let mut world = World::new(Setup { executor, max_delay, steps_per_ms: 1, ..Setup::default() });
+        world.deploy_indexed("p", INDEX, Vec::new());
+        world.deploy_plain(&["writer"]);
+        let ops = vec![get("hot"), Op::Spin(20), count(), set("hot")];
+        let (mut event, mut writes, mut handled) = (world.post("p", ops.clone()), Vec::new(), 0);
+        for ms in 0..5_000 {
+            if world.is_done(&event)
+                && let Some(next) = world.try_post("p", ops.clone())
+            {
+                (event, handled) = (next, handled + 1);
+            }
+            if ms % 5 == 0 {
+                writes.push((world.now, world.put("hot", ms)));
+                world.put(&format!("docs/{}", ms % 1_000), 100 + ms % 47);
+                world.try_post("writer", vec![Op::Add(100 + ms % 47), set(&format!("docs/w{}", ms % 500))]);
+            }
+            world.step();
+            writes.retain(|(_, call)| !world.answers.contains_key(call));
+            assert!(writes.iter().all(|(sent, _)| world.now - sent < 1_000), "a write was held too long");
+        }
+        assert!(handled >= 3, "{handled} events at delays of {max_delay} ms");
+        world.finish();
+    }
+}
