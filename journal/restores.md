@@ -66,3 +66,10 @@ may have carried past it.
 | A running node refuses routes older than the one it knows, so it may never find a restored shard (from reading the code). | A call that keeps being redirected tries the leader that the redirect names. |
 | A map that is newer than all copies of a group stops their recovery for good (from reading the code). | Going on unasked would weaken the [guard against former members](former-members.md). The stores log it, and `cluster recover` takes the group over. A lost split has no remedy. |
 | The test of that remedy repeated `cluster recover` at once. The second survey saw the groups before the first takeover was done, and took healthy groups over again. | The order names the generation that was surveyed, and an heir that has leapt since ignores it. |
+
+## A map from the lost history
+
+In one seed a store was emptied just after a restore, and fetched its map from an executor that had kept running. That map had member
+changes which the restore had undone. The store told the others of those generations, and three groups waited for the operator.
+A node that only executes now gives no map to a store that it knows, which gets one from another store. This closes the path that
+was seen. Maps still have no lineage, so an executor that relays in a large fleet can pass a lost one on.

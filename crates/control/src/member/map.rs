@@ -20,6 +20,12 @@ impl Member {
         self.send(from, ToMember::Fetch { since: self.atlas.version() });
     }
 
+    /// An executor may have outlived a restore of the stores. An emptied store would take its map of the lost history
+    /// for the newest, and the groups would wait for generations that no copy has.
+    pub(super) fn keeps_map_from(&self, asker: NodeId) -> bool {
+        !self.info.role.stores() && self.atlas.node(asker).is_some_and(|node| node.role.stores())
+    }
+
     pub(super) fn learn(&mut self, news: Option<Delta>) {
         let known = self.atlas.version();
         // A node that had no map may have asked nodes of two clusters for one.
@@ -101,6 +107,22 @@ mod tests {
             |action: &MemberAction| matches!(action, MemberAction::Map(it) if it.is_current_and_saved);
         assert!(!actions[..saved_at.unwrap_or(0)].iter().any(vouches));
         (saved_at.is_some(), actions.iter().any(vouches))
+    }
+
+    #[test]
+    fn an_executor_gives_its_map_to_no_emptied_store() {
+        let info = |name: &str, role| {
+            let (name, machine) = (name.parse().unwrap(), "m".into());
+            NodeInfo { name, role, machine, zone: None, address: "".into(), url: "".into() }
+        };
+        let store = info("store-1", Role::Store);
+        for role in [Role::Executor, Role::Both] {
+            let atlas = crate::genesis::lay_out(std::slice::from_ref(&store), None);
+            let mut member = Member::new(info("other", role), 1, atlas, false, BOOT);
+            member.take_actions();
+            member.receive(0, store.id(), &postcard::to_stdvec(&ToMember::Fetch { since: 0 }).unwrap());
+            assert_eq!(member.take_actions().is_empty(), role == Role::Executor);
+        }
     }
 
     #[test]

@@ -212,6 +212,7 @@ impl Member {
     pub fn receive(&mut self, now: Millis, from: NodeId, bytes: &[u8]) {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
         match message {
+            ToMember::Hello | ToMember::Fetch { .. } if self.keeps_map_from(from) => {}
             ToMember::Hello => self.welcome(from),
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);
