@@ -189,6 +189,12 @@ impl Runner for SandboxRunner {
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
+        // Its own slice is no pause, however long the thread was off its core.
+        if let Some((large, last_ran)) = &mut self.large
+            && large.as_ptr() == Arc::as_ptr(&run.mailbox)
+        {
+            *last_ran = began + took;
+        }
         let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked => {
