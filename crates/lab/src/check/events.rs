@@ -6,6 +6,7 @@ use tidewell_model::Text;
 
 use super::history::{Accepted, Entry, Failure, Outcome, Record, SPACE_FULL};
 use super::index::{Index, Plan};
+use super::restores::is_in_doubt;
 use super::script::{Cause, End, NOBODY, Tag, run_digest};
 use super::verdict::{Verdict, Violation};
 
@@ -69,9 +70,13 @@ pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failur
     failures
 }
 
+fn backups_in(history: &[Record]) -> Vec<&Record> {
+    history.iter().filter(|record| record.entry == Entry::RestoredFromBackup).collect()
+}
+
 fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
     let mut failures = Failures::default();
-    let backups = Vec::from_iter(history.iter().filter(|record| record.entry == Entry::RestoredFromBackup));
+    let backups = backups_in(history);
     for record in history {
         let (Entry::Failure(failure) | Entry::FailureLeft(failure)) = &record.entry else { continue };
         if super::requests::refusal_in(failure).is_some() {
@@ -95,7 +100,7 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
         }
         failures.ever.extend(failure.tag);
-        failures.standing.extend(failure.tag.filter(|_| !super::restores::is_in_doubt(&backups, record)));
+        failures.standing.extend(failure.tag.filter(|_| !is_in_doubt(&backups, record)));
         failures.rejected.extend(failure.tag.filter(|_| code == "rejected"));
         failures.floods.extend(failure.tag.filter(|_| failure.is_for_triggers()));
         if matches!(record.entry, Entry::FailureLeft(_)) {
@@ -185,8 +190,16 @@ fn is_true(index: &Index, plan: &Plan, answer: &Accepted) -> bool {
 fn check_ids(history: &[Record], index: &Index, verdict: &mut Verdict) {
     let mut ids: BTreeMap<Tag, &Text> = BTreeMap::new();
     let mut causes: BTreeMap<&Text, &Cause> = BTreeMap::new();
+    let backups = backups_in(history);
+    let is_effect = |tag| index.plans.get(tag).is_some_and(|plan| plan.send.is_some());
     for record in history {
         let (tag, id) = match &record.entry {
+            // The backup may be from before it was sent. The restored cluster then sends it under an id of its own.
+            Entry::Failure(Failure { tag: Some(tag), .. })
+                if is_effect(tag) && is_in_doubt(&backups, record) =>
+            {
+                continue;
+            }
             Entry::Post { script, answer: Some(answer), .. } => (script.tag, &answer.id),
             Entry::Failure(Failure { tag: Some(tag), id, .. })
             | Entry::FailureLeft(Failure { tag: Some(tag), id, .. }) => (*tag, id),
