@@ -62,7 +62,9 @@ test("two tabs of the demo see each other, and its approval flow goes on without
   await sees(back, "Expenses", /a lamp reminded .×paid/, "0 waiting");
   await sees(back, "Budget", "650");
 
-  await sees(await open(consoleUrl), "Nodes and shards", "3 of 3");
+  const operator = await open(consoleUrl);
+  await operator.getByRole("link", { name: "Cluster" }).click();
+  await sees(operator, "Nodes and shards", "3 of 3");
   await examples.stop();
   await eventually("the page's server to end", () => fetch(demoUrl).then(() => false, Boolean));
 });
