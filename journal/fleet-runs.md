@@ -61,7 +61,7 @@ a fleet sees about a hundred events a second.
 ## Real machines
 
 One-core virtual machines with 4 GiB, whose network is a tunnel that runs on that same core. Their processors differ by
-up to a factor of two. Figures are single runs unless said otherwise. [The manual](../docs/fleet.md#figures) has the
+up to a factor of two. Figures are single runs unless said otherwise. [A later entry](thousand-machines.md#earlier-figures) has the
 final tables.
 
 ![Throughput and p99 against the number of machines](fleet-scaling.svg)
@@ -220,7 +220,7 @@ of 115 and 164 ms against 311. At 220/s they gave 3,801 and 852 against 1,147. T
 
 The method was fixed before the machines were started. Tens, one, one, tens, so that a steady drift cancels. The figure is the highest rate
 within the latency limits, with the histograms of both passes added, and the spread is that of the hundred at that rate. Earlier series had compared the
-most completed, since hardly any rate was within the limits. [The manual](../docs/fleet.md#scaling) has the table: **51%, and 1.83 times the mean.** The most completed
+most completed, since hardly any rate was within the limits. [A later entry](thousand-machines.md#scaling) has the table: **51%, and 1.83 times the mean.** The most completed
 gives 64%, against 74% and 81% in the second series: on these machines and with this client, both sizes completed more, and the tens gained most.
 
 ![Commit p99 and events completed in the four passes](fleet-passes.svg)
