@@ -8,7 +8,7 @@ At it, all tests and the examples pass. Clippy has two complaints in `crates/nod
 
 ## Commands
 
-The kind of machine and the method are those of [the current figures](../docs/performance.md#how-they-were-taken),
+The kind of machine and the method are those of [the first release's figures](first-release-figures.md#how-they-were-taken),
 and these runs alternated with `8235909`. The baseline has no `scripts/measure`, so a later checkout lends it:
 
 ```sh

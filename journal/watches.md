@@ -128,5 +128,5 @@ with its document, and failed four small runs of four. It now compares the two a
 ### On an idle machine
 
 The runs above shared their machine with builds, and one on a machine of its own, whose host was disturbed, suggested that watchers
-triple the commits' p99. Three pairs in turn on an idle machine [showed no such cost](../docs/performance.md#watchers) up to 17,500 events a second:
+triple the commits' p99. Three pairs in turn on an idle machine [showed no such cost](first-release-figures.md#watchers) up to 17,500 events a second:
 updates trailed commits by 2 to 4 ms at p99. Higher rates and the full size were not tried there.
