@@ -351,3 +351,17 @@ At `787d4aa`, which has both fixes, these two and 20,000 seeds from 40,000,000 p
 Only those two seeds test the fixes. A direct test of the first was tried in three forms, passed without the fix each time, and was not kept.
 
 One process of 32 threads used only 22 cores and ran 23 seeds a second, probably waiting to map the sandboxes' memory. Five processes of seven ran 41.
+
+## The seeds of 0.2.0
+
+At `76e821c`, in both layouts. **Not all passed.** None broke a promise about data; each failure is a wait that did not end in time.
+
+| Seeds | Run | Failed | How |
+|---|---|---|---|
+| From 2000000 | 69,755 | 13 | Twelve were looked at, and each had restored all stores from snapshots. In eleven, a group then waited for ever, and in 2051261 a space's events did. |
+| From 2110500, strained | 1,500 | 7 | Under an outage or a large backlog, a program's events stood still for 10 s, or drained too slowly. |
+
+The others of the first row are 2000089, 2002182, 2011798, 2017401, 2030069, 2041929, 2048064, 2050000, 2050829, 2054419, 2055948 and 2061335. Four of them
+log that every copy is older than the map, which takes `cluster recover`. In 2050000 a disk was wiped 1.3 s after the restore, before its
+groups had recovered, which may lie outside the fault model. The strained ones are 2110881, 2111333, 2111390, 2111432, 2111710, 2111763 and 2111843.
+No cause has been confirmed.
