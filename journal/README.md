@@ -6,7 +6,7 @@ entries mention were made by models.
 
 | Topic | Entries |
 |---|---|
-| The aim | [The main job](main-job.md), [the baseline](baseline.md) |
+| The aim | [The main job](main-job.md), [the baseline](baseline.md), [the first release's figures](first-release-figures.md) |
 | The code's shape | [Cores and drivers](cores-and-drivers.md), [layout](layout.md), [what we assume of libraries](libraries.md) |
 | The path of an event | [One commit](one-commit.md), [the tick](tick.md), [three machines](three-machines.md) |
 | Clients | [Gateway](gateway.md), [watches](watches.md), [the package and `dev`](sdk.md), [console](console.md), [shared connections](shared-connections.md), [keys and conditions](keys-and-conditions.md), [copying a space](copying-a-space.md) |

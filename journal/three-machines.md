@@ -25,6 +25,18 @@ Cells are p50 and p99 to commit, in ms.
 The first three changes were built together, so their gains were not measured one by one. The last row is of a trial build, and its
 first 30 s after a restart had a p99 of 284 ms.
 
+## One thread or two
+
+In turn on the same machines, once each, with the shared client. The second row's build is of an earlier commit.
+
+| A space's leader and executor | 500/s | 8,000/s | 14,000/s |
+|---|---|---|---|
+| On one lane | 7.2, 17 | 12.4, 32 | 17.9, 44 |
+| On two (`8f31867`) | 7.1, 14 | 13.9, 38 | 21.9, 62 |
+
+A third run there, of the tick that is paced by the commit in flight (`6c9acff`), lost its connections while it loaded its data, and has no figures. The
+cause was not looked for. [The tick](tick.md) has that option's figures from a trial build.
+
 ## Following the slowest requests
 
 At 16,000 a second a Raft commit had a p99 of about 20 ms, and clients saw 240. Four guesses were wrong before the right one.

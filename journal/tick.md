@@ -18,7 +18,7 @@ a post's arrival to its answer.
 | Ticks get 8% of what other work leaves | 7.2 | 260, 331 | 570 | 19.6 | 272, 118, 79, 525 |
 | Fixed, 2 ms | 7.8 and 8.7 | 258, 322 | 580 | 15.3 | 165, 57, 59, 514 |
 | Fixed, 5 ms | | 246, 298 | 422 | 14.9 | 79, 37, 38, 105 |
-| None, but one commit in flight (`6c9acff`) | | 238, 298 | 240 | 24.4 | 172, 44, 44, 287 |
+| None, but one commit in flight (kept as `6c9acff`) | | 238, 298 | 240 | 24.4 | 172, 44, 44, 287 |
 
 - **A fixed share was wrong at low load.** It spent latency to save CPU that nothing else wanted. Worse, a chain of dependent
   loads from another node paid a whole period for each link: 30,000 timers whose handlers each read a new document ran at 95 a second,
