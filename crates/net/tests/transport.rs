@@ -342,12 +342,26 @@ async fn a_link_is_made_ahead_of_its_messages_and_hanging_up_is_no_failure() {
     let open = || [&one, &two].map(|node| node.net.counters().open_connections.get());
     one.net.expect(2);
     until(|| open() == [1, 1]).await;
-    one.reach(&two, 1).await;
+    one.send(2, &[1]);
+    until(|| two.has(1)).await;
     assert_eq!(one.net.counters().connections_made.get(), 1);
 
     one.net.hang_up(2);
     until(|| open() == [0, 0]).await;
-    one.reach(&two, 2).await;
+    one.send(2, &[2]);
+    until(|| two.has(2)).await;
+    assert!(!one.saw_down(2) && !two.saw_down(1));
+}
+
+#[tokio::test]
+async fn a_message_that_waits_at_a_hang_up_takes_a_new_link() {
+    let (one, two) = pair();
+    one.send(2, &[1]);
+    until(|| two.has(1)).await;
+    one.send(2, &[2]);
+    one.net.hang_up(2);
+    until(|| two.has(2)).await;
+    assert_eq!(one.net.counters().connections_made.get(), 2);
     assert!(!one.saw_down(2) && !two.saw_down(1));
 }
 
