@@ -14,7 +14,7 @@ use tidewell_model::wave::{GraphNode, WaveFate};
 use tidewell_model::{CodeHash, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
-use super::{Header, Row, Secrets, whole};
+use super::{Header, Row, Secrets, format_2, whole};
 use crate::executors::Lessee;
 
 /// One count for both kinds of hop, under a top bit that was set after a delay.
@@ -83,6 +83,10 @@ impl From<OldProgram> for Program {
 }
 
 impl Row for Header {
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        format_2::header(bytes)
+    }
+
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         type Lease = (Seq, u64, Option<Lessee>, Option<WaveFate>);
         type Old = (Lease, [u64; 10], Option<UnixMs>, [u64; 6], Option<Millis>, bool);
@@ -263,79 +267,3 @@ impl Row for () {}
 impl Row for Receipt {}
 
 impl Row for LogEntry {}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-    use crate::format::{Family, decode};
-
-    /// Undoes `escape_ascii`.
-    fn unescaped(text: &str) -> Vec<u8> {
-        let mut bytes = text.bytes();
-        let next = || {
-            Some(match bytes.next()? {
-                b'\\' => match bytes.next()? {
-                    b'x' => {
-                        u8::from_str_radix(str::from_utf8(&[bytes.next()?, bytes.next()?]).ok()?, 16).ok()?
-                    }
-                    b'n' => b'\n',
-                    b'r' => b'\r',
-                    b't' => b'\t',
-                    quoted => quoted,
-                },
-                plain => plain,
-            })
-        };
-        std::iter::from_fn(next).collect()
-    }
-
-    /// The name of a family's table, its tag, and whether it can read some bytes.
-    type Kind = (String, Option<u8>, fn(&[u8]) -> bool);
-
-    fn kind<K, R: Row>(family: &Family<K, R>) -> Kind {
-        (format!("{:?}", family.table), Some(family.tag), |row| decode::<R>(row).is_some())
-    }
-
-    #[test]
-    fn every_kind_of_row_in_format_1_is_read() {
-        let kinds: [Kind; _] = [
-            ("Spaces".into(), None, |row| decode::<Header>(row).is_some()),
-            kind(&DOCS),
-            kind(&DERIVED),
-            kind(&GRAPH),
-            kind(&PROGRAMS),
-            kind(&CODE),
-            kind(&CODE_USES),
-            kind(&MARKS),
-            kind(&OUTBOX_ENDS),
-            kind(&FAILURES),
-            kind(&FAILURE_NUMBERS),
-            kind(&TIMER_KEYS),
-            kind(&SECRETS),
-            kind(&SIZE),
-            kind(&FAULTS),
-            kind(&EVENTS),
-            kind(&CHANGES),
-            kind(&OUTBOX),
-            kind(&TIMERS),
-            kind(&REQUESTS),
-            kind(&CARRIED),
-            kind(&STAMPED_KEYS),
-            kind(&RECEIPTS),
-            kind(&LOGS),
-        ];
-        let mut seen = BTreeSet::new();
-        for line in include_str!("../../tests/shard/format-1.txt").lines() {
-            let (table, rest) = line.split_once(' ').unwrap();
-            // No key ends in a space and a 1, so the first such pair starts the row.
-            let (key, row) = rest.split_at(rest.find(r" \x01").unwrap());
-            let tag = unescaped(key).get(10).copied();
-            let (.., reads) = kinds.iter().find(|kind| kind.0 == table && kind.1 == tag).unwrap();
-            assert!(reads(&unescaped(&row[1..])), "{line}");
-            seen.insert((table, tag));
-        }
-        assert_eq!(seen.len(), 23);
-    }
-}

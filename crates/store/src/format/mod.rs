@@ -3,9 +3,12 @@
 mod aging;
 pub mod contents;
 mod format_1;
+mod format_2;
 mod header;
 mod keys;
 mod reader;
+#[cfg(test)]
+mod released;
 pub mod rows;
 
 use bytes::Bytes;
@@ -18,12 +21,17 @@ pub use keys::{Family, KeyPart, SpacePrefix, name_in, number_in, pair_in, space_
 pub use reader::{Reader, Span};
 
 /// The first byte of every row.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// What a family stores. Old rows are converted as they are read, and replaced when they are next written.
 pub trait Row: DeserializeOwned {
-    /// Reads a row of format 1, without its first byte. By default its layout has not changed.
+    /// Reads a row of format 1, without its first byte. By default its layout is that of format 2.
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
+        Self::from_format_2(bytes)
+    }
+
+    /// Reads a row of format 2, without its first byte. By default its layout has not changed.
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
         whole(bytes)
     }
 }
@@ -46,6 +54,7 @@ pub fn encoded_size<T: Serialize>(value: &T) -> usize {
 pub fn decode<T: Row>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         (&VERSION, row) => whole(row),
+        (2, row) => T::from_format_2(row),
         (1, row) => T::from_format_1(row),
         _ => None,
     }

@@ -14,7 +14,7 @@ use crate::http;
 use crate::shorthand::*;
 use crate::world::*;
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-2.txt");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-3.txt");
 const ERROR_CODES: [EventErrorCode; 7] =
     [HandlerThrew, Rejected, LoadFailed, LimitExceeded, InvalidValue, NoHandler, Undeliverable];
 

@@ -1,0 +1,90 @@
+//! The layouts of format 2 that have changed since.
+
+use serde::Deserialize;
+use tidewell_model::storage::Period;
+use tidewell_model::wave::WaveFate;
+use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
+
+use super::{Deletion, Header, Secrets, Stage, whole};
+use crate::executors::Lessee;
+
+#[derive(Deserialize)]
+struct OldHeader {
+    seq: Seq,
+    epoch: Epoch,
+    lease: Option<Lessee>,
+    last_wave: Option<WaveFate>,
+    pending_events: u64,
+    first_event: Seq,
+    change_weight: u64,
+    change_floor: Seq,
+    derived_change: Seq,
+    stale_count: u64,
+    deriving_programs: u64,
+    triggering_programs: u64,
+    outbox_rows: u64,
+    timers: u64,
+    next_timer: Option<UnixMs>,
+    requests: u64,
+    request_floor: UnixMs,
+    last_timer: u64,
+    last_failure: u64,
+    last_log: u64,
+    age: Millis,
+    periods: Option<(Period, Period)>,
+    oldest_stamp: Option<Millis>,
+    has_faults: bool,
+    skips_triggers: bool,
+    rollback: Option<(UnixMs, Leadership)>,
+    secrets: Secrets,
+    restoring: Option<u64>,
+    is_in_use: bool,
+    listed_failures: u64,
+    derived_errors: u64,
+    failures_uncounted: bool,
+    deletion: Option<(Stage, Seq, Option<u64>, UnixMs)>,
+}
+
+pub fn header(bytes: &[u8]) -> Option<Header> {
+    let old: OldHeader = whole(bytes)?;
+    Some(Header {
+        seq: old.seq,
+        epoch: old.epoch,
+        lease: old.lease,
+        last_wave: old.last_wave,
+        pending_events: old.pending_events,
+        first_event: old.first_event,
+        change_weight: old.change_weight,
+        change_floor: old.change_floor,
+        derived_change: old.derived_change,
+        stale_count: old.stale_count,
+        deriving_programs: old.deriving_programs,
+        triggering_programs: old.triggering_programs,
+        outbox_rows: old.outbox_rows,
+        timers: old.timers,
+        next_timer: old.next_timer,
+        requests: old.requests,
+        request_floor: old.request_floor,
+        last_timer: old.last_timer,
+        last_failure: old.last_failure,
+        last_log: old.last_log,
+        age: old.age,
+        periods: old.periods,
+        oldest_stamp: old.oldest_stamp,
+        has_faults: old.has_faults,
+        skips_triggers: old.skips_triggers,
+        rollback: old.rollback,
+        secrets: old.secrets,
+        restoring: old.restoring,
+        is_in_use: old.is_in_use,
+        listed_failures: old.listed_failures,
+        derived_errors: old.derived_errors,
+        failures_uncounted: old.failures_uncounted,
+        deletion: old.deletion.map(|(stage, seq, key, tokens_from)| Deletion {
+            stage,
+            seq,
+            key,
+            tokens_from,
+        }),
+    })
+}
