@@ -65,8 +65,8 @@ fn read_all(golden: &str, version: u8) -> usize {
     ];
     let mut seen = BTreeSet::new();
     for line in golden.lines() {
-        let period = line.strip_prefix("Period(").and_then(|rest| rest.split_once(")) "));
-        let (table, rest) = period.map(|(_, rest)| ("Period", rest)).or(line.split_once(' ')).unwrap();
+        let (table, rest) = line.split_once(' ').unwrap();
+        let table = table.split('(').next().unwrap();
         // No key ends in a space and the version, so the first such pair starts the row.
         let (key, row) = rest.split_at(rest.find(&format!(r" \x0{version}")).unwrap());
         let tag = unescaped(key).get(10).copied();
@@ -84,5 +84,5 @@ fn every_kind_of_row_in_format_1_is_read() {
 
 #[test]
 fn every_kind_of_row_in_format_2_is_read() {
-    assert_eq!(read_all(include_str!("../../tests/shard/format-2.txt"), 2), 26);
+    assert_eq!(read_all(include_str!("../../tests/shard/format-2.txt"), 2), 27);
 }
