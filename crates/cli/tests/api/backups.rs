@@ -2,12 +2,16 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_lab::local::{LocalCluster, Options};
+use tidewell_model::Name;
+use tidewell_model::backup::{RestoreBatch, RestoreStep, StoredRow};
+use tidewell_model::storage::Table;
 
 use crate::requests::{Server, caller_on, cluster_that_may_reach};
 use crate::support::{Space, assert_contains, each, eventually, options, stderr, stdout};
@@ -67,6 +71,55 @@ fn a_restored_space_has_its_documents_programs_keys_outcomes_and_failures_and_gi
     assert!(new.put("other", 1) > last_version);
     assert_contains(stderr(&run(&new, "restore --from", backup.path())), "the cluster is not empty");
     assert_contains(stderr(&run(&old, "backup --to", backup.path())), "holds a backup already");
+}
+
+#[test]
+fn a_cluster_whose_stores_each_lack_some_shards_is_backed_up() {
+    let old = Space::once_ready(LocalCluster::start(Options { stores: 5, ..small("") }).unwrap(), "team");
+    eventually("every store to lead a shard", || {
+        let nodes = old.get("/v1/cluster").is(200)["nodes"].take();
+        (nodes.as_array().unwrap().iter().filter(|node| node["leads"] != 0).count() == 5).then_some(())
+    });
+    let in_each = |cluster: &Space, visit: fn(Space, u32)| {
+        (0..20).for_each(|n| visit(Space::on(cluster.cluster.clone(), &format!("s{n}")), n))
+    };
+    in_each(&old, |space, n| _ = space.put("doc", n));
+    let (backup, new) = (back_up(&old), new_space());
+    assert_contains(stdout(&run(&new, "restore --from", backup.path())), "20 spaces");
+    in_each(&new, |space, n| assert_eq!(space.doc("doc"), n));
+}
+
+#[test]
+fn a_batch_of_rows_may_begin_like_text_and_be_as_large_as_any_row() {
+    let space = new_space();
+    let step = |backup: u64, step: RestoreStep| {
+        let batch = RestoreBatch { backup, steps: vec![(Name::new(&format!("s{backup}")).unwrap(), step)] };
+        space.send_with("POST /v1/restore", &[], postcard::to_stdvec(&batch).unwrap()).is(200);
+    };
+    // These ids are encoded as the marks of UTF-16, in both orders, and of UTF-8.
+    for mark in [&[0xff, 0xfe][..], &[0xfe, 0xff], &[0xef, 0xbb, 0xbf]] {
+        let backup = postcard::from_bytes(&[mark, &[1]].concat()).unwrap();
+        step(backup, RestoreStep::Begin);
+        step(backup, RestoreStep::Write(Vec::new()));
+    }
+    let row = StoredRow { table: Table::Data, key: "c".into(), value: vec![2; 33 << 20].into() };
+    step(1, RestoreStep::Begin);
+    step(1, RestoreStep::Write(vec![row]));
+}
+
+#[test]
+fn a_space_that_a_backup_has_as_deleted_does_not_replace_the_next_tenant() {
+    let space = new_space();
+    space.put("doc", 1);
+    stdout(&space.command(&["spaces", "delete", "team", "--yes"]).output().unwrap());
+    let backup = TempDir::new().unwrap();
+    assert_contains(stdout(&run(&space, "backup --to", backup.path())), "Backed up 0 spaces");
+    space.put("doc", 2);
+    assert_contains(stderr(&run(&space, "restore --space team --from", backup.path())), "has no space");
+    assert_eq!(space.doc("doc"), 2);
+    for file in fs::read_dir(&backup).unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0, "others can read a backup");
+    }
 }
 
 #[test]

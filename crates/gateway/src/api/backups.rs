@@ -13,7 +13,7 @@ use tidewell_model::backup::{Cursor, CutStep, Part, PinnedRead, RestoreBatch};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ApiError, SpaceHash};
+use tidewell_model::{ApiError, SpaceHash, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
@@ -22,7 +22,8 @@ use crate::calls::{unavailable, wrong_response};
 use crate::http::{Upload, bad_request, reply_of};
 
 const CURSOR_BYTES: usize = 64 << 10;
-const BATCH_BYTES: usize = 48 << 20;
+/// Any row has once been in a message.
+const BATCH_BYTES: usize = limits::MESSAGE_BYTES;
 const STEPS_AT_ONCE: usize = 64;
 
 /// Pins one state of all shards, and answers with the first cursor of each.
@@ -129,6 +130,6 @@ async fn decoded<T: DeserializeOwned>(
     what: &str,
     limit: usize,
 ) -> Result<T, ApiError> {
-    postcard::from_bytes(&body.read(what, limit).await?)
+    postcard::from_bytes(&body.read_bytes(what, limit).await?)
         .map_err(|_| bad_request(format!("{what} is not as this version of `tidewell` sends it")))
 }

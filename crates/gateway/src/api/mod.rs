@@ -92,8 +92,9 @@ async fn respond(
     enclose: impl Fn(&mut Reply),
 ) -> hyper::Response<Bytes> {
     // Decoded, so that a space has one account however its name is spelled.
-    let space = route.and_then(Route::space).and_then(|space| decode(space).ok()).unwrap_or_default();
-    let account = gateway.memory.account(&space);
+    let space = route.and_then(Route::space).and_then(|space| decode(space).ok());
+    // Backups must not share an account with sockets that have shown no token.
+    let account = gateway.memory.account(space.as_deref().unwrap_or("/"));
     let mut body = Upload::new(account, body);
     let mut reply = match route {
         Some(route) => follow(gateway, route, head, &mut body).await.unwrap_or_else(|e| error_reply(&e)),

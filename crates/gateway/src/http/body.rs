@@ -55,9 +55,10 @@ pub struct Account<'a> {
 type Charge = [OwnedSemaphorePermit; 2];
 
 impl Account<'_> {
-    fn charge(self, bytes: usize) -> Result<Charge, ApiError> {
-        let take = |from: &Arc<Semaphore>| {
-            from.clone().try_acquire_many_owned(bytes.min(SHARE_BYTES) as u32).map_err(|_| {
+    /// For more of a body that has `earlier` bytes. One that is larger than a share takes all of it.
+    fn charge(self, earlier: usize, bytes: usize) -> Result<Charge, ApiError> {
+        let take = |from: &Arc<Semaphore>, bytes: usize| {
+            from.clone().try_acquire_many_owned(bytes as u32).map_err(|_| {
                 ApiError::new(
                     ErrorCode::Overloaded,
                     "the node is carrying too many large requests and replies",
@@ -65,7 +66,9 @@ impl Account<'_> {
             })
         };
         let BodyMemory { whole, shares, hasher } = self.memory;
-        Ok([take(&shares[hasher.hash_one(self.space) as usize % SHARES])?, take(whole)?])
+        let share = &shares[hasher.hash_one(self.space) as usize % SHARES];
+        let of_share = bytes.min(SHARE_BYTES.saturating_sub(earlier));
+        Ok([take(share, of_share)?, take(whole, bytes.min(MEMORY_BYTES))?])
     }
 
     /// Charges for a reply's body until the client has taken it.
@@ -87,7 +90,7 @@ impl Account<'_> {
         if bytes <= FREE_BYTES {
             return Ok(make().into());
         }
-        Ok(Bytes::from_owner(Held { _charge: self.charge(bytes)?, body: make() }))
+        Ok(Bytes::from_owner(Held { _charge: self.charge(0, bytes)?, body: make() }))
     }
 }
 
@@ -102,7 +105,8 @@ impl Tab {
     pub fn add(&mut self, account: Account<'_>, bytes: usize) -> Result<(), ApiError> {
         self.bytes += bytes;
         if self.bytes > FREE_BYTES {
-            let charge = account.charge(bytes)?;
+            let earlier = self.charge.as_ref().map_or(0, |[share, _]| share.num_permits());
+            let charge = account.charge(earlier, bytes)?;
             match &mut self.charge {
                 Some(earlier) => earlier.iter_mut().zip(charge).for_each(|(sum, more)| sum.merge(more)),
                 None => self.charge = Some(charge),
@@ -147,16 +151,24 @@ impl<'a> Upload<'a> {
 
     /// Reads JSON text whose compact form may have `limit` bytes. `what` names it in errors.
     pub async fn read(&mut self, what: &str, limit: usize) -> Result<Bytes, ApiError> {
-        let late = || bad_request(format!("{what} did not arrive within {} s", READ_TIMEOUT.as_secs()));
-        let text =
-            tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit)).await.map_err(|_| late())??;
+        let text = self.read_within(what, limit, limit * SLACK).await?;
         if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = *text {
             return Err(ApiError::new(ErrorCode::InvalidJson, format!("{what} is UTF-16; send it as UTF-8")));
         }
         Ok(if text.starts_with(BYTE_ORDER_MARK) { text.slice(BYTE_ORDER_MARK.len()..) } else { text })
     }
 
-    async fn collect(&mut self, what: &str, limit: usize) -> Result<Bytes, ApiError> {
+    /// Reads a body that is no text.
+    pub async fn read_bytes(&mut self, what: &str, limit: usize) -> Result<Bytes, ApiError> {
+        self.read_within(what, limit, limit).await
+    }
+
+    async fn read_within(&mut self, what: &str, limit: usize, most: usize) -> Result<Bytes, ApiError> {
+        let late = || bad_request(format!("{what} did not arrive within {} s", READ_TIMEOUT.as_secs()));
+        tokio::time::timeout(READ_TIMEOUT, self.collect(what, limit, most)).await.map_err(|_| late())?
+    }
+
+    async fn collect(&mut self, what: &str, limit: usize, most: usize) -> Result<Bytes, ApiError> {
         let mut text = Vec::new();
         loop {
             let to_come = match &self.source {
@@ -164,7 +176,7 @@ impl<'a> Upload<'a> {
                 Source::Whole(whole) => whole.len() as u64,
             };
             let least_size = to_come.saturating_add(text.len() as u64);
-            if least_size > (limit * SLACK) as u64 {
+            if least_size > most as u64 {
                 let message = format!("{what} has at least {least_size} bytes; the limit is {limit}");
                 return Err(ApiError::new(ErrorCode::LimitExceeded, message));
             }
@@ -209,6 +221,14 @@ mod tests {
         assert!(["a", "b", "c"].iter().any(|other| hold(other, SHARE_BYTES).is_ok()));
         drop(untaken);
         assert!(hold("slow", FREE_BYTES + 1).is_ok());
+    }
+
+    #[test]
+    fn a_body_that_is_larger_than_a_share_arrives_but_leaves_none_of_it() {
+        let (memory, mut tab) = (BodyMemory::default(), Tab::default());
+        (0..48).for_each(|_| tab.add(memory.account("a"), 1 << 20).unwrap());
+        assert!(memory.account("a").hold(vec![0; FREE_BYTES + 1]).is_err());
+        assert_eq!(memory.whole.available_permits(), MEMORY_BYTES - (48 << 20));
     }
 
     #[test]

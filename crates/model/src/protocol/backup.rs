@@ -73,6 +73,16 @@ pub enum PinnedRead {
     Rows(Cursor),
 }
 
+impl PinnedRead {
+    /// The shard that it reads, unless it reads one space.
+    pub fn range(&self) -> Option<HashRange> {
+        match self {
+            Self::KeepShard(_, range) | Self::Rows(Cursor { range, .. }) => Some(*range),
+            Self::FirstDocs(_) | Self::Docs(..) => None,
+        }
+    }
+}
+
 /// Where a shard's next page of rows begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
@@ -101,6 +111,12 @@ pub struct StoredRow {
     pub table: Table,
     pub key: Bytes,
     pub value: Bytes,
+}
+
+impl StoredRow {
+    pub fn bytes(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
 }
 
 /// Each step is taken for all spaces before the next, since an open space sends effects to the others.

@@ -126,8 +126,13 @@ impl ReadJob {
     /// A hash of the shard that it reads.
     pub fn hash(&self) -> SpaceHash {
         match &self.request {
-            Request::Pinned(read) if let PinnedRead::Rows(cursor) = &**read => cursor.range.first,
+            Request::Pinned(read) if let Some(range) = read.range() => range.first,
             _ => self.space.space_hash(),
         }
+    }
+
+    /// It reads a snapshot that was taken earlier, so its store need not hold the shard any more.
+    pub fn is_of_kept_snapshot(&self) -> bool {
+        matches!(&self.request, Request::Pinned(read) if matches!(**read, PinnedRead::Docs(..) | PinnedRead::Rows(_)))
     }
 }

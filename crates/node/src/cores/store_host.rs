@@ -371,9 +371,11 @@ impl<E: Engine> StoreHost<E> {
 
     /// A snapshot may answer only for ranges that this node holds at the moment it is taken.
     fn start_reads(&mut self) {
-        let (held, others): (Vec<_>, Vec<_>) =
-            self.reads.drain(..).partition(|job| self.replicas.holds(job.space.space_hash()));
-        others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.space.space_hash()));
+        let (held, others): (Vec<_>, Vec<_>) = self
+            .reads
+            .drain(..)
+            .partition(|job| job.is_of_kept_snapshot() || self.replicas.holds(job.hash()));
+        others.into_iter().for_each(|job| self.redirect(job.asker, job.id, job.hash()));
         if !held.is_empty() {
             self.work.reads.push((self.replicas.snapshot(), held));
         }

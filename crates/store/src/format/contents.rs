@@ -9,12 +9,15 @@ use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Text};
 
 use super::rows::{CODE, DOCS, DUE_TIMERS, EVENTS, OUTBOX, PROGRAMS, REQUESTS, SECRETS, TIMERS};
-use super::{Family, Row, name_in};
+use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
 
 #[derive(PartialEq)]
 pub enum Kind {
-    Header,
+    /// The header of a space that is in use.
+    Space,
+    /// That of one which was deleted, or has only been sent to.
+    Tombstone,
     Document,
     Other,
 }
@@ -22,7 +25,8 @@ pub enum Kind {
 impl Kind {
     pub fn of(row: &StoredRow) -> Self {
         match row.table {
-            Table::Spaces => Self::Header,
+            Table::Spaces if decode::<Header>(&row.value).is_some_and(|it| it.is_in_use) => Self::Space,
+            Table::Spaces => Self::Tombstone,
             table if DOCS.own_key(table, &row.key).is_some() => Self::Document,
             _ => Self::Other,
         }
@@ -73,7 +77,7 @@ impl Contents {
             } else if SECRETS.own_key(row.table, &row.key).is_some() {
                 contents.secrets.push(row);
             } else {
-                contents.pending.extend(describe_work(&row)?);
+                contents.pending.extend(describe_work(&row).unwrap_or(Some("work that is malformed".into())));
             }
         }
         for (name, installed) in programs {

@@ -1,6 +1,7 @@
 //! A backup in a folder or a bucket: files of rows, and a manifest that is written last and holds their hashes.
 
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
+use std::io;
 use std::path::Path as Folder;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,12 +10,14 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
 use tidewell_model::backup::Piece;
 use tokio::runtime::Runtime;
 
-const FORMAT: u32 = 1;
+/// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2.
+const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +49,14 @@ fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_string()
 }
 
+/// A new folder outlasts a loss of power only once the one that lists it is synced.
+fn make_folder(folder: &Folder, sync: impl FnMut(&Folder) -> io::Result<()>) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(sync)
+}
+
 pub struct Archive {
     place: String,
     store: Box<dyn ObjectStore>,
@@ -56,7 +67,9 @@ impl Archive {
     /// For a new backup, which must not replace another.
     pub fn create(place: &str) -> Result<Self> {
         if !place.contains("://") {
-            let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(place);
+            // The files hold every space's data, and the folder may be one that others can enter.
+            rustix::process::umask(Mode::RWXG | Mode::RWXO);
+            let made = make_folder(Folder::new(place), |parent| File::open(parent)?.sync_all());
             made.with_context(|| format!("cannot make the folder {place}"))?;
         }
         let archive = Self::open(place)?;
@@ -115,7 +128,7 @@ impl Archive {
         let sealed: Sealed<serde_json::Value> = serde_json::from_slice(&bytes).with_context(damaged)?;
         let format = sealed.format;
         ensure!(
-            format == FORMAT,
+            (1..=FORMAT).contains(&format),
             "{} has format {format}, which this version cannot read",
             self.path(MANIFEST)
         );
@@ -147,5 +160,21 @@ impl Archive {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error).with_context(|| format!("cannot read {}", self.path(name))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_folder_that_gains_an_entry_is_synced() {
+        let (top, mut synced) = (tempfile::tempdir().unwrap(), Vec::new());
+        let note = |parent: &Folder| {
+            synced.push(parent.to_owned());
+            Ok(())
+        };
+        make_folder(&top.path().join("week/monday"), note).unwrap();
+        assert_eq!(synced, [top.path().join("week"), top.path().into()]);
     }
 }

@@ -79,8 +79,8 @@ fn copy(
     while let Some(cursor) = cursors.pop_front() {
         let page: RowPage = fetch(client, post("/v1/backup/rows", &cursor)?)?;
         for row in page.pieces.iter().flat_map(|piece| &piece.rows) {
-            bytes += row.key.len() + row.value.len();
-            manifest.spaces += u64::from(Kind::of(row) == Kind::Header);
+            bytes += row.bytes();
+            manifest.spaces += u64::from(Kind::of(row) == Kind::Space);
             manifest.documents += u64::from(Kind::of(row) == Kind::Document);
         }
         pieces.extend(page.pieces);

@@ -5,6 +5,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tidewell_model::Name;
 use tidewell_model::backup::{Piece, RestoreStep, StoredRow};
+use tidewell_model::storage::Table;
 use tidewell_store::Kind;
 use ureq::http::Method;
 
@@ -15,6 +16,8 @@ use crate::commands::connection::{Connection, InSpace};
 use crate::output;
 
 const SPACES_IN_A_BATCH: usize = 1_000;
+/// A row that is larger goes alone.
+const BYTES_IN_A_BATCH: usize = 8 << 20;
 const NOTHING: &str = "nothing was restored";
 
 #[derive(clap::Args)]
@@ -36,7 +39,9 @@ impl Restore {
         let manifest = archive.manifest().context(NOTHING)?;
         if let Some(space) = self.space {
             let rows = check(&archive, &manifest, |of, _| *of == space).context(NOTHING)?;
-            ensure!(!rows.is_empty(), "{NOTHING}: the backup has no space {space:?}");
+            // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
+            let has_it = rows.iter().any(|(_, row)| Kind::of(row) == Kind::Space);
+            ensure!(has_it, "{NOTHING}: the backup has no space {space:?}");
             let rows = rows.into_iter().map(|(_, row)| row).collect();
             return one_space::restore(&InSpace { space, connection: self.connection }, rows);
         }
@@ -84,7 +89,7 @@ fn prepare(client: &Client, archive: &Archive, manifest: &Manifest) -> Result<Ro
         spaces == 0,
         "the cluster is not empty: it has {spaces} spaces. With --space, one can be put back"
     );
-    let headers = check(archive, manifest, |_, row| Kind::of(row) == Kind::Header)?;
+    let headers = check(archive, manifest, |_, row| row.table == Table::Spaces)?;
     for_all(client, manifest, &headers, |header| RestoreStep::Check(header.value.clone()))?;
     Ok(headers)
 }
@@ -93,12 +98,28 @@ fn write(client: &Client, archive: &Archive, manifest: &Manifest, headers: &Rows
     for_all(client, manifest, headers, |_| RestoreStep::Begin)?;
     let progress = output::progress("Restoring", Some(manifest.files.len()));
     progress.wrap_iter(manifest.files.iter()).try_for_each(|file| {
-        let steps =
-            archive.read(file)?.into_iter().map(|piece| (piece.space, RestoreStep::Write(piece.rows)));
-        Vec::from_iter(steps)
-            .chunks(SPACES_IN_A_BATCH)
-            .try_for_each(|it| take_steps(client, manifest.id, it.into()))
+        let mut batches = batches_of(archive.read(file)?).into_iter();
+        batches.try_for_each(|steps| take_steps(client, manifest.id, steps))
     })
+}
+
+fn batches_of(pieces: Vec<Piece>) -> Vec<Vec<(Name, RestoreStep)>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for Piece { space, rows } in pieces {
+        for row in rows {
+            bytes += row.bytes();
+            if bytes > BYTES_IN_A_BATCH || batches.last().is_none_or(|it| it.len() > SPACES_IN_A_BATCH) {
+                bytes = row.bytes();
+                batches.push(Vec::new());
+            }
+            let batch = batches.last_mut().expect("one has been begun");
+            match batch.last_mut() {
+                Some((of, RestoreStep::Write(rows))) if *of == space => rows.push(row),
+                _ => batch.push((space.clone(), RestoreStep::Write(vec![row]))),
+            }
+        }
+    }
+    batches
 }
 
 fn for_all(
