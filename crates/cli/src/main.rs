@@ -174,6 +174,8 @@ fn run_node(options: tidewell_node::Options) -> Result<()> {
     let default = "warn,tidewell=info,raft_engine::file_pipe_log::pipe_builder=error";
     let filter = EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| EnvFilter::new(default));
     let colour = io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour).init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(colour);
+    // It would report a failed write to the same stream, with a panic.
+    log.log_internal_errors(false).init();
     tidewell_node::run(options)
 }

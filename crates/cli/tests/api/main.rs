@@ -18,6 +18,7 @@ mod handlers;
 mod hops;
 mod https;
 mod indexes;
+mod log_output;
 mod neighbours;
 mod operations;
 mod outsiders;
