@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_model::cluster::MapChange;
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
+use tidewell_model::feed::Beat;
 use tidewell_model::message::CallId;
 use tidewell_model::program::{Code, Manifest};
 use tidewell_model::request::{CodeRef, Commit, Refusal, Request, Response};
@@ -11,12 +12,12 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::watch::Target;
 use tidewell_model::wire::LaneId;
-use tidewell_model::{CodeHash, DocId, Json, Message, Name, NodeId, Now};
+use tidewell_model::{CodeHash, DocId, ErrorCode, Json, Message, Name, NodeId, Now};
 use tidewell_node::cores::lane::{Lane, LaneInput};
 use tidewell_node::cores::leaders::{self, Leaders};
 use tidewell_node::cores::store_host::{Config, StoreHost};
-use tidewell_replica::Engine;
 use tidewell_replica::memory::{MemoryEngine, MemoryLog, MemorySnapshot};
+use tidewell_replica::{Engine, LogWrite};
 use tidewell_sandbox::SandboxRunner;
 
 const STORE: NodeId = NodeId(1);
@@ -33,6 +34,7 @@ struct Store {
     /// The log's batches that the disk has yet to sync.
     unsynced: Vec<u64>,
     has_stuck_disk: bool,
+    largest_entry: usize,
     sent: Vec<(NodeId, Message)>,
 }
 
@@ -61,7 +63,8 @@ impl Store {
             Lane::new(STORE, lane, Some(Leaders::new(config)), None)
         };
         let (lanes, (unsynced, sent)) = ((0..LANES).map(lane).collect(), Default::default());
-        let mut store = Self { host, lanes, log, engine, now, unsynced, has_stuck_disk: false, sent };
+        let mut store =
+            Self { host, lanes, log, engine, now, unsynced, has_stuck_disk: false, largest_entry: 0, sent };
         store.run();
         store
     }
@@ -83,6 +86,11 @@ impl Store {
             self.sent.extend(work.messages);
             for batch in work.log {
                 self.unsynced.push(batch.token);
+                for (_, write) in &batch.writes {
+                    let LogWrite::Append(entries) = write else { continue };
+                    self.largest_entry =
+                        entries.iter().map(|it| it.data.len()).fold(self.largest_entry, usize::max);
+                }
                 self.log.write(batch);
             }
             for token in self.unsynced.extract_if(.., |_| !self.has_stuck_disk) {
@@ -101,6 +109,18 @@ impl Store {
         self.sent.drain(..).filter_map(reply).collect()
     }
 
+    /// It says that it is well, and never does anything.
+    fn add_executor(&mut self) {
+        let (name, (machine, address, url)) = (Name::new("executor").unwrap(), Default::default());
+        let node = NodeInfo { name, role: Role::Executor, machine, zone: None, address, url };
+        let (id, map) = (node.id(), Arc::new(MapChange { nodes: vec![node], ..MapChange::default() }));
+        let beat = Beat { boot: 1, busy_permille: 0, queue_wait: 0, draining: false };
+        for lane in 0..LANES {
+            self.round(lane, Some(LaneInput::Map(map.clone())));
+            self.round(lane, Some(LaneInput::Message(id, Message::Beat(beat))));
+        }
+    }
+
     fn send(&mut self, space: &Name, request: Request) {
         let id = CallId { boot: 1, lane: 0, number: self.now.mono };
         let call =
@@ -114,8 +134,19 @@ impl Store {
     }
 }
 
+fn deploy(program: &str, manifest: Manifest) -> Request {
+    let (source, javascript, source_map) = Default::default();
+    let code = Arc::new(Code { hash: CodeHash::of(""), source, javascript, source_map, manifest });
+    let (program, code) = (Name::new(program).unwrap(), Some(CodeRef::New(code)));
+    Request::Deploy { program, code, config: None, accept_from: None, annotation: None }
+}
+
 fn write() -> Request {
-    let writes = vec![(DocId::new("doc").unwrap(), Some(Json::of(&1)))];
+    write_of("doc", Some(Json::of(&1)))
+}
+
+fn write_of(id: &str, value: Option<Json>) -> Request {
+    let writes = vec![(DocId::new(id).unwrap(), value)];
     Request::Commit(Commit {
         expect: Vec::new(),
         writes,
@@ -143,19 +174,9 @@ fn a_split_answers_those_who_wait_and_each_space_is_then_served_and_counted_once
     let mut spaces = Vec::from_iter((0..20).map(|number| Name::new(&format!("s{number}")).unwrap()));
     spaces.sort_by_key(Name::space_hash);
     let manifest = Manifest { streams: vec![Name::new("add").unwrap()], ..Manifest::default() };
-    let (source, javascript, source_map) = Default::default();
-    let code = Arc::new(Code { hash: CodeHash::of(""), source, javascript, source_map, manifest });
     for space in &spaces {
         let (program, stream) = (Name::new("p").unwrap(), Name::new("add").unwrap());
-        let code = Some(CodeRef::New(code.clone()));
-        let deploy = Request::Deploy {
-            program: program.clone(),
-            code,
-            config: None,
-            accept_from: None,
-            annotation: None,
-        };
-        store.call(space, deploy).unwrap();
+        store.call(space, deploy("p", manifest.clone())).unwrap();
         let (payload, user) = (Json::NULL, "user".into());
         store.send(space, Request::Post { program, stream, payload, user, key: None, wait: 90_000 });
     }
@@ -190,4 +211,29 @@ fn after_a_split_nobody_vouches_for_the_watches_of_a_part_that_cannot_be_read() 
     assert_eq!(store.call(lower, Request::RenewChannel), Ok(Response::Done));
     let renewed = store.call(upper, Request::RenewChannel);
     assert!(matches!(renewed, Err(Refusal::Elsewhere(_))), "{renewed:?}");
+}
+
+#[test]
+fn writes_that_waited_for_a_turn_go_into_entries_of_their_own_and_only_so_many_at_once() {
+    let (mut store, space) = (Store::found(), Name::new("team").unwrap());
+    let file = |number: usize, value| write_of(&format!("file{number}"), value);
+    for number in 0..20 {
+        store.call(&space, file(number, Some(Json::of(&"x".repeat(1_000_000))))).unwrap();
+    }
+    for follower in ["p", "q", "r", "s"] {
+        let manifest = Manifest { triggers: vec!["file".into()], ..Manifest::default() };
+        store.call(&space, deploy(follower, manifest)).unwrap();
+    }
+    store.add_executor();
+    store.call(&space, write_of("file", Some(Json::NULL))).unwrap();
+    let Ok(Response::Status(status)) = store.call(&space, Request::Status) else { panic!() };
+    assert!(matches!(store.call(&space, Request::TakeTurn { epoch: status.epoch }), Ok(Response::Turn(_))));
+
+    (0..20).for_each(|number| store.send(&space, file(number, None)));
+    let replies = [store.run(), store.run()].concat();
+    let is_overloaded =
+        |reply: &&_| matches!(reply, Err(Refusal::Error(error)) if error.code == ErrorCode::Overloaded);
+    let (done, refused) = (replies.iter().flatten().count(), replies.iter().filter(is_overloaded).count());
+    assert_eq!((done, refused), (9, 11));
+    assert!(store.largest_entry < 5_000_000, "{}", store.largest_entry);
 }

@@ -48,6 +48,10 @@ impl<V: View> Txn for Draft<'_, V> {
         self.write(Row { table, key, value: None }, false);
     }
 
+    fn allow_cut(&mut self) {
+        self.pending.end_part_if_full();
+    }
+
     fn expire(&mut self, period: Period, range: HashRange) {
         assert!(self.range.contains(range.last), "group {} does not own {range:?}", self.group);
         let keys = Territory::of_shard(range);

@@ -10,7 +10,7 @@ use crate::{Draft, Engine};
 /// A group's own [`Draft`], and its output gate.
 ///
 /// All that is written through one handle commits whole or not at all, and in order. Take a new one for
-/// each request: its writes must fit in one message between nodes, with 5 MiB to spare.
+/// each request: its writes must not exceed [`tidewell_model::limits::EDIT_BYTES`].
 pub struct Leader<'a, E, T> {
     pub(crate) group: ShardId,
     pub(crate) range: HashRange,

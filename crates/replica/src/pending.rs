@@ -13,6 +13,7 @@ use hashbrown::HashTable;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 use tidewell_model::{HashMap, SpaceHash};
 
+use crate::FULL_ENTRY_BYTES;
 use crate::command::{Row, RowWriter};
 use crate::key::head_of;
 
@@ -150,8 +151,11 @@ impl Sealed {
 #[derive(Default)]
 pub struct Pending {
     open: Option<Open>,
-    /// Oldest first, each with its number.
+    /// The open layer's earlier parts, oldest first. Each fills an entry of its own.
+    parts: Vec<Arc<Sealed>>,
+    /// The parts of the sealed layers, oldest first, each with its layer's number.
     sealed: VecDeque<(u64, Arc<Sealed>)>,
+    sealed_count: usize,
     sealed_bytes: usize,
     /// The bytes and rows that layers have lately had. A new one starts with room for as many.
     usual: (usize, usize),
@@ -170,6 +174,10 @@ impl Pending {
     }
 
     pub fn open_bytes(&self) -> usize {
+        self.last_part_bytes() + self.parts.iter().map(|part| part.rows.len()).sum::<usize>()
+    }
+
+    fn last_part_bytes(&self) -> usize {
         self.open.as_ref().map_or(0, |open| open.writer.written().len())
     }
 
@@ -178,28 +186,41 @@ impl Pending {
     }
 
     pub fn sealed_count(&self) -> usize {
-        self.sealed.len()
+        self.sealed_count
     }
 
-    /// Ends the open layer, if anything has been written, and gives its rows as a log entry holds them.
-    pub fn seal(&mut self, number: u64) -> Option<Bytes> {
-        let open = self.open.take()?;
+    /// What has been written so far may commit without what follows.
+    pub(crate) fn end_part_if_full(&mut self) {
+        if self.last_part_bytes() >= FULL_ENTRY_BYTES {
+            self.end_part();
+        }
+    }
+
+    fn end_part(&mut self) {
+        let Some(open) = self.open.take() else { return };
         let follow = |usual: usize, last: usize, most| (usual - usual / 8).max(last).min(most);
         self.usual = (
             follow(self.usual.0, open.writer.written().len(), MOST_FIRST_BYTES),
             follow(self.usual.1, open.index.slots.len(), MOST_FIRST_ROWS),
         );
-        let sealed = open.seal();
-        let rows = sealed.rows.clone();
-        self.sealed_bytes += rows.len();
-        self.sealed.push_back((number, Arc::new(sealed)));
-        Some(rows)
+        self.parts.push(Arc::new(open.seal()));
+    }
+
+    /// Ends the open layer, if anything has been written, and gives its parts as log entries hold them.
+    pub fn seal(&mut self, number: u64) -> Vec<Bytes> {
+        self.end_part();
+        self.sealed_bytes += self.open_bytes();
+        self.sealed_count += usize::from(!self.parts.is_empty());
+        let rows = self.parts.iter().map(|part| part.rows.clone()).collect();
+        self.sealed.extend(self.parts.drain(..).map(|part| (number, part)));
+        rows
     }
 
     /// Forgets the layers up to this number.
     pub fn drop_applied(&mut self, applied: u64) {
-        while let Some((_, sealed)) = self.sealed.pop_front_if(|(number, _)| *number <= applied) {
-            self.sealed_bytes -= sealed.rows.len();
+        while let Some((number, part)) = self.sealed.pop_front_if(|(number, _)| *number <= applied) {
+            self.sealed_bytes -= part.rows.len();
+            self.sealed_count -= usize::from(self.sealed.front().is_none_or(|next| next.0 != number));
         }
     }
 
@@ -212,13 +233,17 @@ impl Pending {
             open.layer().rows_of(space).for_each(|row| copy.write(self.hasher.hash_one(row.key), row, false));
             newest_first.push(Arc::new(copy.seal()));
         }
-        let sealed = self.sealed.iter().rev().map(|(_, sealed)| sealed);
-        newest_first.extend(sealed.filter(|sealed| has_space(&sealed.index)).cloned());
+        newest_first.extend(self.ended_parts().filter(|sealed| has_space(&sealed.index)).cloned());
         Frozen { newest_first, hasher: self.hasher.clone(), applied }
     }
 
+    /// Newest first.
+    fn ended_parts(&self) -> impl Iterator<Item = &Arc<Sealed>> {
+        self.sealed.iter().map(|(_, part)| part).chain(&self.parts).rev()
+    }
+
     fn newest_first(&self) -> impl Iterator<Item = Layer<'_>> {
-        self.open.iter().map(Open::layer).chain(self.sealed.iter().rev().map(|(_, sealed)| sealed.layer()))
+        self.open.iter().map(Open::layer).chain(self.ended_parts().map(|part| part.layer()))
     }
 
     pub(crate) fn get(
@@ -349,7 +374,7 @@ mod tests {
                 pending.write(row, value.is_some() && expected.get(row.table, row.key) == Ok(None));
                 write(&mut expected, row);
                 if then < 2 {
-                    entries.push_back((index, pending.seal(index).unwrap()));
+                    entries.push_back((index, pending.seal(index).remove(0)));
                 } else if then == 2 && let Some((index, entry)) = entries.pop_front() {
                     Rows::of(&entry).unwrap().for_each(|row| write(&mut applied, row));
                     pending.drop_applied(index);
@@ -390,7 +415,7 @@ mod tests {
         for (key, value, is_new) in writes {
             pending.write(Row { table: Table::Queues, key, value }, is_new);
         }
-        let entry = pending.seal(1).unwrap();
+        let entry = pending.seal(1).remove(0);
         let rows = Vec::from_iter(Rows::of(&entry).unwrap().map(|row| (row.key, row.value)));
         assert_eq!(rows, [(&b"header"[..], Some(&b"newer"[..])), (b"stored", None)]);
     }

@@ -48,8 +48,7 @@ fn one_write_that_dirties_ten_thousand_large_values_goes_in_bounded_waves() {
     let oversized = world.record(|message| {
         let mut frame = Vec::new();
         wire::encode(message, &mut frame);
-        matches!(message, Message::Call { request: Request::Wave(_), .. })
-            && frame.len() > limits::MESSAGE_BYTES / 8
+        matches!(message, Message::Call { request: Request::Wave(_), .. }) && frame.len() > 8 << 20
     });
     world.take_started();
     world.run("p0", increment("root"));

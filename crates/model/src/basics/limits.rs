@@ -62,5 +62,23 @@ pub const OUTBOX_ROWS: u64 = 1_000_000;
 /// Why a space that is over `--space-size` takes nothing more.
 pub const SPACE_IS_FULL: &str = "the space is full: it stores more than the limit";
 
-/// The largest encoded message between nodes.
-pub const MESSAGE_BYTES: usize = 64 * MIB;
+/// The rows that one request or wave may write. They commit together, so they share a log entry.
+pub const EDIT_BYTES: usize = 80 * MIB;
+/// The largest encoded message between nodes. Logs of 0.2.0 may hold entries of any size below this.
+pub const MESSAGE_BYTES: usize = 2_000 * MIB;
+
+/// The most that a row takes besides the users' values: its key, with a space's name, and an id or some names in it.
+const ROW_BYTES: usize = 2 * NAME_BYTES + DOC_ID_BYTES + 64;
+/// A thousand lines of 8 KiB.
+const LOG_BYTES: usize = 9 * MIB;
+const _: () = {
+    // A change row names each document again.
+    assert!(COMMIT_BYTES + 2 * COMMIT_DOCS * ROW_BYTES + TRIGGER_BYTES <= EDIT_BYTES);
+    // A delayed send has two rows.
+    let rows = RUN_WRITES + 2 * RUN_EFFECTS;
+    assert!(
+        RUN_OUTPUT_BYTES + rows * ROW_BYTES + LOG_BYTES + TRIGGER_BYTES + 4 * PAYLOAD_BYTES <= EDIT_BYTES
+    );
+    // An entry and a message take other rows along until they are full.
+    assert!(2 * EDIT_BYTES <= MESSAGE_BYTES);
+};

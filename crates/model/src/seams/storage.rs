@@ -119,8 +119,8 @@ impl<V: View> View for std::sync::Arc<V> {
     }
 }
 
-/// A leader's view: applied state under its own pending writes. All that is written through one
-/// of these goes into one log entry, so it commits whole or not at all, and never before earlier writes.
+/// A leader's view: applied state under its own pending writes. All that is written between two
+/// calls of [`Txn::allow_cut`] goes into one log entry, so it commits whole or not at all, and never before earlier writes.
 pub trait Txn: View {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
     fn delete(&mut self, table: Table, key: &[u8]);
@@ -133,6 +133,9 @@ pub trait Txn: View {
     fn insert(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.put(table, key, value);
     }
+
+    /// What follows may go into a later entry. So no entry is much larger than what lies between two calls.
+    fn allow_cut(&mut self) {}
 }
 
 /// Tables in memory, for tests and simulations. A clone is a cheap snapshot.

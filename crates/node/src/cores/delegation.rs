@@ -76,7 +76,8 @@ pub enum Report {
 /// What one lane has written in one shard since its last proposal, and what must wait until that has committed.
 #[derive(Debug)]
 pub struct Proposal {
-    pub rows: Option<Bytes>,
+    /// No part may be divided between log entries.
+    pub rows: Vec<Bytes>,
     pub held: Vec<Action>,
     pub layer: Layer,
     pub is_last: bool,

@@ -150,7 +150,7 @@ impl<S: View> Leaders<S> {
                 let layer = Layer { session, lane: self.around.lane, number: 0, is_awaited: false };
                 let sealed_at = self.around.now.mono;
                 self.around.proposals.push(Proposal {
-                    rows: None,
+                    rows: Vec::new(),
                     held: Vec::new(),
                     layer,
                     is_last: true,

@@ -24,9 +24,9 @@ impl<E: Engine, T> Replicas<E, T> {
         })
     }
 
-    /// Adds a sealed layer of a [delegated](Leader::delegate) group to its next entry, and holds the item as
+    /// Adds a sealed layer of a [delegated](Leader::delegate) group to its next entries, and holds the item as
     /// [`Leader::hold`] does. Gives the item back, and writes nothing, if the delegation has ended.
-    pub fn hand_in(&mut self, id: ShardId, rows: Option<Bytes>, item: T) -> Result<(), T> {
+    pub fn hand_in(&mut self, id: ShardId, rows: Vec<Bytes>, item: T) -> Result<(), T> {
         let Some(group) = self.groups.get_mut(&id) else { return Err(item) };
         group.hand_in(&mut self.context, rows, item)
     }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::limits::MESSAGE_BYTES;
 use tidewell_model::storage::{HashRange, Table, Txn, View};
 
 use crate::chaos::tiny;
@@ -157,7 +156,7 @@ fn writes_to_many_groups_share_messages_and_syncs() {
 #[test]
 fn many_large_writes_between_two_flushes_still_fit_in_messages() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
-    cluster.tamper = Some(Box::new(|envelope| assert!(envelope.len() < MESSAGE_BYTES)));
+    cluster.tamper = Some(Box::new(|envelope| assert!(envelope.len() < 64 << 20)));
     let value = Bytes::from(vec![7; 1 << 20]);
     for (request, mebibytes) in [1, 55, 1, 20].into_iter().enumerate() {
         let mut leader = cluster.core(0).leader(1).unwrap();

@@ -10,7 +10,7 @@ use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::storage::Table;
-use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq};
+use tidewell_model::{DocId, ErrorCode, Leadership, Millis, Name, Now, Seq, limits};
 
 use super::Cache;
 use super::effects::outbox::Outgoing;
@@ -56,6 +56,8 @@ pub struct Edit<'a> {
     pub(super) cache: &'a mut Cache,
     pub(super) counters: Counters,
     pub(super) outgoing: BTreeMap<Name, Outgoing>,
+    /// The size of those rows.
+    pub(super) outgoing_bytes: usize,
     pub(super) items: Vec<FeedItem>,
     pub(super) finished: Vec<EventStatus>,
     pub(super) values: Vec<(DocId, Option<Versioned>)>,
@@ -104,6 +106,7 @@ impl<'a> Edit<'a> {
             cache,
             counters,
             outgoing: BTreeMap::new(),
+            outgoing_bytes: 0,
             items: Vec::new(),
             finished: Vec::new(),
             values: Vec::new(),
@@ -122,12 +125,13 @@ impl<'a> Edit<'a> {
     pub fn apply<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.enter_leadership()?;
         let value = rule(self)?;
+        self.flush_outbox();
+        self.check_size(limits::EDIT_BYTES)?;
         self.note_growth().map(|()| value)
     }
 
     /// Completes the edit. Work gets a holder here, in the write that brings it.
     pub fn finish(mut self) -> Edited {
-        self.flush_outbox();
         if self.needs_holder() {
             self.ensure_holder();
         }
@@ -201,9 +205,9 @@ impl<'a> Edit<'a> {
         self.write(family, &key, None::<&()>);
     }
 
-    /// Whether the edit has outgrown what one request may add to a log entry, which must fit a message.
+    /// Whether the edit has outgrown what it may add to a log entry.
     pub(super) fn check_size(&self, limit: usize) -> Result<()> {
-        if self.writes.bytes() <= limit {
+        if self.writes.bytes() + self.outgoing_bytes <= limit {
             return Ok(());
         }
         let message = format!("the request writes more than the limit of {} MiB", limit >> 20);

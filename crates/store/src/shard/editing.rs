@@ -79,7 +79,9 @@ impl Shard {
         if (before.lease, before.epoch) != (edited.header.lease, edited.header.epoch) {
             context.admission.on_lease_change(space);
         }
+        context.txn.allow_cut();
         edited.writes.apply(context.txn);
+        self.written_bytes += edited.writes.bytes() as u64;
         resident.header = edited.header;
         let committed = resident.horizon.advance(context.layers, edited.header.seq);
         if let (Some(items), Some(holder)) = (edited.feed, edited.header.holder()) {

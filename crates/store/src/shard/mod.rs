@@ -88,6 +88,8 @@ pub struct Shard {
     /// The counters, and the sums over all headers.
     totals: Stats,
     spaces_with_events: u64,
+    /// By all edits of this leadership.
+    written_bytes: u64,
 }
 
 fn headers_in(view: &dyn View, range: HashRange) -> std::result::Result<Vec<(Name, Header)>, ReadError> {
@@ -152,6 +154,7 @@ impl Shard {
             meter: Meter::new(now.mono),
             totals: Stats::default(),
             spaces_with_events: 0,
+            written_bytes: 0,
         };
         for (space, header) in &headers {
             shard.track(space, &Header::default(), header, 0, now.mono);

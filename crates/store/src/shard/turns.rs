@@ -48,6 +48,10 @@ pub struct Turns {
     bytes: usize,
 }
 
+pub fn too_many_writes() -> Problem {
+    Problem::refused(ErrorCode::Overloaded, "too many direct writes are waiting for the space's handlers")
+}
+
 impl Turns {
     pub fn is_taken(&self, space: &Name) -> bool {
         self.taken.contains_key(space)
@@ -89,8 +93,7 @@ impl Turns {
     pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request) -> Result<()> {
         let turn = self.taken.get_mut(space).expect("only a turn makes a write wait");
         if turn.bytes >= SPACE_QUEUE_BYTES || self.bytes >= SHARD_QUEUE_BYTES {
-            let message = "too many direct writes are waiting for the space's handlers";
-            return Err(Problem::refused(ErrorCode::Overloaded, message));
+            return Err(too_many_writes());
         }
         let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
         turn.bytes += bytes;

@@ -4,7 +4,7 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::request::{InjectedFault, Refusal, Request, Response};
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{Handled, IdRange, ReadSet, Verdict, Wave};
-use tidewell_model::{EventErrorCode, Message};
+use tidewell_model::{EventErrorCode, Message, limits};
 
 use crate::expect;
 use crate::shorthand::*;
@@ -247,4 +247,15 @@ fn a_small_wave_whose_failures_would_make_a_huge_commit_is_refused() {
     let wave = Wave { handled: handled.clone(), ..world.wave("a") };
     assert_eq!((world.judge("a", wave), world.failures("a")), (Verdict::TooLarge, vec![]));
     world.commit_wave("a", |wave| wave.handled = handled[..100].to_vec());
+}
+
+#[test]
+fn a_wave_of_one_run_is_refused_too_if_it_would_outgrow_a_log_entry() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let megabyte = format!("\"{}\"", "x".repeat(1 << 20));
+    let writes = (0..=limits::EDIT_BYTES >> 20).map(|n| write(&n.to_string(), &megabyte)).collect();
+    let wave = Wave { writes, ..busy_wave(world) };
+    assert_eq!(world.judge("a", wave), Verdict::TooLarge);
+    assert_eq!((world.get("a", "0"), world.pending("a").len()), (None, 1));
 }

@@ -200,19 +200,24 @@ impl<T> Group<T> {
     }
 
     /// Gives the item back unless the group is delegated.
-    pub fn hand_in(&mut self, context: &mut Context<T>, rows: Option<Bytes>, item: T) -> Result<(), T> {
-        let Some(leadership) = self.leadership.as_ref().filter(|it| it.is_delegated) else {
+    pub fn hand_in(&mut self, context: &mut Context<T>, parts: Vec<Bytes>, item: T) -> Result<(), T> {
+        if !self.leadership.as_ref().is_some_and(|it| it.is_delegated) {
             return Err(item);
-        };
-        let bytes: usize = leadership.handed_in.iter().chain(&rows).map(Bytes::len).sum();
-        if bytes > FULL_ENTRY_BYTES && !leadership.handed_in.is_empty() {
-            self.propose_writes(context, true);
         }
-        let leadership = self.leadership.as_mut().expect("proposing ends no leadership");
-        leadership.handed_in.extend(rows);
-        leadership.holds.push(item);
+        for part in parts {
+            let gathered: usize = self.led().handed_in.iter().map(Bytes::len).sum();
+            if gathered > 0 && gathered + part.len() > FULL_ENTRY_BYTES {
+                self.propose_writes(context, true);
+            }
+            self.led().handed_in.push(part);
+        }
+        self.led().holds.push(item);
         self.mark_dirty(context);
         Ok(())
+    }
+
+    fn led(&mut self) -> &mut Leadership<T> {
+        self.leadership.as_mut().expect("proposing ends no leadership")
     }
 
     pub fn end_delegation(&mut self, context: &mut Context<T>) {

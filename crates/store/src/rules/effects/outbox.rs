@@ -8,7 +8,7 @@ use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Mark, OutboxRow, Parcel, Place};
 
 use crate::format::rows::{OUTBOX, OUTBOX_ENDS, OutboxEnds};
-use crate::format::{Reader, Span};
+use crate::format::{Reader, Span, encoded_size};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -70,6 +70,7 @@ impl Edit<'_> {
         let Outgoing { ends, rows } = self.outgoing.get_mut(target).expect("it was just added");
         let previous = ends.last.leadership;
         ends.last = Place { number: ends.last.number + 1, leadership: self.setting.leadership };
+        self.outgoing_bytes += encoded_size(&parcel);
         rows.push(OutboxRow { place: ends.last, previous, hops, parcel });
         Ok(Some(ends.last))
     }
@@ -79,6 +80,7 @@ impl Edit<'_> {
         if !self.outgoing.is_empty() && !self.has_raised_seq() {
             self.next_seq();
         }
+        self.outgoing_bytes = 0;
         for (target, Outgoing { ends, rows }) in std::mem::take(&mut self.outgoing) {
             for row in &rows {
                 self.put(&OUTBOX, &(target.clone(), row.place.number), row);

@@ -86,6 +86,10 @@ impl Edit<'_> {
         self.header.stale_count = wave.stale_count;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
+            if wave.handled.len() > 1 {
+                // A run of a few bytes can fire megabytes of timers.
+                self.check_size(self.setting.wave_bytes)?;
+            }
         }
         for (id, lines) in &wave.derived_logs {
             if let Some(program) = id.derived_parts().and_then(|(program, _)| Name::new(program).ok()) {

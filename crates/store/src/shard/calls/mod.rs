@@ -7,10 +7,11 @@ use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
 use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, UnixMs, mark};
 
+use super::turns::too_many_writes;
 use super::{Shard, report};
 use crate::context::Asker;
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Post, find_event};
+use crate::rules::{Edit, MAX_WRITTEN_BYTES, Post, find_event};
 use crate::serve::involves_derived_values;
 use crate::{Action, Context, Output};
 
@@ -267,10 +268,17 @@ impl Shard {
         Ok(())
     }
 
-    /// Lets all the direct writes through that have waited for the space's turn to end.
+    /// Lets the direct writes through that have waited for the space's turn to end. Their triggers can make them
+    /// far larger than they were in the queue, and no back-pressure reaches them here.
     pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
+        let full_at = self.written_bytes + MAX_WRITTEN_BYTES as u64;
         for (asker, request) in self.turns.end(space) {
-            self.call(context, asker, space, request, None);
+            if self.written_bytes < full_at {
+                self.call(context, asker, space, request, None);
+            } else {
+                self.totals.counters.overload_refusals += 1;
+                context.out.held.push(asker.reply(Err(too_many_writes().into_error().into())));
+            }
         }
     }
 
