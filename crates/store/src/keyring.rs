@@ -27,6 +27,7 @@ impl fmt::Display for KeyId {
 struct Key {
     id: KeyId,
     bytes: [u8; 64],
+    for_fingerprints: blake3::Hash,
 }
 
 impl Key {
@@ -35,7 +36,12 @@ impl Key {
         let (mut output, mut id, mut bytes) = (hasher.update(cluster_secret).finalize_xof(), [0; _], [0; _]);
         output.fill(&mut bytes);
         output.fill(&mut id);
-        Self { id: KeyId(id), bytes }
+        // Format 2 stored fingerprints under this key, which it derived from that of tokens.
+        let of_tokens = blake3::derive_key("tidewell token key, version 1", cluster_secret.trim_ascii());
+        let of_tokens = blake3::Hash::from(of_tokens).to_hex();
+        let for_fingerprints =
+            blake3::derive_key("tidewell request fingerprint, version 1", of_tokens.as_bytes());
+        Self { id: KeyId(id), bytes, for_fingerprints: for_fingerprints.into() }
     }
 
     fn cipher(&self) -> Aes256Siv {
@@ -67,6 +73,11 @@ impl Keyring {
 
     pub(crate) fn has(&self, id: KeyId) -> bool {
         self.old.iter().chain([&self.current]).any(|key| key.id == id)
+    }
+
+    /// The current one comes first.
+    pub(crate) fn fingerprint_keys(&self) -> Vec<blake3::Hash> {
+        [&self.current].into_iter().chain(&self.old).map(|key| key.for_fingerprints).collect()
     }
 
     pub(crate) fn encrypt(&self, space: &Name, secret: &Secret) -> StoredSecret {

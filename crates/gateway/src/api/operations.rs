@@ -2,7 +2,6 @@
 
 use hyper::StatusCode;
 use serde::Serialize;
-use serde_json::json;
 use tidewell_model::event::{ListedFailure, LogLevel};
 use tidewell_model::request::{LogEntry, Request, Response};
 use tidewell_model::{ApiError, Json, Name, Text, UnixMs};
@@ -72,15 +71,14 @@ pub async fn failures(scope: &Scope<'_>) -> Answer {
 pub async fn retry(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
-    let status =
-        event_status(scope.write(Request::RetryFailure(id.parse()?), json!(["retry", id]), None).await?)?;
+    let status = event_status(scope.write(Request::RetryFailure(id.parse()?), None).await?)?;
     Ok(status_reply(StatusCode::ACCEPTED, &status))
 }
 
 pub async fn dismiss(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
-    scope.change(Request::DismissFailure(id.parse()?), json!(["dismiss", id]), None).await
+    scope.change(Request::DismissFailure(id.parse()?), None).await
 }
 
 pub async fn logs(scope: &Scope<'_>) -> Answer {

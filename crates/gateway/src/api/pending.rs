@@ -3,7 +3,6 @@
 use std::str::FromStr;
 
 use serde::Serialize;
-use serde_json::json;
 use tidewell_model::backlog::{Pending, PendingEffect, PendingKind};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::{Json, Name, Text, UnixMs};
@@ -88,11 +87,11 @@ pub async fn cancel_timer(scope: &Scope<'_>, id: &str) -> Answer {
     let Place(due, number) = decode(id)?
         .parse()
         .map_err(|_| bad_request("a timer's id is two numbers with a hyphen, as listed"))?;
-    scope.change(Request::CancelTimer(due, number), json!(["cancel timer", due, number]), None).await
+    scope.change(Request::CancelTimer(due, number), None).await
 }
 
 pub async fn cancel_request(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
-    scope.change(Request::CancelRequest(id.parse()?), json!(["cancel request", id]), None).await
+    scope.change(Request::CancelRequest(id.parse()?), None).await
 }

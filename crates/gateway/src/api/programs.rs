@@ -97,15 +97,6 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
     let expect = write_precondition(scope)?;
-    let given = json!([
-        "deploy",
-        program,
-        source,
-        code,
-        config.as_ref().map(Json::to_string),
-        accept_from,
-        annotation
-    ]);
     let code = match (source, code) {
         (Some(_), Some(_)) => return Err(bad_request("give either `source` or `code`, not both")),
         (Some(source), None) => match compile(scope, source).await? {
@@ -116,17 +107,16 @@ pub async fn deploy(scope: &Scope<'_>, program: &str, body: &mut Upload<'_>) -> 
         (None, None) => None,
     };
     let deploy = Request::Deploy { program, code, config, accept_from, annotation };
-    let (reply, version) = deployed(scope.write(deploy, given, expect).await?)?;
+    let (reply, version) = deployed(scope.write(deploy, expect).await?)?;
     Ok(with_etag(reply, version))
 }
 
 pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let Upgrade { from, source } = parse_object(&body.read("the source", BODY_BYTES).await?)?;
-    let given = json!(["upgrade", from, source]);
     let from = from.parse()?;
     match compile(scope, source).await? {
-        Ok(to) => Ok(deployed(scope.write(Request::Upgrade { from, to }, given, None).await?)?.0),
+        Ok(to) => Ok(deployed(scope.write(Request::Upgrade { from, to }, None).await?)?.0),
         Err(error) => Ok(compile_error_reply(&error)),
     }
 }
@@ -134,8 +124,7 @@ pub async fn upgrade(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {
 pub async fn remove(scope: &Scope<'_>, program: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let name = name(program)?;
-    let given = json!(["remove", name]);
-    let removal = |expect| scope.change(Request::RemoveProgram(name), given, Some(expect));
+    let removal = |expect| scope.change(Request::RemoveProgram(name), Some(expect));
     delete_if_present(write_precondition(scope)?, removal).await
 }
 

@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewell_model::request::{Docs, Expect, Guard, Request, Response, Selection};
-use tidewell_model::{ApiError, Json, Name, Text, limits};
+use tidewell_model::{ApiError, Name, Text, limits};
 
 use super::{Answer, ok};
 use crate::Gateway;
@@ -30,22 +30,15 @@ impl Scope<'_> {
         self.gateway.calls.select(&self.space, selection, self.claims.issued()).await
     }
 
-    /// Makes a write under the request's idempotency key. `given` tells it from any other with that key.
-    pub async fn write(
-        &self,
-        write: Request,
-        given: Value,
-        expect: Option<Expect>,
-    ) -> Result<Response, ApiError> {
-        let fingerprint = || self.gateway.tokens.fingerprint(Json::of(&(given, expect)).as_bytes());
-        let key = self.idempotency_key()?.map(|key| (key, fingerprint()));
-        let guard = Guard { user: self.claims.user_name().clone(), key, expect };
+    /// Makes a write under the request's idempotency key.
+    pub async fn write(&self, write: Request, expect: Option<Expect>) -> Result<Response, ApiError> {
+        let guard = Guard { user: self.claims.user_name().clone(), key: self.idempotency_key()?, expect };
         self.ask(Request::Guarded(Box::new(write), guard)).await
     }
 
     /// Makes a write whose answer is the seq that it committed at.
-    pub async fn change(&self, write: Request, given: Value, expect: Option<Expect>) -> Answer {
-        let Response::Committed(seq) = self.write(write, given, expect).await? else {
+    pub async fn change(&self, write: Request, expect: Option<Expect>) -> Answer {
+        let Response::Committed(seq) = self.write(write, expect).await? else {
             return Err(wrong_response());
         };
         Ok(ok(&json!({ "seq": seq })))

@@ -1,6 +1,5 @@
 //! Secrets for programs' HTTP requests. They can be written and deleted, never read.
 
-use serde_json::json;
 use tidewell_model::request::{Expect, Request, Secret};
 use tidewell_model::{ApiError, limits};
 
@@ -25,17 +24,13 @@ pub async fn put(scope: &Scope<'_>, secret: &str, body: &mut Upload<'_>) -> Answ
             "the secret holds a line break or a control character, as no URL or header can",
         ));
     }
-    let given = json!(["secret", name, value]);
-    scope
-        .change(Request::SetSecret { name, value: Some(Secret(value.into())) }, given, condition(scope)?)
-        .await
+    scope.change(Request::SetSecret { name, value: Some(Secret(value.into())) }, condition(scope)?).await
 }
 
 pub async fn delete(scope: &Scope<'_>, secret: &str) -> Answer {
     scope.claims.require_any(Right::Deploy)?;
     let name = name(secret)?;
-    let given = json!(["secret", name, null]);
-    scope.change(Request::SetSecret { name, value: None }, given, condition(scope)?).await
+    scope.change(Request::SetSecret { name, value: None }, condition(scope)?).await
 }
 
 fn condition(scope: &Scope<'_>) -> Result<Option<Expect>, ApiError> {

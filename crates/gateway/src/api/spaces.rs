@@ -104,14 +104,14 @@ async fn measure(calls: &Calls, space: Listed) -> Result<(Listed, Figures), ApiE
 
 pub async fn delete(scope: &Scope<'_>) -> Answer {
     scope.claims.require_admin()?;
-    let key = scope.idempotency_key()?.map(|key| scope.gateway.tokens.fingerprint(key.as_bytes()));
+    let key = scope.idempotency_key()?;
     let now = || scope.gateway.backend.now().mono;
     let until = now() + DELETION_WAIT;
     let Response::Status(status) = scope.ask(Request::Status).await? else { return Err(wrong_response()) };
     // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
     let seen = if status.is_being_deleted { 0 } else { status.seq };
     loop {
-        match scope.ask(Request::Delete { seen, key }).await? {
+        match scope.ask(Request::Delete { seen, key: key.clone() }).await? {
             Response::Deleted(true) => return Ok(ok(&json!({ "status": "deleted" }))),
             Response::Deleted(false) if now() < until => tokio::time::sleep(DELETION_POLL).await,
             Response::Deleted(false) => {

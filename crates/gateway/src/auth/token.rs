@@ -13,6 +13,8 @@ use super::{Right, Rights};
 
 /// The user of admin tokens. No other token may bear it, or it would share their keys and events.
 const ADMIN_USER: &str = "@admin";
+/// In seconds this is after the year 5000, and in milliseconds it is in 1973.
+const LAST_SECOND: f64 = 1e11;
 
 /// Signs and checks tokens. The cluster's secret cannot be found from it, so an application's server
 /// may hold it without being able to pose as a node.
@@ -100,10 +102,10 @@ impl Claims {
         Self { iat: Some(seconds.into()), ..self }
     }
 
-    /// `None` for the admin, whose rights outlast a deletion. A token that does not say counts as old.
+    /// `None` for the admin, whose rights outlast a deletion. A token that does not say in seconds counts as old.
     pub(crate) fn issued(&self) -> Option<UnixMs> {
-        let seconds = || self.iat.as_ref().and_then(serde_json::Number::as_f64).unwrap_or_default();
-        (!self.admin).then(|| (seconds() * 1000.0) as UnixMs)
+        let seconds = || self.iat.as_ref()?.as_f64().filter(|&iat| iat < LAST_SECOND);
+        (!self.admin).then(|| (seconds().unwrap_or_default() * 1000.0) as UnixMs)
     }
 
     fn check_form(&self) -> Result<(), String> {

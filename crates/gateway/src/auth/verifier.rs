@@ -45,12 +45,6 @@ impl Verifier {
         }
     }
 
-    /// A hash that someone who has only a store's disk cannot use to test guesses at a secret.
-    pub fn fingerprint(&self, bytes: &[u8]) -> u64 {
-        let key = blake3::derive_key("tidewell request fingerprint, version 1", self.key.reveal().as_bytes());
-        u64::from_le_bytes(*blake3::keyed_hash(&key, bytes).as_bytes().first_chunk().expect("it has 32"))
-    }
-
     fn verify(&self, token: &[u8], now: UnixMs) -> Result<Arc<Claims>, ApiError> {
         let claims = match self.signed.get(token) {
             Some(claims) => claims,
@@ -87,6 +81,13 @@ mod tests {
         let (verifier, token) = (Verifier::new(key()), key().sign(&Claims::admin(100)));
         assert!(verifier.verify(token.as_bytes(), 99_999).is_ok());
         assert!(verifier.verify(token.as_bytes(), 100_000).is_err());
+    }
+
+    #[test]
+    fn a_token_whose_issue_is_not_in_seconds_counts_as_old() {
+        let user = Claims::user("s".parse().unwrap(), "ada", Default::default(), 0).unwrap();
+        let issued = [1_800_000_000, 1_800_000_000_000].map(|iat| user.clone().issued_at(iat).issued());
+        assert_eq!(issued, [Some(1_800_000_000_000), Some(0)]);
     }
 
     #[test]

@@ -69,7 +69,7 @@ pub enum Request {
     /// `Committed`.
     CancelRequest(EventId),
     /// `Deleted`. Begins to delete the space, unless a deletion has begun since the seq `seen`, or under this key.
-    Delete { seen: Seq, key: Option<u64> },
+    Delete { seen: Seq, key: Option<Text> },
     /// `Done`, if the call's right to ask still holds.
     CheckIssued,
     /// `Committed`. `None` deletes.
@@ -192,8 +192,7 @@ pub struct Commit {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guard {
     pub user: Text,
-    /// The idempotency key, and a fingerprint of the write as the client gave it.
-    pub key: Option<(Text, u64)>,
+    pub key: Option<Text>,
     /// Of the program or secret.
     pub expect: Option<Expect>,
 }

@@ -47,7 +47,7 @@ struct OldHeader {
 
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
-    Some(Header {
+    let header = Header {
         seq: old.seq,
         epoch: old.epoch,
         lease: old.lease,
@@ -86,5 +86,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
             key,
             tokens_from,
         }),
-    })
+    };
+    // So its leader looks, and keeps their key before the cluster's secret can be lost.
+    Some(if header.may_have_fingerprints() { Header { secrets: Secrets::Unknown, ..header } } else { header })
 }

@@ -80,7 +80,7 @@ pub struct Deletion {
     pub stage: Stage,
     /// The seq at which it began.
     pub seq: Seq,
-    /// A fingerprint of its idempotency key.
+    /// A keyed hash of the idempotency key of the last deletion in format 2. Later ones have rows.
     pub key: Option<u64>,
     /// Tokens that were issued before this belong to the former tenant.
     pub tokens_from: UnixMs,
@@ -129,6 +129,10 @@ impl Header {
 
     pub fn is_being_deleted(&self) -> bool {
         self.deletion.is_some_and(|it| it.stage != Stage::Complete)
+    }
+
+    pub fn may_have_fingerprints(&self) -> bool {
+        self.periods.is_some() || self.deletion.is_some_and(|it| it.key.is_some())
     }
 
     pub fn failures(&self) -> u64 {

@@ -34,6 +34,12 @@ pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failu
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
 pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
+/// The keys of the keyed hashes that the space has stored.
+pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
+/// By the digest of a deletion's idempotency key: the seq of the deletion that it began or joined.
+pub const DELETION_KEYS: Family<[u8; 16], Seq> = Family::new(Data, b'y', "key of a deletion");
+/// By the second that a token named as its issue before that had come: the space's seq then, or 0 if it was refused.
+pub const EARLY_TOKENS: Family<u64, Seq> = Family::new(Data, b'e', "record of a token");
 pub const SIZE: Family<(), Size> = Family::new(Data, b'z', "size of a space");
 pub const FAULTS: Family<(), Vec<Fault>> = Family::new(Data, b'x', "list of injected faults");
 

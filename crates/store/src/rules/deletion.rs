@@ -2,22 +2,26 @@
 //!
 //! One write shuts clients out, ends the lease and empties the header. The leader then erases the rows in steps,
 //! which any successor can begin again, and a holder delivers what is left in the outbox. What stays is a tombstone:
-//! the header's counters, the marks and the outbox counters. So no id recurs and no effect is taken twice.
+//! the header's counters, the marks and the outbox counters, so that no id recurs and no effect is taken twice, and
+//! what keeps the former tenant's requests and tokens from the next.
 
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{Name, Seq, mark};
+use tidewell_model::{Name, Seq, Text, mark};
 
+use super::events::idempotency::Claim;
 use super::{Cache, Edit};
-use crate::format::rows::{EVENTS, MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS};
-use crate::format::{Deletion, Header, Span, Stage, decode, name_in, successor, tables_of};
+use crate::format::rows::{
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
+};
+use crate::format::{Deletion, Header, Secrets, Span, Stage, decode, name_in, successor, tables_of};
 use crate::problem::{Problem, Result};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
 /// A token tells its age in whole seconds.
-const TOKEN_RESOLUTION: u64 = 1_000;
+pub(super) const TOKEN_RESOLUTION: u64 = 1_000;
 
 /// The table that is being erased, and the last key visited in it.
 #[derive(Debug, Default)]
@@ -28,15 +32,30 @@ pub fn being_deleted(space: &Name) -> Problem {
 }
 
 impl Edit<'_> {
-    /// Returns whether it began a deletion. A late or repeated request must spare the name's next tenant.
-    pub fn begin_deletion(&mut self, seen: Seq, key: Option<u64>) -> bool {
-        let is_repeat = |last: Deletion| last.seq > seen || (key.is_some() && last.key == key);
-        if self.header.is_being_deleted() || self.header.deletion.is_some_and(is_repeat) {
-            return false;
+    /// Begins a deletion or joins one, and returns its seq. A late or repeated request must spare the name's next
+    /// tenant, so its key is kept for good.
+    pub fn ask_for_deletion(&mut self, seen: Seq, key: Option<&Text>) -> Result<Seq> {
+        let claim = key.map(|key| Claim::new(&Text::default(), key, &()));
+        let mut joined = self.header.deletion.filter(|last| last.seq > seen || last.stage != Stage::Complete);
+        if let Some((key, claim)) = key.zip(claim.as_ref()) {
+            if let Some(seq) = self.stored.get(&DELETION_KEYS, &claim.digest)? {
+                return Ok(seq);
+            }
+            match self.header.deletion.and_then(|last| last.key) {
+                Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => joined = self.header.deletion,
+                _ => self.check_is_young(claim)?,
+            }
         }
+        let seq = joined.map_or_else(|| self.begin_deletion(), |deletion| deletion.seq);
+        claim.inspect(|claim| self.put(&DELETION_KEYS, &claim.digest, &seq));
+        Ok(seq)
+    }
+
+    fn begin_deletion(&mut self) -> Seq {
         mark!("a deletion begins");
         let (seq, old) = (self.next_seq(), self.header);
         let tokens_from = (self.setting.now.wall + 1).next_multiple_of(TOKEN_RESOLUTION);
+        let key = old.deletion.and_then(|last| last.key);
         self.header = Header {
             seq,
             epoch: old.epoch,
@@ -47,11 +66,12 @@ impl Edit<'_> {
             last_log: old.last_log,
             age: old.age,
             periods: old.periods,
+            secrets: if key.is_some() { old.secrets } else { Secrets::None },
             deletion: Some(Deletion { stage: Stage::Erasing, seq, key, tokens_from }),
             ..Header::default()
         };
         *self.cache = Cache::default();
-        true
+        seq
     }
 
     /// Erases some rows of one table. After the last it lets the outbox drain.
@@ -97,6 +117,13 @@ impl Edit<'_> {
             return Ok(());
         }
         if is(MARKS.table, MARKS.tag) || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
+            return Ok(());
+        }
+        let has_hashed_key = self.header.deletion.is_some_and(|it| it.key.is_some());
+        if is(DELETION_KEYS.table, DELETION_KEYS.tag)
+            || is(EARLY_TOKENS.table, EARLY_TOKENS.tag)
+            || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
+        {
             return Ok(());
         }
         if is(EVENTS.table, EVENTS.tag)

@@ -12,6 +12,7 @@ mod figures;
 mod restore;
 mod rollback;
 mod room;
+mod tenancy;
 mod writes;
 
 pub use cache::Cache;
@@ -26,3 +27,4 @@ pub use events::post::Post;
 pub use events::queue::{decode_event, event_weight};
 pub use events::sweep::Sweep;
 pub use room::Count;
+pub use tenancy::token_needs_a_look;

@@ -5,8 +5,8 @@
 
 use tidewell_model::backup::{CutStep, Part, Pin, PinnedRead};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{Request, Response};
-use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
+use tidewell_model::request::{Refusal, Response};
+use tidewell_model::{HashSet, Millis, wire::LaneId};
 
 use super::Shard;
 use crate::context::Asker;
@@ -18,7 +18,8 @@ const LONGEST_HOLD: Millis = 3_000;
 pub(super) struct Holds {
     count: u64,
     lapses_at: Option<Millis>,
-    pub deliveries: Vec<(Asker, Name, Request)>,
+    /// Their rows are not kept, and are sent again: all at once they could outgrow a log entry.
+    pub deliveries: Vec<Asker>,
 }
 
 impl Holds {
@@ -63,8 +64,7 @@ impl Shard {
 
     fn end_hold(&mut self, context: &mut Context<'_>) {
         self.holds.lapses_at = None;
-        for (asker, space, request) in std::mem::take(&mut self.holds.deliveries) {
-            self.call(context, asker, &space, request, None);
-        }
+        let askers = self.holds.deliveries.drain(..);
+        context.out.immediate.extend(askers.map(|asker| asker.reply(Err(Refusal::Unsure))));
     }
 }

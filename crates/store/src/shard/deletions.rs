@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Name, Seq, UnixMs};
+use tidewell_model::{ErrorCode, Name, Seq, Text, UnixMs};
 
 use super::Shard;
 use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::Context;
 use crate::problem::{Problem, Result};
-use crate::rules::{Edit, Erasure, being_deleted};
+use crate::rules::{Edit, Erasure, being_deleted, token_needs_a_look};
 
 const LOOK_AGAIN_AFTER: u64 = 50;
 
@@ -56,7 +56,7 @@ impl Shard {
     /// Refuses a call that a deletion has shut out. A space that is not being deleted costs the admin no look-up.
     pub(super) fn check_tenancy(
         &mut self,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         space: &Name,
         request: &Request,
         issued: Option<UnixMs>,
@@ -64,13 +64,19 @@ impl Shard {
         if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
             return Err(being_deleted(space));
         }
-        match issued {
-            Some(at) if self.header(context, space)?.deletion.is_some_and(|it| at < it.tokens_from) => {
-                let message = "the token's `iat` is missing, or from before the space was deleted";
-                Err(Problem::refused(ErrorCode::Unauthorized, message))
-            }
-            _ => Ok(()),
+        let Some(issued) = issued else { return Ok(()) };
+        let header = self.header(context, space)?;
+        // A reader does not bring a space into being.
+        let is_absent = header.seq == 0 && !matches!(request, Request::Commit(_) | Request::Guarded(..));
+        if is_absent
+            || !token_needs_a_look(&header, issued, context.now.wall)
+            || self.edit(context, space, |edit| edit.admits_token(issued))?
+        {
+            return Ok(());
         }
+        let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in \
+                       seconds, or from a clock that is ahead";
+        Err(Problem::refused(ErrorCode::Unauthorized, message))
     }
 
     /// Returns whether the deletion has completed.
@@ -79,15 +85,20 @@ impl Shard {
         context: &mut Context<'_>,
         space: &Name,
         seen: Seq,
-        key: Option<u64>,
+        key: Option<Text>,
     ) -> Result<bool> {
-        if self.edit(context, space, |edit| Ok(edit.begin_deletion(seen, key)))? {
+        let was_under_way = self.deletions.under_way.contains_key(space);
+        let is_complete = self.edit(context, space, |edit| {
+            let seq = edit.ask_for_deletion(seen, key.as_ref())?;
+            Ok(!edit.header.is_being_deleted() || edit.header.deletion.is_some_and(|last| last.seq > seq))
+        })?;
+        if !was_under_way && !is_complete {
             tracing::info!(%space, "deleting a space, as the admin asked");
             self.waiters.refuse_all_of(space, &being_deleted(space).into_error(), &mut context.out.held);
             self.channels.close_those_watching(space);
             self.end_turn(context, space);
         }
-        Ok(!self.deletions.under_way.contains_key(space))
+        Ok(is_complete)
     }
 
     /// One step of one space in each tick, in turn.

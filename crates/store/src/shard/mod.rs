@@ -198,8 +198,11 @@ impl Shard {
 
     /// Ends the leadership. Returns what to send, at once, to those who were still waiting.
     pub fn close(self) -> Vec<(NodeId, Message)> {
-        let held = self.holds.deliveries.into_iter().map(|(asker, ..)| asker);
-        let queued = self.turns.into_askers().chain(held).map(|asker| (asker, Refusal::Elsewhere(None)));
+        let queued = self
+            .turns
+            .into_askers()
+            .chain(self.holds.deliveries)
+            .map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });
         queued.chain(waiting).map(reply).collect()

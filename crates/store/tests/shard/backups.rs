@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, RestoreStep, StoredRow};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{Request, Response};
+use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ErrorCode, Message};
 use tidewell_store::Pins;
@@ -36,11 +36,16 @@ fn a_hold_delays_only_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbr
     world.post("b");
     assert_eq!((world.replies.contains_key(&call), world.pending("b").len()), (false, 1));
     assert_eq!(cut(world, CutStep::Release), hold);
-    assert_eq!((world.replies[&call].is_ok(), world.pending("b").len()), (true, 2));
+    // However many waited, the release writes nothing. Their callers send them again.
+    assert_eq!((world.replies[&call].clone(), world.pending("b").len()), (Err(Refusal::Unsure), 1));
+    world.ok("b", delivery(0));
+    assert_eq!(world.pending("b").len(), 2);
 
     let hold = cut(world, CutStep::Hold);
-    world.send("b", delivery(1));
+    let call = world.send("b", delivery(1));
     world.pass(3_100);
+    assert_eq!(world.replies[&call], Err(Refusal::Unsure));
+    world.ok("b", delivery(1));
     assert_eq!(world.pending("b").len(), 3);
     // A late copy of the first request.
     cut(world, CutStep::Hold);

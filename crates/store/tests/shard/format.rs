@@ -10,9 +10,9 @@ use tidewell_model::outbox::Letter;
 use tidewell_model::request::{Commit, Expect, InjectedFault, LoadFault, Request};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, IdRange, Input};
 
-use crate::http;
 use crate::shorthand::*;
 use crate::world::*;
+use crate::{http, keys, tokens};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/shard/format-3.txt");
 const ERROR_CODES: [EventErrorCode; 7] =
@@ -67,6 +67,12 @@ fn write_values_and_logs(world: &mut World) {
     }
 }
 
+fn write_keys_and_tokens(world: &mut World) {
+    world.ok("a", keys::secret("hunter2"));
+    tokens::admits(world, world.now.wall + 5_000);
+    keys::delete(world, "z", "key");
+}
+
 #[test]
 fn the_stored_format_has_not_changed() {
     let world = &mut World::new(Mode::Warm);
@@ -75,12 +81,13 @@ fn the_stored_format_has_not_changed() {
     write_values_and_logs(world);
     let failed = world.failures("a").remove(0).id;
     world.ok("a", Request::RetryFailure(failed));
+    write_keys_and_tokens(world);
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 27, "the header and every family of rows");
+    assert_eq!(families.len(), 30, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

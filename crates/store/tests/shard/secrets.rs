@@ -8,7 +8,7 @@ use crate::http::{answer, only_reply, replace_secret, request_without_reply, req
 use crate::shorthand::*;
 use crate::world::*;
 
-fn restart_with(world: &mut World, secret: &str, old: Option<&str>) {
+pub fn restart_with(world: &mut World, secret: &str, old: Option<&str>) {
     world.keyring = Keyring::new(secret.as_bytes(), old.map(str::as_bytes));
     world.http.clear();
     world.reopen();

@@ -7,7 +7,6 @@ use tidewell_model::{ApiError, ErrorCode, Seq};
 use crate::format::rows::{FirstAnswer, SECRETS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
-use crate::rules::events::idempotency::Claim;
 
 /// Of what exists but has no version: a secret, or a program whose row is malformed.
 const UNKNOWN_VERSION: Seq = Seq::MAX;
@@ -19,7 +18,7 @@ impl Edit<'_> {
         write: Request,
         Guard { user, key, expect }: Guard,
     ) -> Result<std::result::Result<Response, ApiError>> {
-        let claim = key.map(|(key, fingerprint)| Claim::with_fingerprint(&user, &key, fingerprint));
+        let claim = key.map(|key| self.claim_of((&user, &key), &write, expect)).transpose()?;
         if let Some(answer) = self.first_answer(claim.as_ref())? {
             return Ok(response_of(answer));
         }

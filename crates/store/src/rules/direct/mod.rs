@@ -5,5 +5,6 @@ pub mod changes;
 mod commit;
 pub mod deploy;
 mod faults;
+mod fingerprints;
 mod guarded;
 pub mod triggers;

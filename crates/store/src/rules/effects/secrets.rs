@@ -9,7 +9,7 @@ use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
 use tidewell_model::{ErrorCode, Name, Seq, limits};
 
-use crate::format::rows::{CARRIED, SECRETS, StoredSecret};
+use crate::format::rows::{CARRIED, FINGERPRINT_KEYS, SECRETS, StoredSecret};
 use crate::format::{Family, Row, Secrets, Span, decode};
 use crate::keyring::KeyId;
 use crate::problem::{Problem, Result};
@@ -49,14 +49,14 @@ impl Edit<'_> {
     }
 
     /// For a row that is about to be written.
-    fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
+    pub(in crate::rules) fn encrypt(&mut self, secret: &Secret) -> StoredSecret {
         let current = self.setting.keyring.current();
         let is_mixed = self.header.secrets.need_reencryption(current);
         self.header.secrets = if is_mixed { Secrets::Unknown } else { Secrets::AllUnder(current) };
         self.setting.keyring.encrypt(self.space(), secret)
     }
 
-    fn decrypt(&self, stored: &StoredSecret) -> Result<Secret> {
+    pub(in crate::rules) fn decrypt(&self, stored: &StoredSecret) -> Result<Secret> {
         self.setting.keyring.decrypt(self.space(), stored)
     }
 
@@ -118,10 +118,17 @@ impl Edit<'_> {
         let mut lacking = None;
         let secrets = self.reencrypt(&SECRETS, std::slice::from_mut, &mut budget, &mut lacking)?;
         let records = self.reencrypt(&CARRIED, |row| row, &mut budget, &mut lacking)?;
+        // Nothing waits for these, so one that cannot be opened is no lack.
+        let mut keys = self.reencrypt(&FINGERPRINT_KEYS, |row| row, &mut budget, &mut None)?;
+        // Format 2 stored keyed hashes without their key.
+        if keys == 0 && self.header.may_have_fingerprints() {
+            self.keep_fingerprint_keys()?;
+            keys = 1;
+        }
         let (secrets, progress) = match lacking {
             _ if budget == 0 => (Secrets::Unknown, Reencryption::Unfinished),
             Some(key) => (Secrets::Unknown, Reencryption::Lacks(key)),
-            None if secrets + records == 0 => (Secrets::None, Reencryption::Done),
+            None if secrets + records + keys == 0 => (Secrets::None, Reencryption::Done),
             None => (Secrets::AllUnder(self.setting.keyring.current()), Reencryption::Done),
         };
         self.header.secrets = secrets;

@@ -17,8 +17,8 @@ pub(in crate::rules) struct Claim {
     user: Text,
     key: Text,
     /// Stands for those two. It is cryptographic, so that no user can find a key that is taken for another's.
-    digest: [u8; 16],
-    fingerprint: u64,
+    pub digest: [u8; 16],
+    pub fingerprint: u64,
     made_at: Option<UnixMs>,
 }
 
@@ -58,22 +58,30 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn first_answer(&mut self, claim: Option<&Claim>) -> Result<Option<FirstAnswer>> {
         let Some(claim) = claim else { return Ok(None) };
-        let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
         match self.earlier_use(claim)? {
             Some(earlier) if earlier.fingerprint != claim.fingerprint => Err(Problem::refused(
                 ErrorCode::KeyReused,
                 "this idempotency key has been used for a different request",
             )),
             Some(KeyUse { answer, .. }) => Ok(Some(answer)),
-            None if claim.made_at.is_some_and(|made_at| made_at <= expired_before) => Err(Problem::refused(
-                ErrorCode::KeyExpired,
-                "this idempotency key is older than the retention, so it may have been used already",
-            )),
-            None => Ok(None),
+            None => self.check_is_young(claim).map(|()| None),
         }
     }
 
-    fn earlier_use(&mut self, Claim { user, key, digest, .. }: &Claim) -> Result<Option<KeyUse>> {
+    /// For a key that is not known.
+    pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
+        let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
+        if claim.made_at.is_none_or(|made_at| made_at > expired_before) {
+            return Ok(());
+        }
+        let message = "this idempotency key is older than the retention, so it may have been used already";
+        Err(Problem::refused(ErrorCode::KeyExpired, message))
+    }
+
+    pub(in crate::rules) fn earlier_use(
+        &mut self,
+        Claim { user, key, digest, .. }: &Claim,
+    ) -> Result<Option<KeyUse>> {
         let periods = self.periods()?;
         let found = self.stored.find(&KEYS, &periods, digest)?;
         if found.is_some() || self.header.oldest_stamp.is_none() {

@@ -146,7 +146,7 @@ impl Shard {
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
             Request::Deliver { .. } if self.holds.is_on() => {
-                self.holds.deliveries.push((call.asker, call.space.clone(), request));
+                self.holds.deliveries.push(call.asker);
                 Ok(None)
             }
             Request::Deliver { source, after, rows } => {

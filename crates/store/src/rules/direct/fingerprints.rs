@@ -1,0 +1,97 @@
+//! Telling a repeat of a guarded write from another write under the same idempotency key.
+//!
+//! The hash of a secret's value is keyed, so that a store's disk alone cannot test guesses at it. Format 2 keyed
+//! all of them. Those keys derive from the cluster's secret, so a space keeps them, encrypted as its secrets are.
+
+use serde::Serialize;
+use tidewell_model::request::{CodeRef, Expect, Request, Secret};
+use tidewell_model::{Json, Text};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::format::rows::{FINGERPRINT_KEYS, StoredSecret};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+use crate::rules::events::idempotency::Claim;
+
+/// What the client asked for, whatever the compiler has made of it. Stored hashes are of this very text.
+fn as_given(write: &Request, expect: Option<Expect>) -> Json {
+    fn text(given: impl Serialize, expect: Option<Expect>) -> Json {
+        Json::of(&(given, expect))
+    }
+    match write {
+        Request::Deploy { program, code, config, accept_from, annotation } => {
+            let (source, hash) = match code {
+                Some(CodeRef::New(code)) => (Some(&code.source), None),
+                Some(CodeRef::Stored(hash)) => (None, Some(hash.to_string())),
+                None => (None, None),
+            };
+            let config = config.as_ref().map(Json::to_string);
+            text(("deploy", program, source, hash, config, accept_from, annotation), expect)
+        }
+        Request::Upgrade { from, to } => text(("upgrade", from.to_string(), &to.source), expect),
+        Request::RemoveProgram(name) => text(("remove", name), expect),
+        Request::SetSecret { name, value } => text(("secret", name, value), expect),
+        Request::RetryFailure(id) => text(("retry", id.to_string()), expect),
+        Request::DismissFailure(id) => text(("dismiss", id.to_string()), expect),
+        Request::CancelTimer(due, number) => text(("cancel timer", due, number), expect),
+        Request::CancelRequest(id) => text(("cancel request", id.to_string()), expect),
+        // It takes no guard, and is refused.
+        _ => text((), expect),
+    }
+}
+
+fn keyed(key: &blake3::Hash, bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(
+        *blake3::keyed_hash(key.as_bytes(), bytes).as_bytes().first_chunk().expect("it has 32"),
+    )
+}
+
+impl Edit<'_> {
+    pub(super) fn claim_of(
+        &mut self,
+        (user, key): (&Text, &Text),
+        write: &Request,
+        expect: Option<Expect>,
+    ) -> Result<Claim> {
+        let given = as_given(write, expect);
+        let fingerprint = if matches!(write, Request::SetSecret { value: Some(_), .. }) {
+            self.keep_fingerprint_keys()?;
+            keyed(&self.setting.keyring.fingerprint_keys()[0], given.as_bytes())
+        } else {
+            xxh3_64(given.as_bytes())
+        };
+        let mut claim = Claim::with_fingerprint(user, key, fingerprint);
+        if let Some(earlier) = self.earlier_use(&claim)?.filter(|it| it.fingerprint != fingerprint)
+            && self.is_keyed_hash(earlier.fingerprint, given.as_bytes())?
+        {
+            claim.fingerprint = earlier.fingerprint;
+        }
+        Ok(claim)
+    }
+
+    /// Whether it is that of `bytes`, under any secret that the cluster has had.
+    pub(in crate::rules) fn is_keyed_hash(&mut self, hash: u64, bytes: &[u8]) -> Result<bool> {
+        let mut keys = self.kept_fingerprint_keys()?.1;
+        keys.extend(self.setting.keyring.fingerprint_keys());
+        Ok(keys.iter().any(|key| keyed(key, bytes) == hash))
+    }
+
+    /// Adds the keyring's to those that the space keeps.
+    pub(in crate::rules) fn keep_fingerprint_keys(&mut self) -> Result<()> {
+        let (mut row, kept) = self.kept_fingerprint_keys()?;
+        let mut new = self.setting.keyring.fingerprint_keys();
+        new.retain(|key| !kept.contains(key));
+        if !new.is_empty() {
+            row.extend(new.iter().map(|key| self.encrypt(&Secret(key.to_string()))));
+            self.put(&FINGERPRINT_KEYS, &(), &row);
+        }
+        Ok(())
+    }
+
+    /// The row, and those of its keys that this node can open.
+    fn kept_fingerprint_keys(&mut self) -> Result<(Vec<StoredSecret>, Vec<blake3::Hash>)> {
+        let row = absent_if_malformed(self.get(&FINGERPRINT_KEYS, &()))?.unwrap_or_default();
+        let keys = row.iter().filter_map(|stored| self.decrypt(stored).ok()?.0.parse().ok()).collect();
+        Ok((row, keys))
+    }
+}

@@ -1,0 +1,72 @@
+//! Tokens of a deleted tenant, from a signer whose clock is ahead.
+
+use tidewell_model::request::Request;
+use tidewell_model::storage::Table;
+use tidewell_model::{ErrorCode, Message, UnixMs};
+
+use crate::keys::delete;
+use crate::shorthand::*;
+use crate::world::*;
+
+const HOUR: u64 = 3_600_000;
+
+pub fn admits(world: &mut World, issued: UnixMs) -> bool {
+    let id = world.call_id();
+    let call = Message::Call { id, space: name("a"), request: Request::CheckIssued, issued: Some(issued) };
+    world.drive(|shard, context| shard.handle(context, CLIENT, call));
+    let answer = world.replies.remove(&id.number).unwrap();
+    answer.is_ok() || {
+        assert_eq!(code_of(answer), ErrorCode::Unauthorized);
+        false
+    }
+}
+
+fn pass_name_on(world: &mut World) {
+    delete(world, "a", &world.now.wall.to_string());
+    world.pass(2_000);
+    world.put("a", "doc", "2");
+}
+
+#[test]
+fn a_token_that_was_shown_before_its_time_never_opens_the_next_tenant() {
+    in_every_mode(|world| {
+        world.put("a", "doc", "1");
+        let [used, slightly_ahead, unused] = [HOUR, 2_500, 2 * HOUR].map(|lead| world.now.wall + lead);
+        assert!(admits(world, used) && admits(world, slightly_ahead));
+        pass_name_on(world);
+        let next = world.now.wall + 1_000 + 3_000;
+        world.pass(3_000);
+        assert!(admits(world, next), "a signer may be a little ahead");
+        assert!(!admits(world, unused));
+        world.change_leader();
+        world.jump(3 * HOUR);
+        let minute_ahead = world.now.wall + 60_000;
+        assert!(admits(world, minute_ahead) && admits(world, next));
+        assert_eq!([used, slightly_ahead, unused].map(|token| admits(world, token)), [false; 3]);
+    });
+}
+
+#[test]
+fn a_signer_that_stays_ahead_leaves_few_rows() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    for _ in 0..100 {
+        world.jump(1_000);
+        assert!(admits(world, world.now.wall + 5_000));
+    }
+    assert_eq!(world.keys(Table::Data, "a", 'e').len(), 6);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a token that is first shown after its time opens the next tenant")]
+fn known_issue_an_unused_token_from_a_clock_that_is_ahead() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    let token = world.now.wall + HOUR;
+    pass_name_on(world);
+    world.jump(HOUR);
+    assert!(
+        !admits(world, token),
+        "known issue: a token that is first shown after its time opens the next tenant"
+    );
+}
