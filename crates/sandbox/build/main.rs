@@ -5,6 +5,7 @@
 mod abi;
 mod barrier;
 mod clang;
+mod corrections;
 mod patches;
 mod short_cuts;
 

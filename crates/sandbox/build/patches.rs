@@ -1,34 +1,8 @@
-//! The changes to the engine's source: corrections, those of `short_cuts.rs`, and the hooks of `guest/names.h`.
+//! The changes to the engine's source: those of `corrections.rs` and `short_cuts.rs`, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, ensure};
 
-use crate::short_cuts;
-
-/// Text of the engine's and what replaces it, each where `tests/differential` found it to differ from Node.js.
-const CORRECTIONS: &[(&str, &str)] = &[
-    // Of a negative BigInt and a negative number, the one with the greater exponent is the lesser.
-    ("if (f != e) {\n            if (f < e)", "if (f != e) { if ((f < e) != a_sign)"),
-    // Spreading a string into an object gives its characters.
-    (
-        "bool is_enumerable;\n\n    if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)",
-        "bool is_enumerable;
-        if (JS_IsString(source)) {
-            if (JS_IsException(val = JS_ToObject(ctx, source))) return -1;
-            ret = JS_CopyDataProperties(ctx, target, val, excluded, setprop);
-            return JS_FreeValue(ctx, val), ret;
-        }
-        if (!JS_IsObject(source))",
-    ),
-    // RFC 3339 allows lower case.
-    ("string_skip_char(sp, &p, 'T')", "string_skip_char(sp, &p, 'T') || string_skip_char(sp, &p, 't')"),
-    ("if (sgn != 'Z') {", "if (sgn != 'Z' && sgn != 'z') {"),
-    // The source of a regular expression escapes every line terminator.
-    (
-        "case '/':\n            if (!bra) {",
-        r#"case 0x2028: case 0x2029: string_buffer_puts8(b, "\\u202"); c += '8' - 0x2028; break;
-        case '/': if (!bra) {"#,
-    ),
-];
+use crate::{corrections, short_cuts};
 
 /// `Date` asks the host for the time.
 const CLOCK: &[(&str, &str)] = &[
@@ -68,7 +42,16 @@ pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
 }
 
 pub fn apply(source: String) -> Result<String> {
-    let mut source = [CORRECTIONS, CLOCK, short_cuts::ENGINE].into_iter().try_fold(source, replace)?;
+    let mut source = [
+        corrections::SCOPES,
+        corrections::ITERATORS,
+        corrections::VALUES,
+        corrections::STACK,
+        CLOCK,
+        short_cuts::ENGINE,
+    ]
+    .into_iter()
+    .try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

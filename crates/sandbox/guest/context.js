@@ -31,6 +31,9 @@ class Secret {
 
 const askEvent = host(Call.Event);
 const askUser = host(Call.User);
+const get = host(Call.Get);
+const remove = host(Call.Delete);
+const cancel = host(Call.Cancel);
 const getMany = host(Call.GetMany);
 const list = host(Call.List);
 const send = host(Call.Send);
@@ -49,20 +52,21 @@ const ctx = {
   get user() {
     return askUser();
   },
-  get: host(Call.Get),
+  // As callbacks these also get an index and a whole array, which must not be copied to the host.
+  get: (id) => get(id),
   getMany: (ids) => getMany(ids),
   list(prefix, given = {}) {
     const { after, limit, reverse } = options(given, "ctx.list", LIST_OPTIONS);
     return list(prefix, after, limit, !!reverse);
   },
   set: host(Call.Set),
-  delete: host(Call.Delete),
+  delete: (id) => remove(id),
   send(address, payload, given) {
     if (given === undefined) return send(address, payload);
     const { delayMs, key, replyTo, context } = options(given, "ctx.send", SEND_OPTIONS);
     send(address, payload, delayMs, key, replyTo, context);
   },
-  cancel: host(Call.Cancel),
+  cancel: (key) => cancel(key),
   reject: host(Call.Reject),
   request(url, given = {}) {
     const { method, headers, body, replyTo, context } = options(given, "ctx.request", REQUEST_OPTIONS);

@@ -34,6 +34,7 @@ static JSContext *ctx;
 static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
 
+#include "corrections.h"
 #include "short_cuts.h"
 #include "clone.h"
 #include "tape_in.h"
@@ -147,7 +148,11 @@ static void run_jobs(void) {
 
 static void track_rejection(JSContext *realm, JSValueConst promise, JSValueConst reason, bool handled, void *_) {
     has_promises = true;
+    // The reason may be that the stack ran out.
+    size_t stack_size = rt->stack_size;
+    JS_SetMaxStackSize(rt, STACK_BYTES - STACK_RESERVE / 2);
     call_hook(HookTrack, 3, (JSValue[]){promise, reason, js_bool(handled)});
+    JS_SetMaxStackSize(rt, stack_size);
 }
 
 // The engine's hash keys. Flooding a table costs a program only its own CPU time.

@@ -17,7 +17,8 @@ function rangeHost(call) {
 function defineByLocale(prototype, methods) {
   for (const [name, exportedAs] of Object.entries(methods)) {
     define(prototype, {
-      [name](locales, given) {
+      // A default keeps optional parameters out of a function's `length`.
+      [name](locales = undefined, given = undefined) {
         return intlLibrary[exportedAs](this, locales, given);
       },
     });
@@ -34,7 +35,7 @@ define(globalThis, {
 // A sort calls this many times, so the plain case goes straight to the host.
 const comparePlainly = host(Call.Compare);
 define(String.prototype, {
-  localeCompare(other, locales, given) {
+  localeCompare(other, locales = undefined, given = undefined) {
     return locales === undefined &&
       given === undefined &&
       typeof this === "string" &&
@@ -55,4 +56,4 @@ defineByLocale(Date.prototype, {
 defineByLocale(Number.prototype, { toLocaleString: "number" });
 defineByLocale(BigInt.prototype, { toLocaleString: "bigInt" });
 defineByLocale(Array.prototype, { toLocaleString: "list" });
-defineByLocale(Object.getPrototypeOf(Uint8Array.prototype), { toLocaleString: "list" });
+defineByLocale(Object.getPrototypeOf(Uint8Array.prototype), { toLocaleString: "typedList" });

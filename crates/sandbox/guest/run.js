@@ -34,12 +34,15 @@ const describe = (...sections) => [
   Object.values(sections[SECTIONS.indexOf("indexes")][1]).map((index) => index.prefix),
 ];
 
-function follow(promise) {
+/** `await` calls none of the methods of `Promise`, which a program may have replaced. */
+async function follow(promise) {
   isPending = true;
-  Promise.resolve(promise).then((value) => {
-    fulfilment = value;
+  try {
+    fulfilment = await promise;
     isPending = false;
-  }, fail);
+  } catch (error) {
+    fail(error);
+  }
 }
 
 /** For a run that had to do with promises. Gives its result. */

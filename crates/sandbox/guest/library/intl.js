@@ -192,6 +192,9 @@ function dateText(date, locales, given, shows) {
 const numeral = (number, locales, given) =>
   serve(recipeOf("NumberFormat", locales, given), "text", numberText(number));
 
+const listText = (items, length, locales, given) =>
+  Array.from({ length }, (_, at) => items[at]?.toLocaleString(locales, given)).join();
+
 const exported = {
   Intl,
   localeCompare: (text, other, locales, given) =>
@@ -203,5 +206,10 @@ const exported = {
   time: (date, locales, given) => dateText(date, locales, given, "time"),
   number: (number, locales, given) => numeral(Number.prototype.valueOf.call(number), locales, given),
   bigInt: (number, locales, given) => numeral(BigInt.prototype.valueOf.call(number), locales, given),
-  list: (items, locales, given) => Array.from(items, (item) => item?.toLocaleString(locales, given)).join(),
+  list: (items, locales, given) => listText(items, items.length, locales, given),
+  typedList(items, locales, given) {
+    // This throws for all but a sound typed array.
+    const { length } = [...Uint8Array.prototype.keys.call(items)];
+    return listText(items, length, locales, given);
+  },
 };

@@ -78,6 +78,36 @@ fn deep_recursion_fails_the_run_alone() {
 }
 
 #[test]
+fn deep_recursion_can_be_caught_wherever_it_happens() {
+    let nested = "let v = []; for (let i = 0; i < 1e5; i++) v = [v];";
+    let proxies = "let p = () => {}; for (let i = 0; i < 1e5; i++) p = new Proxy(p, {});";
+    for body in [
+        "const down = async () => 1 + await down(); await down()",
+        "const down = () => new Promise((resolve) => resolve(down())); await down()",
+        "async function* down() { yield* down() } await down().next()",
+        "function* down() { yield* down() } down().next()",
+        "JSON.parse('['.repeat(1e5))",
+        "JSON.parse('{\"a\":'.repeat(1e5), (_, it) => it)",
+        "new RegExp('('.repeat(200) + '(?:'.repeat(1e5))",
+        "let f = () => {}; for (let i = 0; i < 1e5; i++) f = Object.defineProperty(f.bind(), 'name', { value: '' }); f()",
+        "let it = [1].values(); for (let i = 0; i < 1e5; i++) it = it.drop(0); it.next()",
+        &format!("{nested} v.flat(Infinity)"),
+        &format!("{nested} JSON.stringify(v)"),
+        &format!("{nested} String(v)"),
+        &format!("{nested} structuredClone(v)"),
+        &format!("{proxies} p.a"),
+        &format!("{proxies} p()"),
+        &format!("{proxies} Object.keys(p)"),
+        &format!("{proxies} Array.isArray(p)"),
+    ] {
+        let guarded =
+            format!("return (async () => {{ try {{ {body} }} catch (error) {{ return error.name }} }})()");
+        let name = if body.contains("RegExp") { "SyntaxError" } else { "RangeError" };
+        assert_eq!(Space::unhurried().result(&guarded), format!("{name:?}"), "{body}");
+    }
+}
+
+#[test]
 fn counts_and_sizes_hold_exactly() {
     let cases = [
         ("ctx.getMany(Array.from({ length: N }, (_, i) => 'd' + i))", 100_000, "documents read"),

@@ -5,6 +5,7 @@ mod context;
 mod differential;
 mod globals;
 mod isolation;
+mod language;
 mod limits;
 mod packages;
 mod spelling;

@@ -1,0 +1,69 @@
+//! Corners of the language that the differential tests cannot ask Node.js 18 about.
+
+use crate::support::*;
+
+#[test]
+fn no_built_in_can_tell_how_a_long_string_was_made() {
+    // The engine keeps the sum of two long strings as its parts.
+    let body = r#"
+        const shown = (f) => { try { const it = f(); return JSON.stringify(it?.next ? [...it].length : it, (_, v) => typeof v === 'bigint' ? `${v}` : v) } catch (e) { return e.name } };
+        const owners = [globalThis, Object, Reflect, JSON, Number, BigInt, Symbol, Date, String, RegExp, Array, Uint8Array];
+        const calls = [];
+        const methods = (owner) => Reflect.ownKeys(owner).filter((key) => key !== 'now' && typeof Object.getOwnPropertyDescriptor(owner, key).value === 'function');
+        for (const owner of owners) for (const key of methods(owner)) {
+            if (['Date', 'queueMicrotask', 'fromAsync'].includes(key)) continue;
+            calls.push([key, (s) => owner[key](s)], [key, (s, t) => owner[key](s, t)], [key, (s, t) => owner[key]({ [t]: 1 }, s, s)], [key, (s) => new owner[key](s)]);
+        }
+        for (const make of [(s) => s, (s) => [s], () => /1/g, (s) => new Set([s]), (s) => new Map([[s, s]])])
+            for (const key of methods(Object.getPrototypeOf(make('')))) if (!/^(repeat|pad)/.test(String(key)))
+                calls.push([key, (s, t) => make(t)[key](s)], [key, (s, t) => make(s)[key](t, s)], [key, (s) => make(s)[key](1)]);
+        for (const sign of ['==', '!=', '===', '<', '<=', '>', '>=', '-', '|', '&&']) for (const other of ['t', 'Object(t)', '[t]', '12', '12n', '2n ** 70n', 'true'])
+            calls.push([sign + other, eval(`(s, t) => [s ${sign} ${other}, ${other} ${sign} s]`)]);
+        calls.push(['switch', (s, t) => { switch (s) { case t: return 1 } }]);
+        const differing = new Set();
+        for (const end of ['12', '1180591620717411303425', 'é€']) {
+            const rope = () => ' '.repeat(600) + (' '.repeat(600) + end), flat = [...rope()].join('');
+            for (const [key, call] of calls) if (shown(() => call(rope(), flat)) !== shown(() => call(flat, flat))) differing.add(String(key));
+        }
+        return [calls.length > 500, ...differing]"#;
+    assert_eq!(Space::unhurried().result(body), "[true]");
+}
+
+#[test]
+fn a_plain_iterator_is_closed_once_when_a_promise_from_it_is_rejected() {
+    for user in ["for await (const _ of items);", "await (async function* () { yield* items })().next()"] {
+        let body = format!(
+            "let closings = 0;
+            const items = {{ [Symbol.iterator]: () => items, next: () => ({{ value: Promise.reject('no') }}), return() {{ closings++ }} }};
+            return (async () => {{ try {{ {user} }} catch (error) {{ return [error, closings] }} }})()"
+        );
+        assert_eq!(Space::new().result(&body), r#"["no",1]"#, "{user}");
+    }
+}
+
+#[test]
+fn what_the_sandbox_adds_to_the_engine_keeps_to_the_language() {
+    for (body, expected) in [
+        (
+            "Promise.resolve = Promise.prototype.then = null; return (async () => 1)().constructor && { then: (f) => f(2) }",
+            "2",
+        ),
+        ("return ((it) => [Object.isFrozen(it), Object.isFrozen(it.raw)])`a`", "[true,true]"),
+        (
+            "return [''.localeCompare.length, [].toLocaleString.length, new Date(0).toLocaleDateString.length]",
+            "[1,0,0]",
+        ),
+        ("const a = [{ toLocaleString: () => a.push(7) }]; return a.toLocaleString()", r#""2""#),
+        (
+            "try { Uint8Array.prototype.toLocaleString.call([1]) } catch (error) { return error.name }",
+            r#""TypeError""#,
+        ),
+        // The callback's third argument would be no JSON.
+        (
+            "const ids = ['a']; ids.toJSON = () => { throw 1 }; ids.forEach(ctx.delete); return ids.map(ctx.get)",
+            "[null]",
+        ),
+    ] {
+        assert_eq!(Space::new().result(body), expected, "{body}");
+    }
+}
