@@ -17,7 +17,7 @@ Before any fix, 2,032 of 20,000 expressions differed. The packages agreed from t
 | `{ ..."ab" }` was empty. | Patched. |
 | `2024-02-29t13:05:09z`, which RFC 3339 allows, was no date. | Patched. |
 | A regular expression's `source` did not escape U+2028 and U+2029. | Patched. |
-| `(f) = function () {}` names the function `f`, where the language leaves it nameless. | Left, and taken out of the grammar. Only `f.name` shows it. |
+| `(f) = function () {}` names the function `f`, where the language leaves it nameless. | [Mended later](bugs/a-comparison-was-read-as-a-type.md). |
 | A date's text lacks the zone's name, and errors' messages differ. | The language allows both. Changing them would change what deployed programs write. |
 | A function's text lacks its source. | By design: snapshots do not hold it. |
 
@@ -35,8 +35,8 @@ A deploy sends only text, and `[x<lo, x>(hi-1)]` is valid in both languages.
 | The source's last line, and else its names | Built. |
 
 The last line already could name the file or hold a bundle's map, and is part of the hash. A nameless source that is valid in both
-declares no types, so a type argument that names one of its variables must be a comparison. What stays ambiguous is a
-nameless source that compares only literals, imports or globals in that shape, as in `[a<0, 9>(b)]`.
+declares no types, so a type argument that names one of its variables must be a comparison. A nameless source that
+compares only literals or global constants in that shape, as in `[a<0, 9>(b)]`, is refused.
 
 ## `</script>`
 

@@ -1,7 +1,10 @@
 //! From a user's source to `Code`.
 
 mod clock_reads;
+mod enums;
 mod language;
+mod nameless;
+mod namespaces;
 mod origin;
 mod print;
 mod strip;

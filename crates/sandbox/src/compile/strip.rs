@@ -15,13 +15,17 @@ use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
 use tidewell_model::limits::SOURCE_NESTING;
 
+use super::namespaces::MemberUses;
 use super::origin::Origin;
 use super::print::print;
-use super::{CompileError, clock_reads, language};
+use super::{CompileError, clock_reads, enums, language, nameless};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
 const MAX_TREE_DEPTH: usize = 2048;
+
+/// A place in the source, and why it cannot be compiled.
+pub type Fault = (Span, &'static str);
 
 #[derive(Serialize, Deserialize)]
 pub struct Stripped {
@@ -42,7 +46,8 @@ pub fn strip(source: &str) -> Result<Stripped, CompileError> {
 fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError> {
     let path = Path::new(SOURCE_NAME);
     let arena = Allocator::default();
-    let parsed = language::parse(&arena, source, origin);
+    let refuse = |(span, message): Fault| error_at(source, span.start as usize, message.into());
+    let parsed = language::parse(&arena, source, origin).map_err(refuse)?;
     first_error(source, &parsed.diagnostics)?;
     let mut program = parsed.program;
 
@@ -52,12 +57,18 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
         return Err(error_at(source, span.start as usize, message));
     }
 
+    nameless::keep(&arena, &mut program);
+
     let analysis =
         SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(&program);
     first_error(source, &analysis.diagnostics)?;
     let scoping = analysis.semantic.into_scoping();
+    let members = MemberUses::find(&program, &scoping).map_err(refuse)?;
+    let unknowns = enums::Unknowns::find(&program).map_err(refuse)?;
     let transformer = Transformer::new(&arena, path, &TransformOptions::default());
     first_error(source, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    members.qualify(&arena, &mut program);
+    unknowns.guard(&arena, &mut program);
 
     let output = print(&arena, &mut program)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));

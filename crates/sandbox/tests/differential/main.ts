@@ -1,12 +1,17 @@
-// `tsx main.ts language|packages FIRST_SEED COUNT` prints programs, each with payloads and the results that
-// Node.js gives for them, one a line. ../programs/differential.rs runs the same in the sandbox.
+// `tsx main.ts language|statements|typescript|packages FIRST_SEED COUNT` prints programs, each with payloads and
+// the results that Node.js gives for them, one a line.
+// ../programs/differential.rs runs the same in the sandbox.
 
 import { fileURLToPath } from "node:url";
 import { buildSync } from "esbuild";
 import { expressions, PAYLOAD, programOf } from "./language.js";
 import { Random } from "./random.js";
+import { statementsProgram } from "./statements.js";
+import { compiledByTsc, typescriptProgram } from "./typescript.js";
 
 const EXPRESSIONS_IN_A_PROGRAM = 200;
+const FUNCTIONS_IN_A_PROGRAM = 40;
+const NAMESPACES_IN_A_PROGRAM = 20;
 
 // The language leaves it to each engine whether to name the time zone.
 for (const method of ["toString", "toTimeString"] as const) {
@@ -16,11 +21,17 @@ for (const method of ["toString", "toTimeString"] as const) {
   };
 }
 
-async function print(source: string, inputs: { seed: number; payload: string }[]): Promise<void> {
+async function print(
+  source: string,
+  inputs: { seed: number; payload: string }[],
+  javascript = source,
+): Promise<void> {
   const { default: program } = await import(
-    `data:text/javascript;base64,${Buffer.from(source).toString("base64")}`
+    `data:text/javascript;base64,${Buffer.from(javascript).toString("base64")}`
   );
-  const runs = inputs.map((it) => ({ ...it, expected: program.on.go(undefined, JSON.parse(it.payload)) }));
+  const runs = [];
+  for (const it of inputs)
+    runs.push({ ...it, expected: await program.on.go(undefined, JSON.parse(it.payload)) });
   console.log(JSON.stringify({ source, runs }));
 }
 
@@ -31,6 +42,14 @@ if (topic === "language") {
     const source = programOf(expressions(EXPRESSIONS_IN_A_PROGRAM, new Random(seed)));
     await print(source, [{ seed, payload: PAYLOAD }]);
   }
+} else if (topic === "statements") {
+  for (const seed of seeds)
+    await print(statementsProgram(FUNCTIONS_IN_A_PROGRAM, new Random(seed)), [{ seed, payload: "0" }]);
+} else if (topic === "typescript") {
+  const sources = seeds.map((seed) => typescriptProgram(NAMESPACES_IN_A_PROGRAM, new Random(seed)));
+  const compiled = compiledByTsc(sources);
+  for (const [at, seed] of seeds.entries())
+    await print(sources[at] ?? "", [{ seed, payload: "0" }], compiled[at]);
 } else {
   const entryPoints = [fileURLToPath(new URL("packages.ts", import.meta.url))];
   const options = {

@@ -17,6 +17,18 @@ fn a_bad_source_is_refused_with_its_place() {
         ("import { other } from 'tidewell'; other();", "other", 1),
         ("type T = 1;\n\n\nthrow new Error('at the top');", "at the top", 4),
         ("type T = 1;\n\nconst r = /(/;", "regular expression", 3),
+        ("namespace N {\nexport let { a } = { a: 1 } }", "only as `const`", 2),
+        ("namespace N { export let a = 1;\n({ a } = { a: 2 }) }", "`name: name`", 2),
+        ("namespace N { export enum E { A } }\nnamespace N { export enum E { B = 1 } }", "one block", 2),
+        (
+            "enum E { A } namespace N { export enum E { A = 1 } }\nnamespace N { enum F { B = E.A } }",
+            "hides",
+            2,
+        ),
+        ("enum E {\nA = '\\ud800' }", "surrogate", 2),
+        ("const a = 1;\n[a<0, 9>(a)]", "sourceURL", 2),
+        ("const a = 1;\n[a<Math.PI, Infinity>(a)]", "sourceURL", 2),
+        ("const a = 1;\na<0 | 9>(a)", "sourceURL", 2),
         ("", "export default", 1),
         ("export default { handlers: {} }", "no option \"handlers\"", 1),
         ("export default { on: { a: 1 } }", "must be a function", 1),
@@ -102,8 +114,8 @@ fn typescript_that_would_also_parse_as_javascript_stays_typescript() {
     let source = "import { Context, program } from 'tidewell';
         class Box {}
         const same = (it) => it;
-        export default program({ on: { go: () => [same<number>(1), same<Box>(2), same<Date>(3)] } });";
-    assert_eq!(Space::new().handle(&compile(source)).outcome, Ok(json("[1,2,3]")));
+        export default program({ on: { go: () => [same<number>(1), same<Box>(2), same<Date>(3), same<'a' | 'b'>(4), same<string, 1>(5)] } });";
+    assert_eq!(Space::new().handle(&compile(source)).outcome, Ok(json("[1,2,3,4,5]")));
 }
 
 #[test]

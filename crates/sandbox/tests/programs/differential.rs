@@ -67,6 +67,16 @@ fn random_expressions_give_what_node_gives() {
 }
 
 #[test]
+fn random_statements_give_what_node_gives() {
+    compare_with_node("statements");
+}
+
+#[test]
+fn random_namespaces_and_enums_give_what_tsc_gives() {
+    compare_with_node("typescript");
+}
+
+#[test]
 fn common_packages_give_what_node_gives() {
     compare_with_node("packages");
 }
