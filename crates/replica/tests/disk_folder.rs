@@ -70,6 +70,34 @@ fn a_folder_serves_one_process_of_one_node_in_one_format() {
     assert!(!path.join("corrupt-1").exists());
 }
 
+/// Releases 0.1.0 and 0.2.0 open a folder only if the first line names format 1.
+#[test]
+fn an_earlier_releases_folder_opens_whole_and_is_then_closed_to_that_release() {
+    let folder = filled_folder();
+    let label = folder.path().join("LABEL");
+    let checksum = xxhash_rust::xxh3::xxh3_64(b"store-1");
+    fs::write(&label, format!("tidewell data format 1\nnode store-1\nchecksum {checksum:016x}\n")).unwrap();
+    for _ in 0..2 {
+        let disk = open(folder.path()).unwrap();
+        assert_eq!(disk.log.groups().unwrap()[0].last_index, Some(ENTRIES));
+        assert_eq!(disk.engine.get(Table::Data, &[0; 8]), Ok(Some(vec![0; 160].into())));
+        assert!(fs::read_to_string(&label).unwrap().starts_with("tidewell data format 3\n"));
+    }
+}
+
+#[test]
+fn a_part_that_cannot_be_reached_is_not_taken_for_a_missing_one() {
+    for part in ["LABEL", "log", "state"] {
+        let folder = filled_folder();
+        let (here, volume) = (folder.path().join(part), folder.path().join("volume"));
+        fs::rename(&here, folder.path().join("unmounted")).unwrap();
+        std::os::unix::fs::symlink(&volume, &here).unwrap();
+        assert!(matches!(Disk::open_or_reset(&lock(folder.path()), 0), Err(OpenError::Io(_))), "{part}");
+        fs::rename(folder.path().join("unmounted"), volume).unwrap();
+        assert_eq!(open(folder.path()).unwrap().log.groups().unwrap().len(), 1);
+    }
+}
+
 #[test]
 fn a_corrupt_folder_is_kept_aside_and_the_node_starts_empty() {
     let damages: [fn(&Path); 8] = [

@@ -8,12 +8,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use atomic_write_file::AtomicWriteFile;
 use walkdir::WalkDir;
-use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u32 = 1;
-const FORMAT_PREFIX: &str = "tidewell data format ";
-const OWNER_PREFIX: &str = "node ";
+use super::label::{FORMAT, Label};
 
 const LABEL: &str = "LABEL";
 /// Left by a node that met damage which opening the folder would not find again.
@@ -27,7 +25,7 @@ const ASIDE_KEPT: usize = 3;
 pub enum OpenError {
     #[error("another process is using the data folder")]
     Locked,
-    #[error("the data folder has format {0}, and this version of tidewell knows only format {FORMAT}")]
+    #[error("the data folder has format {0}, and this version of tidewell writes format {FORMAT}")]
     UnknownFormat(u32),
     #[error("the data folder belongs to the node {owner}, not to {name}")]
     OtherNode { owner: String, name: String },
@@ -69,9 +67,11 @@ impl DataFolder {
             fs::remove_dir_all(self.aside_path(number))?;
         }
         fs::create_dir(&aside)?;
-        for part in [LABEL, LOG, STATE, DAMAGE_NOTE].into_iter().filter(|part| self.has(part)) {
-            fs::rename(self.path.join(part), aside.join(part))?;
-            self.handle.sync_all()?;
+        for part in [LABEL, LOG, STATE, DAMAGE_NOTE] {
+            if self.has(part)? {
+                fs::rename(self.path.join(part), aside.join(part))?;
+                self.handle.sync_all()?;
+            }
         }
         Ok(aside)
     }
@@ -99,14 +99,12 @@ impl DataFolder {
 
     /// Whether the folder is fresh; false if it is whole and this node's.
     pub(super) fn is_fresh(&self) -> Result<bool, OpenError> {
-        if self.has(LABEL) {
-            self.check_label(&String::from_utf8_lossy(&fs::read(self.path.join(LABEL))?))?;
+        let label = self.read_label()?;
+        if let Some(note) = self.read(DAMAGE_NOTE)? {
+            return Err(OpenError::Corrupt(note));
         }
-        if self.has(DAMAGE_NOTE) {
-            let note = fs::read(self.path.join(DAMAGE_NOTE))?;
-            return Err(OpenError::Corrupt(String::from_utf8_lossy(&note).into()));
-        }
-        let missing: Vec<_> = [LABEL, LOG, STATE].into_iter().filter(|part| !self.has(part)).collect();
+        let parts = [(LABEL, label.is_some()), (LOG, self.has(LOG)?), (STATE, self.has(STATE)?)];
+        let missing = Vec::from_iter(parts.iter().filter(|(_, is_there)| !is_there).map(|(part, _)| *part));
         match missing.len() {
             0 => Ok(false),
             3 => Ok(true),
@@ -114,12 +112,20 @@ impl DataFolder {
         }
     }
 
+    /// Keeps earlier releases out. It comes before any other write, since they would open the log and cut it.
+    pub(super) fn raise_format(&self) -> Result<(), OpenError> {
+        if let Some(earlier) = self.read_label()?.filter(|label| label.format != FORMAT) {
+            self.write_durably(LABEL, &Label { format: FORMAT, ..earlier }.to_text())?;
+        }
+        Ok(())
+    }
+
     /// Makes a newly created log and state durable, and declares the folder whole.
     pub(super) fn write_label(&self) -> io::Result<()> {
         // raft-engine syncs its folder when it rotates a file, but not when it creates the first.
         File::open(self.log_path())?.sync_all()?;
         self.handle.sync_all()?;
-        self.write_durably(LABEL, &label(&self.name))?;
+        self.write_durably(LABEL, &Label::new(&self.name, None).to_text())?;
         self.path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
     }
 
@@ -130,36 +136,48 @@ impl DataFolder {
         }
     }
 
-    fn check_label(&self, found: &str) -> Result<(), OpenError> {
-        let field = |prefix| found.lines().find_map(|line| line.strip_prefix(prefix));
-        match (field(FORMAT_PREFIX).and_then(|format| format.parse().ok()), field(OWNER_PREFIX)) {
-            (Some(format), _) if format != FORMAT => Err(OpenError::UnknownFormat(format)),
-            _ if found == label(&self.name) => Ok(()),
-            (_, Some(owner)) if found == label(owner) => {
-                Err(OpenError::OtherNode { owner: owner.to_owned(), name: self.name.clone() })
+    /// What [`DataFolder::set_allegiance`] last wrote. It is lost only together with the data.
+    pub fn allegiance(&self) -> Result<Option<String>, OpenError> {
+        Ok(self.read_label()?.and_then(|label| label.allegiance))
+    }
+
+    /// The folder must have been opened.
+    pub fn set_allegiance(&self, line: &str) -> io::Result<()> {
+        self.write_durably(LABEL, &Label::new(&self.name, Some(line.into())).to_text())
+    }
+
+    fn read_label(&self) -> Result<Option<Label>, OpenError> {
+        match self.read(LABEL)?.as_deref().map(Label::parse).transpose()? {
+            Some(Label { owner, .. }) if owner != self.name => {
+                Err(OpenError::OtherNode { owner, name: self.name.clone() })
             }
-            _ => Err(OpenError::Corrupt(format!("its {LABEL} file is damaged"))),
+            label => Ok(label),
         }
     }
 
-    fn has(&self, part: &str) -> bool {
-        self.path.join(part).exists()
+    fn read(&self, part: &str) -> io::Result<Option<String>> {
+        let bytes = self.has(part)?.then(|| fs::read(self.path.join(part))).transpose()?;
+        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into()))
+    }
+
+    /// A link that leads nowhere, as to a volume that is not mounted, is an error and no absence.
+    fn has(&self, part: &str) -> io::Result<bool> {
+        let path = self.path.join(part);
+        match fs::symlink_metadata(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => found.and_then(|_| fs::metadata(&path)).map(|_| true),
+        }
+        .map_err(|error| io::Error::new(error.kind(), format!("{part}: {error}")))
     }
 
     fn write_durably(&self, name: &str, text: &str) -> io::Result<()> {
-        let mut file = File::create(self.path.join(name))?;
+        let mut file = AtomicWriteFile::open(self.path.join(name))?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        self.handle.sync_all()
+        file.commit()
     }
 }
 
 fn bytes_in(folder: &Path) -> u64 {
     let files = WalkDir::new(folder).into_iter().flatten().filter_map(|entry| entry.metadata().ok());
     files.map(|file| file.len()).sum()
-}
-
-/// The checksum tells a damaged name from another node's.
-fn label(name: &str) -> String {
-    format!("{FORMAT_PREFIX}{FORMAT}\n{OWNER_PREFIX}{name}\nchecksum {:016x}\n", xxh3_64(name.as_bytes()))
 }

@@ -9,6 +9,7 @@ mod buffer;
 mod engine;
 mod entries;
 mod folder;
+mod label;
 mod layers;
 mod leisure;
 mod log;
@@ -40,6 +41,7 @@ impl Disk {
     /// Opens what the folder holds, or starts it empty. Caches and write buffers keep to about `memory_bytes`.
     pub fn open(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
         let fresh = folder.is_fresh()?;
+        folder.raise_format()?;
         let log = Arc::new(DiskLog::open(folder, fresh)?);
         let engine = DiskEngine::open(folder, fresh, memory_bytes)?;
         if fresh {

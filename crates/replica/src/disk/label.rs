@@ -1,0 +1,50 @@
+//! The text that says whose a data folder is, and in which format.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::OpenError;
+
+/// That of the rows. A release refuses a folder of a format that it does not know, before it opens anything.
+pub(super) const FORMAT: u32 = 3;
+/// Releases 0.1.0 and 0.2.0 both wrote this.
+const EARLIER_FORMAT: u32 = 1;
+const FORMAT_PREFIX: &str = "tidewell data format ";
+const OWNER_PREFIX: &str = "node ";
+const ALLEGIANCE_PREFIX: &str = "of ";
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Label {
+    pub format: u32,
+    pub owner: String,
+    /// One line from the node's member, which tells the data's cluster from others.
+    pub allegiance: Option<String>,
+}
+
+impl Label {
+    pub fn new(owner: &str, allegiance: Option<String>) -> Self {
+        Self { format: FORMAT, owner: owner.into(), allegiance }
+    }
+
+    pub fn parse(text: &str) -> Result<Self, OpenError> {
+        let field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
+        let format = field(FORMAT_PREFIX).and_then(|format| format.parse().ok());
+        if let Some(unknown) = format.filter(|format| ![EARLIER_FORMAT, FORMAT].contains(format)) {
+            return Err(OpenError::UnknownFormat(unknown));
+        }
+        let label = format.zip(field(OWNER_PREFIX)).map(|(format, owner)| Self {
+            format,
+            ..Self::new(owner, field(ALLEGIANCE_PREFIX).map(Into::into))
+        });
+        let label = label.filter(|label| label.to_text() == text);
+        label.ok_or_else(|| OpenError::Corrupt("its label is damaged".into()))
+    }
+
+    /// The checksum tells a damaged name from another node's.
+    pub fn to_text(&self) -> String {
+        let Self { format, owner, allegiance } = self;
+        let more = allegiance.as_ref().map(|it| format!("\n{ALLEGIANCE_PREFIX}{it}")).unwrap_or_default();
+        let checked = format!("{owner}{more}");
+        let checksum = xxh3_64(checked.as_bytes());
+        format!("{FORMAT_PREFIX}{format}\n{OWNER_PREFIX}{checked}\nchecksum {checksum:016x}\n")
+    }
+}
