@@ -199,6 +199,8 @@ pub(crate) fn divides(route: &Route, at: SpaceHash) -> bool {
 /// What a node is doing, as it reports it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
+    /// Orders the processes that have run as one store. An executor's is 0.
+    pub start_number: u64,
     /// The copies of shards that a store holds.
     pub copies: u64,
     /// The leases that an executor holds, or the spaces in the shards that a store leads.

@@ -50,6 +50,12 @@ impl Roll {
         self.heard.get(&node).map(|heard| heard.stamp)
     }
 
+    /// Whether the node is up in another start, with a higher number.
+    pub fn has_later_start(&self, now: Millis, node: NodeId, stamp: Stamp, activity: &Activity) -> bool {
+        self.stamp(node).is_some_and(|last| last.boot != stamp.boot)
+            && self.activity(now, node).is_some_and(|last| last.start_number > activity.start_number)
+    }
+
     pub fn hear(&mut self, now: Millis, node: NodeId, stamp: Stamp, path: Vec<NodeId>, activity: Activity) {
         let earlier = self.heard.get(&node).and_then(|heard| heard.stopping_since);
         let stopping_since = activity.stopping.then(|| earlier.unwrap_or(now));

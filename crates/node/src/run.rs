@@ -174,8 +174,9 @@ impl Node {
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);
-            let replica =
-                tidewell_replica::Config { marker: marker::open(&self.secret, &self.info.name), ..replica };
+            let (marker, first_start_number) =
+                (marker::open(&self.secret, &self.info.name), self.clock.now().wall);
+            let replica = tidewell_replica::Config { marker, first_start_number, ..replica };
             let (machine, pending_bytes) = (self.info.machine.clone(), replica.pending_bytes);
             jobs.leading = Some(leaders::Config { machine, shard: self.shard_config(data)?, pending_bytes });
             let config = store_host::Config { replica, placement: Default::default(), lanes: lanes.count() };

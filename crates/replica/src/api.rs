@@ -19,6 +19,8 @@ pub struct Config {
     pub seed: u64,
     /// Without the one that the last start had, every copy waits for all other voters.
     pub marker: Marker,
+    /// The number of a start on an empty disk. If it is not above the store's earlier ones, all copies recover twice.
+    pub first_start_number: u64,
     pub heartbeat_ms: Millis,
     /// A follower campaigns after 1 to 1.5 times this much silence from its leader.
     pub election_ms: Millis,
@@ -46,6 +48,7 @@ impl Config {
             boot,
             seed,
             marker: Marker::default(),
+            first_start_number: 1,
             heartbeat_ms: 100,
             election_ms: 900,
             quiet_ms: 30_000,
@@ -142,6 +145,17 @@ pub struct CopyStatus {
     pub caught_up: bool,
     /// How long its node has not been heard from. A copy that stays silent wants replacing.
     pub silent_ms: Millis,
+}
+
+/// Why a process must no longer speak for its store. Its next start recovers as from an old disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ousted {
+    #[error("this store has been started again elsewhere, and that start has taken its place")]
+    Replaced,
+    #[error("a node of this name is already running; give this one another --name")]
+    AlreadyRunning,
+    #[error("this machine has been rolled back together with its memory; start the store again")]
+    RolledBack,
 }
 
 /// Why a change of members, leader or range was not begun. All but `Invalid` pass with time.

@@ -11,7 +11,8 @@ use crate::layout::{Layout, Rumour};
 use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::Peers;
-use crate::tickets::{TICKETS, Tickets};
+use crate::starts::{STARTS, Start, Starts};
+use crate::tickets::{TICKETS, Ticket, Tickets};
 use crate::window::Window;
 use crate::wire::Message;
 use crate::writes::{EngineQueue, LogQueue};
@@ -55,7 +56,10 @@ pub(crate) struct Context<T> {
     pub peers: Peers,
     pub log: LogQueue,
     pub tickets: Tickets,
-    /// The last batch that held them.
+    /// For the copies that ask all voters. The boot id, unless this start has had to take another number.
+    pub new_ticket: Ticket,
+    pub starts: Starts,
+    /// The last batch that held either.
     tickets_token: u64,
     /// The operator has had these fenced, and attests that this start's disk was not restored.
     pub excused: BTreeSet<NodeId>,
@@ -87,9 +91,11 @@ impl<T> Context<T> {
         Self {
             now: CLOCK_START,
             rng: ChaCha8Rng::seed_from_u64(config.seed ^ config.boot.rotate_left(32)),
-            peers: Peers::new(config.boot),
+            peers: Peers::new(Start { number: 0, boot: config.boot }),
             log: LogQueue::new(Stamper::new(config.marker.clone(), config.boot)),
             tickets: Tickets::default(),
+            new_ticket: Ticket { boot: config.boot, is_claim: false },
+            starts: Starts::default(),
             tickets_token: 0,
             excused: BTreeSet::new(),
             engine: EngineQueue::default(),
@@ -113,15 +119,25 @@ impl<T> Context<T> {
         self.config.node
     }
 
-    /// The batch with which the tickets, as they are now, are on the disk.
+    pub fn start(&self) -> Start {
+        Start { number: self.starts.own_number(), boot: self.config.boot }
+    }
+
+    pub fn have_tickets_changed(&self) -> bool {
+        self.tickets.has_changed() || self.starts.has_changed()
+    }
+
+    /// The batch with which the tickets and the starts, as they are now, are on the disk.
     pub fn tickets_token(&self) -> u64 {
-        if self.tickets.has_changed() { self.log.token() } else { self.tickets_token }
+        if self.have_tickets_changed() { self.log.token() } else { self.tickets_token }
     }
 
     pub fn write_tickets(&mut self) {
-        if let Some(tickets) = self.tickets.take_change() {
-            self.tickets_token = self.log.token();
-            self.log.push_state(TICKETS, tickets, 0);
+        for (id, change) in [(TICKETS, self.tickets.take_change()), (STARTS, self.starts.take_change())] {
+            if let Some(state) = change {
+                self.tickets_token = self.log.token();
+                self.log.push_state(id, state, 0);
+            }
         }
     }
 

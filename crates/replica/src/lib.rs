@@ -26,12 +26,13 @@ mod pending;
 mod raft_codec;
 mod replicas;
 mod sources;
+mod starts;
 mod tickets;
 mod window;
 mod wire;
 mod writes;
 
-pub use api::{Config, CopyStatus, Event, FULL_ENTRY_BYTES, GroupStatus, Output, Refused, Role};
+pub use api::{Config, CopyStatus, Event, FULL_ENTRY_BYTES, GroupStatus, Ousted, Output, Refused, Role};
 pub use draft::Draft;
 pub use engine::{Engine, EngineWrite};
 pub use jobs::{ChunkRead, SnapshotJob};

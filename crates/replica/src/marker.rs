@@ -57,10 +57,10 @@ impl fmt::Debug for Marker {
 }
 
 /// One batch of one start. A counter across starts would not do, since two starts may go on from the same disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Place {
-    boot: BootId,
-    token: u64,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub boot: BootId,
+    pub token: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -87,11 +87,12 @@ pub(crate) struct Stamper {
     origin: Option<Place>,
     fingerprints: BTreeMap<ShardId, u64>,
     digest: u64,
+    is_revoked: bool,
 }
 
 impl Stamper {
     pub fn new(marker: Marker, boot: BootId) -> Self {
-        Self { marker, boot, origin: None, fingerprints: BTreeMap::new(), digest: 0 }
+        Self { marker, boot, origin: None, fingerprints: BTreeMap::new(), digest: 0, is_revoked: false }
     }
 
     pub fn note_state(&mut self, group: ShardId, state: &[u8], last_index: u64) {
@@ -126,6 +127,16 @@ impl Stamper {
     }
 
     pub fn mark_synced(&self, token: u64) {
-        self.marker.set(Place { boot: self.boot, token });
+        self.marker.set(Place { boot: self.boot, token: if self.is_revoked { u64::MAX } else { token } });
+    }
+
+    /// Makes the next start on this machine find its log outdated.
+    pub fn revoke_proof(&mut self) {
+        self.is_revoked = true;
+        self.mark_synced(0);
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.boot
     }
 }

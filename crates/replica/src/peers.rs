@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
-use crate::wire::{self, Message};
+use crate::marker::Place;
+use crate::starts::Start;
+use crate::wire::{self, Header, Message};
 
 /// An envelope of this size takes no more messages.
 const FULL_ENVELOPE_BYTES: usize = 2 << 20;
@@ -22,7 +24,8 @@ pub(crate) enum PeerChange {
 }
 
 struct Peer {
-    boot: Option<BootId>,
+    /// Its start, and the last batch that it has said to be synced.
+    reached: Option<Place>,
     heard: Millis,
     silent: bool,
     sent_since_beat: bool,
@@ -34,9 +37,9 @@ struct Envelope {
 }
 
 impl Envelope {
-    fn new(boot: BootId) -> Self {
-        let mut bytes = Vec::with_capacity(256);
-        wire::start_envelope(boot, &mut bytes);
+    fn new(own: Header, to: Option<&Peer>) -> Self {
+        let (mut bytes, heard) = (Vec::with_capacity(256), to.and_then(|peer| peer.reached));
+        wire::start_envelope(Header { heard: heard.unwrap_or_default(), ..own }, &mut bytes);
         Self { bytes, due: Millis::MAX }
     }
 
@@ -47,7 +50,7 @@ impl Envelope {
 
 /// Tracks the nodes that share a group with this one, and no others.
 pub(crate) struct Peers {
-    boot: BootId,
+    own: Header,
     peers: BTreeMap<NodeId, Peer>,
     open: BTreeMap<NodeId, Envelope>,
     full: Vec<(NodeId, Bytes)>,
@@ -56,16 +59,23 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(boot: BootId) -> Self {
-        let (peers, open, full, deferred) = Default::default();
-        Self { boot, peers, open, full, deferred }
+    pub fn new(start: Start) -> Self {
+        let (synced, heard, peers, open, full, deferred) = Default::default();
+        Self { own: Header { start, synced, heard }, peers, open, full, deferred }
+    }
+
+    /// What was said under the earlier number must not leave under this one.
+    pub fn renumber(&mut self, start: Start) {
+        self.own.start = start;
+        self.open.clear();
+        self.deferred.clear();
     }
 
     pub fn track(&mut self, nodes: &BTreeSet<NodeId>, now: Millis) {
         self.peers.retain(|node, _| nodes.contains(node));
         for &node in nodes {
             self.peers.entry(node).or_insert(Peer {
-                boot: None,
+                reached: None,
                 heard: now,
                 silent: false,
                 sent_since_beat: false,
@@ -73,12 +83,14 @@ impl Peers {
         }
     }
 
-    pub fn hear(&mut self, node: NodeId, boot: BootId, now: Millis) -> Option<PeerChange> {
+    pub fn hear(&mut self, node: NodeId, header: Header, now: Millis) -> Option<PeerChange> {
         let peer = self.peers.get_mut(&node)?;
         peer.heard = now;
         let was_silent = std::mem::take(&mut peer.silent);
-        match peer.boot.replace(boot) {
-            Some(known) if known != boot => Some(PeerChange::Ended),
+        let boot = header.start.boot;
+        let before = peer.reached.filter(|known| known.boot == boot).map_or(0, |known| known.token);
+        match peer.reached.replace(Place { boot, token: before.max(header.synced) }) {
+            Some(known) if known.boot != boot => Some(PeerChange::Ended),
             known => (known.is_none() || was_silent).then_some(PeerChange::Returned),
         }
     }
@@ -90,6 +102,11 @@ impl Peers {
 
     pub fn last_heard(&self, node: NodeId) -> Millis {
         self.peers.get(&node).map_or(0, |peer| peer.heard)
+    }
+
+    pub fn has_heard_since(&self, node: NodeId, boot: BootId, since: Millis) -> bool {
+        let peer = self.peers.get(&node).filter(|peer| !peer.silent && peer.heard > since);
+        peer.and_then(|peer| peer.reached).is_some_and(|reached| reached.boot == boot)
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -110,7 +127,7 @@ impl Peers {
     pub fn beat(&mut self) {
         for (&node, peer) in &mut self.peers {
             if !std::mem::take(&mut peer.sent_since_beat) {
-                self.open.entry(node).or_insert_with(|| Envelope::new(self.boot)).due = AT_ONCE;
+                self.open.entry(node).or_insert_with(|| Envelope::new(self.own, Some(peer))).due = AT_ONCE;
             }
         }
     }
@@ -124,7 +141,7 @@ impl Peers {
         if let Some(peer) = self.peers.get_mut(&to) {
             peer.sent_since_beat = true;
         }
-        let envelope = self.open.entry(to).or_insert_with(|| Envelope::new(self.boot));
+        let envelope = self.open.entry(to).or_insert_with(|| Envelope::new(self.own, self.peers.get(&to)));
         envelope.due = envelope.due.min(due);
         wire::encode(group, message, &mut envelope.bytes);
         if envelope.bytes.len() >= FULL_ENVELOPE_BYTES {
@@ -138,16 +155,25 @@ impl Peers {
     }
 
     pub fn send_deferred(&mut self, synced: u64) {
+        self.own.synced = self.own.synced.max(synced);
         while let Some((_, to, group, message)) = self.deferred.pop_front_if(|(token, ..)| *token <= synced) {
             self.send(to, group, &message);
         }
     }
 
     pub fn has_envelopes(&self, now: Millis) -> bool {
-        !self.full.is_empty() || self.open.values().any(|envelope| envelope.is_due(now))
+        self.may_send() && (!self.full.is_empty() || self.open.values().any(|envelope| envelope.is_due(now)))
+    }
+
+    /// The first batch holds the start's number. A next start that took it again would have to give up its proof.
+    fn may_send(&self) -> bool {
+        self.own.synced > 0
     }
 
     pub fn take_envelopes(&mut self, now: Millis) -> Vec<(NodeId, Bytes)> {
+        if !self.may_send() {
+            return Vec::new();
+        }
         let mut envelopes = std::mem::take(&mut self.full);
         let due = self.open.extract_if(.., |_, envelope| envelope.is_due(now));
         envelopes.extend(due.map(|(to, envelope)| (to, wire::pack(envelope.bytes))));

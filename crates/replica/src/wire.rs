@@ -1,16 +1,18 @@
 //! What the replicas of two nodes say to each other.
 //!
-//! An envelope is a version, the sender's boot id, and any number of messages, each for one group. An
+//! An envelope is a version, a [`Header`], and any number of messages, each for one group. An
 //! empty one is the heartbeat between a pair of nodes. A large one is compressed with LZ4, which about halves entries.
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tidewell_model::{BootId, ShardId};
+use tidewell_model::{BootId, NodeId, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
+use crate::marker::Place;
+use crate::starts::{Latest, Start};
 use crate::tickets::Ticket;
 use crate::window::Window;
 use crate::{Entry, command};
@@ -20,6 +22,17 @@ const VERSION: u8 = 1;
 const COMPRESSED: u8 = 2;
 /// A shorter envelope takes one packet anyway. A longer one would hold up the thread.
 const WORTH_COMPRESSING: Range<usize> = 2 << 10..1 << 20;
+
+const HEADER_BYTES: usize = 5 * size_of::<u64>();
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    pub start: Start,
+    /// The last batch that this start has synced.
+    pub synced: u64,
+    /// The most that the sender has heard the receiver say of itself in that way.
+    pub heard: Place,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -50,6 +63,17 @@ pub(crate) enum Message {
     KeepLog(Window),
     /// The sender will not be able to keep its log for a copy that goes on at this pace.
     Hurry,
+    /// For no group.
+    Refusal(Refusal),
+}
+
+/// The sender has dropped an envelope, since it listens to another start of that store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    pub refused: Start,
+    pub latest: Latest,
+    /// It has just heard from that one.
+    pub is_running: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +92,8 @@ pub(crate) enum RaftMessage {
         commit: u64,
         round: u64,
         beat: Beat,
+        /// The members' latest starts, for a copy that is no voter.
+        starts: Vec<(NodeId, Latest)>,
     },
     HeartbeatReply {
         round: u64,
@@ -140,6 +166,8 @@ pub(crate) struct Answer {
     pub ticket: Option<Ticket>,
     /// The newest that the sender knows the asker's copy to have had.
     pub askers_ticket: Option<BootId>,
+    /// The members' latest starts.
+    pub starts: Vec<(NodeId, Latest)>,
 }
 
 impl Answer {
@@ -158,6 +186,7 @@ impl Answer {
             rumour,
             ticket: None,
             askers_ticket: None,
+            starts: vec![],
         }
     }
 }
@@ -214,6 +243,14 @@ impl Append {
 }
 
 impl Message {
+    pub fn starts(&self) -> &[(NodeId, Latest)] {
+        match self {
+            Self::Answer(answer) => &answer.starts,
+            Self::Raft { message: RaftMessage::Heartbeat { starts, .. }, .. } => starts,
+            _ => &[],
+        }
+    }
+
     fn is_valid(&self, group: ShardId) -> bool {
         match self {
             Self::Raft { term, .. } if !(1..MAX_COUNT).contains(term) => false,
@@ -238,14 +275,16 @@ impl Message {
     }
 }
 
-pub(crate) fn start_envelope(boot: BootId, envelope: &mut Vec<u8>) {
+pub(crate) fn start_envelope(Header { start, synced, heard }: Header, envelope: &mut Vec<u8>) {
     envelope.push(VERSION);
-    envelope.extend_from_slice(&boot.to_le_bytes());
+    [start.number, start.boot, synced, heard.boot, heard.token]
+        .into_iter()
+        .for_each(|word| envelope.put_u64(word));
 }
 
 /// Whether an envelope says only that its sender is alive.
 pub fn is_sign_of_life(envelope: &[u8]) -> bool {
-    envelope.len() == size_of_val(&VERSION) + size_of::<BootId>()
+    envelope.len() == size_of_val(&VERSION) + HEADER_BYTES
 }
 
 pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) {
@@ -273,15 +312,20 @@ pub(crate) fn unpack(envelope: Bytes) -> Option<Bytes> {
     WORTH_COMPRESSING.contains(&size).then(|| lz4_flex::block::decompress(block, size).ok())?.map(Bytes::from)
 }
 
-/// The sender's boot id and the well-formed messages. Whatever follows a malformed one is dropped.
-pub(crate) fn decode(envelope: &[u8]) -> Option<(BootId, impl Iterator<Item = (ShardId, Message)>)> {
-    let (boot, mut rest) = envelope.strip_prefix(&[VERSION])?.split_first_chunk()?;
+/// The header and the well-formed messages. Whatever follows a malformed one is dropped.
+pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (ShardId, Message)>)> {
+    let mut rest = envelope.strip_prefix(&[VERSION]).filter(|rest| rest.len() >= HEADER_BYTES)?;
+    let header = Header {
+        start: Start { number: rest.get_u64(), boot: rest.get_u64() },
+        synced: rest.get_u64(),
+        heard: Place { boot: rest.get_u64(), token: rest.get_u64() },
+    };
     let messages = std::iter::from_fn(move || {
         let ((group, message), tail) = postcard::take_from_bytes::<(ShardId, Message)>(rest).ok()?;
         rest = tail;
         message.is_valid(group).then_some((group, message))
     });
-    Some((BootId::from_le_bytes(*boot), messages))
+    Some((header, messages))
 }
 
 #[cfg(test)]

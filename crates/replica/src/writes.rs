@@ -7,7 +7,7 @@ use tidewell_model::{Millis, ShardId};
 
 use crate::command::{Row, Rows, Territory};
 use crate::layout::{Position, Record, encode_stored};
-use crate::marker::{STAMP, Stamper};
+use crate::marker::{Place, STAMP, Stamper};
 use crate::{Config, Engine, EngineWrite, LogBatch, LogWrite, WriteError};
 
 pub(crate) struct LogQueue {
@@ -31,6 +31,11 @@ impl LogQueue {
 
     pub fn is_synced(&self, token: u64) -> bool {
         token <= self.synced
+    }
+
+    /// Then this process has been there, and was taken back with its machine's memory.
+    pub fn is_beyond_this_start(&self, place: Place) -> bool {
+        place.boot == self.stamper.boot() && !self.is_synced(place.token)
     }
 
     pub fn push(&mut self, group: ShardId, write: LogWrite) {

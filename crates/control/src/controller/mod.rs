@@ -185,6 +185,8 @@ impl Controller {
             return;
         } else if self.roll.stamp(node).is_some_and(|last| last.covers(stamp)) {
             return mark!("a report comes after a later one");
+        } else if self.roll.has_later_start(now, node, stamp, &activity) {
+            return tracing::debug!(node = %info.name, "ignored a report from a start that was replaced");
         }
         if self.atlas.node(node) != Some(&info) {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });

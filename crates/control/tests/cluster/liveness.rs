@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_model::NodeId;
-use tidewell_model::cluster::{CONTROL_GROUP, Liveness};
+use tidewell_model::cluster::{CONTROL_GROUP, Liveness, NodeInfo};
 
 use crate::model::{Cluster, info};
 use crate::placement::{assert_whole, grown_to};
@@ -86,4 +86,18 @@ fn the_control_groups_machines_hold_no_shard_in_a_large_fleet() {
         cluster.kill(cluster.controller().unwrap());
         cluster.settle();
     }
+}
+
+#[test]
+fn the_report_of_a_start_that_was_replaced_does_not_bring_its_address_back() {
+    let mut cluster = Cluster::founded(&["a", "b", "c"]);
+    let later = NodeInfo { address: "elsewhere:1".into(), ..info("store-1", "b") };
+    let (store, earlier) = (later.id(), cluster.members.remove(&later.id()).unwrap());
+    cluster.start_numbers.insert(store, 1);
+    cluster.start(&later);
+    cluster.run(3_000);
+    cluster.start_numbers.clear();
+    cluster.members.insert(store, earlier);
+    cluster.run(500);
+    assert_eq!(cluster.members[&store].atlas().node(store), Some(&later));
 }

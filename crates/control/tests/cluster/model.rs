@@ -58,6 +58,7 @@ pub struct Cluster {
     pub batches: u64,
     /// What each node reports of its machine.
     pub strains: BTreeMap<NodeId, u16>,
+    pub start_numbers: BTreeMap<NodeId, u64>,
     transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
     pub sent: BTreeMap<NodeId, usize>,
@@ -214,7 +215,8 @@ impl Cluster {
         let steps = self.foremen.get_mut(&node).unwrap().steps(self.now, state);
         let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
         let strain = self.strains.get(&node).copied().unwrap_or(0);
-        member.tick(self.now, || Activity { led, stopping, strain, ..Activity::default() });
+        let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
+        member.tick(self.now, || Activity { start_number, led, stopping, strain, ..Activity::default() });
         member.take_actions().into_iter().for_each(|action| self.act(node, action));
         steps.into_iter().for_each(|(group, step)| self.take_step(node, group, step));
     }

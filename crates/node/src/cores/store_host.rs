@@ -175,7 +175,8 @@ impl<E: Engine> StoreHost<E> {
         loop {
             let output = self.replicas.flush()?;
             let messages = output.messages.into_iter().map(|(to, bytes)| (to, Message::Replica(bytes)));
-            self.work.messages.extend(messages);
+            // Until the map has come, this node may be the double of a running one, and would oust it.
+            self.work.messages.extend(messages.filter(|_| self.steering.has_map()));
             self.work.log.extend(output.log);
             self.work.flush_engine |= output.flush_engine;
             self.work.snapshot_jobs.extend(output.snapshot_jobs);
@@ -221,6 +222,7 @@ impl<E: Engine> StoreHost<E> {
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
                 stopping: self.stopping,
+                start_number: self.replicas.start_number(),
                 ..Activity::default()
             },
             counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),

@@ -54,6 +54,10 @@ impl Membership {
         self.has_map.store(true, Ordering::Relaxed);
     }
 
+    pub(super) fn has_map(&self) -> bool {
+        self.has_map.load(Ordering::Relaxed)
+    }
+
     pub fn name_of(&self, node: NodeId) -> Option<Name> {
         self.directory.read().get(&node).map(|info| info.name.clone())
     }
@@ -97,7 +101,7 @@ impl Membership {
     }
 
     pub fn contacted_by(&self, node: NodeId) {
-        if !self.has_map.load(Ordering::Relaxed) {
+        if !self.has_map() {
             let _ = self.inbox.try_send(Input::Contact(node));
         }
     }

@@ -148,11 +148,12 @@ impl MembershipTask {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// A node may move to another address, but not while its earlier self still answers at the old one.
+    /// A node may move to another address, but not while its earlier self still answers at the old one. A double may
+    /// also advertise the very address of the first.
     async fn check_name_is_free(&self, switchboard: &Switchboard, change: &MapChange) -> anyhow::Result<()> {
         let NodeInfo { name, address, .. } = &self.info;
-        let elsewhere = change.nodes.iter().find(|known| known.name == *name && known.address != *address);
-        if let Some(other) = elsewhere
+        let may_be_another = |known: &&NodeInfo| known.address != *address || !self.shared.has_map();
+        if let Some(other) = change.nodes.iter().find(|known| known.name == *name).filter(may_be_another)
             && let Ok((node, boot)) = switchboard.parts().transport.identify(&other.address).await
             && NodeId(node) == self.info.id()
             && boot != self.boot

@@ -36,6 +36,8 @@ pub(super) enum Input {
 pub(crate) struct StoreInbox {
     /// The disk had copies of groups at the start.
     pub held_copies: bool,
+    /// As it was at the start.
+    pub(super) start_number: u64,
     pub(super) mailbox: Mailbox<Input>,
     pub readers: Readers,
     pub(super) time_in_syncs: Mutex<Duration>,
@@ -79,7 +81,8 @@ impl StoreInbox {
     }
 
     pub fn activity(&self) -> Activity {
-        self.readings.lock().as_ref().map(|(_, readings)| readings.activity.clone()).unwrap_or_default()
+        let activity = self.readings.lock().as_ref().map(|(_, readings)| readings.activity.clone());
+        activity.unwrap_or(Activity { start_number: self.start_number, ..Activity::default() })
     }
 
     pub fn readiness(&self, now: Millis) -> Result<(), String> {

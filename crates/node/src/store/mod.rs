@@ -42,7 +42,8 @@ pub(crate) fn start(
     let node = config.replica.node;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
-    let inbox = Arc::new(StoreInbox { held_copies, ..StoreInbox::default() });
+    let start_number = host.replicas().start_number();
+    let inbox = Arc::new(StoreInbox { held_copies, start_number, ..StoreInbox::default() });
     // Readers mostly wait for the disk.
     readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock)?;
     let log_queue = Arc::new(Mailbox::default());
@@ -106,7 +107,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn run(mut self) -> Result<(), WriteError> {
+    fn run(mut self) -> anyhow::Result<()> {
         time_slice::shorten();
         let (mut batch, mut readings_at, mut patience) = (Vec::new(), 0, TICK);
         let (mut measured_since, mut busy) = (self.clock.elapsed(), Duration::ZERO);
@@ -115,6 +116,7 @@ impl Driver {
             let woke = self.clock.elapsed();
             self.host.set_time(woke, self.switchboard.parts().transport.period());
             batch.drain(..).try_for_each(|input| self.take_in(input))?;
+            self.host.replicas().ousted().map_or(Ok(()), Err)?;
             self.carry_out_work()?;
             let ended = self.clock.elapsed();
             patience = self.host.patience(ended);

@@ -25,7 +25,7 @@ impl<T> Group<T> {
             election: Election::new(context),
             quiet_until: None,
             lost: true,
-            ticket: Ticket { boot: context.config.boot, is_claim: false },
+            ticket: context.new_ticket,
             recovered_index: 0,
 
             written: Default::default(),

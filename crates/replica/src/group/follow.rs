@@ -9,7 +9,7 @@ use super::Group;
 use crate::context::Context;
 use crate::layout::{Contents, Position, raft_id};
 use crate::raft_codec;
-use crate::wire::{Append, Beat, RaftMessage};
+use crate::wire::{Append, Beat, Message, RaftMessage};
 
 /// The timers of a copy that does not lead.
 pub(super) struct Election {
@@ -131,7 +131,11 @@ impl<T> Group<T> {
     fn answer_heartbeat(&mut self, context: &mut Context<T>, leader: NodeId, round: u64, beat: Beat) {
         let damaged = self.record.contents == Contents::Damaged;
         let reply = RaftMessage::HeartbeatReply { round, beat, damaged, reluctant: context.is_reluctant() };
-        self.send_raft(context, leader, reply);
+        if self.record.layout.is_voter(context.me()) {
+            self.send_raft(context, leader, reply);
+        } else {
+            self.send_with_tickets(context, leader, Message::Raft { term: self.raft.term, message: reply });
+        }
         if beat == Beat::Quiet {
             self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
         }

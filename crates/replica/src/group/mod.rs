@@ -17,6 +17,7 @@ mod respond;
 mod retention;
 mod slow_disk;
 mod spare;
+mod succession;
 mod witness;
 
 use raft::{Raft, StateRole};
@@ -154,7 +155,7 @@ impl<T> Group<T> {
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
             Message::KeepLog(window) => self.on_copying(context, from, 0, window),
             Message::Hurry => context.pace.hurry(&context.config),
-            Message::Pull(_) | Message::Chunk(_) => {}
+            Message::Pull(_) | Message::Chunk(_) | Message::Refusal(_) => {}
         }
     }
 
@@ -195,6 +196,8 @@ impl<T> Group<T> {
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.wake(&context.peers);
+            // Its disk had nothing to do meanwhile.
+            leadership.disk.moved_at = context.now;
         } else if let Some(leader) = self.leader() {
             self.election.hear_leader(context.peers.last_heard(leader));
         }

@@ -41,6 +41,8 @@ const PROBES_BETWEEN_ALARMS: u32 = 100;
 pub(super) struct Recovery {
     /// Names this attempt. An answer that carries it was given after the copy stopped taking part.
     pub nonce: u64,
+    /// The number of the start when it began.
+    start_number: u64,
     pub step: Step,
     /// The newest from each node.
     pub answers: BTreeMap<NodeId, Answer>,
@@ -103,6 +105,7 @@ impl<T> Group<T> {
         let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
         self.phase = Phase::Recovering(Box::new(Recovery {
             nonce: context.rng.random(),
+            start_number: context.starts.own_number(),
             step: Step::Probing,
             answers: BTreeMap::new(),
             contacts,
@@ -405,6 +408,9 @@ impl<T> Group<T> {
 
     fn finish_recovery(&mut self, context: &mut Context<T>) {
         let Some(recovery) = self.recovery() else { return };
+        if recovery.start_number != context.starts.own_number() {
+            return self.start_recovery(context);
+        }
         let has_leader = recovery.answers.values().any(|answer| answer.leading);
         if recovery.survivors.is_some() {
             return self.take_over(context);

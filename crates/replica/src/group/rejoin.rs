@@ -9,7 +9,7 @@ use super::recover::{Recovery, Step, Survey};
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::layout::Layout;
-use crate::tickets::{Recall, Ticket};
+use crate::tickets::Recall;
 use crate::wire::Answer;
 
 /// After this many probes, a voter that has not answered is named to the operator.
@@ -19,7 +19,7 @@ impl<T> Group<T> {
     /// Gives up the claim to an earlier start's ticket, if there is one.
     pub(super) fn forfeit_ticket(&mut self, context: &mut Context<T>) {
         if self.ticket.is_claim {
-            self.ticket = Ticket { boot: context.config.boot, is_claim: false };
+            self.ticket = context.new_ticket;
             context.tickets.set_own(self.id, None);
         }
     }

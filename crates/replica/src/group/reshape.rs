@@ -162,7 +162,8 @@ impl<T> Group<T> {
                 let must_go = is_due && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
-                let is_fit = follower.keeps_up && !needs_repair(follower);
+                let is_briefed = follower.round >= leadership.briefing_round;
+                let is_fit = follower.keeps_up && is_briefed && !needs_repair(follower);
                 (is_fit && self.is_in_map(context, follower)).then_some(Standing::Voter)
             };
             Some((follower.node, standing?))

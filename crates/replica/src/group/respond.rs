@@ -49,12 +49,13 @@ impl<T> Group<T> {
             rumour: context.rumour(self.id),
             ticket: Some(self.ticket),
             askers_ticket: None,
+            starts: Vec::new(),
         }
     }
 
     pub(super) fn send_answer(&self, context: &mut Context<T>, to: NodeId, nonce: Option<u64>) {
-        let answer =
-            Answer { askers_ticket: context.tickets.of(self.id, to), ..self.own_answer(context, nonce) };
+        let (askers_ticket, starts) = (context.tickets.of(self.id, to), self.latest_starts(context));
+        let answer = Answer { askers_ticket, starts, ..self.own_answer(context, nonce) };
         self.send_with_tickets(context, to, Message::Answer(Box::new(answer)));
     }
 

@@ -2,6 +2,7 @@
 
 mod serving;
 mod steering;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::storage::{HashRange, ReadError};
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
+use self::succession::Rivalry;
 use crate::context::{Context, Offspring};
 use crate::group::Group;
 use crate::group_log::LogState;
@@ -19,9 +21,10 @@ use crate::layout::{Layout, Record, Standing, decode_stored};
 use crate::marker::STAMP;
 use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
+use crate::starts::STARTS;
 use crate::tickets::TICKETS;
 use crate::wire::{self, Answer, Message};
-use crate::{Config, Engine, Log, Output, WriteError};
+use crate::{Config, Engine, Log, Ousted, Output, WriteError};
 
 /// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`](crate::Leader)s, and
 /// calls [`Replicas::flush`] whenever it has nothing else to do. `T` is what those cores hold.
@@ -35,6 +38,8 @@ pub struct Replicas<E: Engine, T> {
     /// The groups in this node's own map, and whether it names this node as a member.
     mapped: BTreeMap<ShardId, bool>,
     sources: Sources,
+    rivalry: Rivalry,
+    ousted: Option<Ousted>,
     last_tick: Millis,
     next_beat: Millis,
 }
@@ -55,6 +60,10 @@ impl<E: Engine, T> Replicas<E, T> {
                     stamper.note_state(id, &stored.state, 0);
                     context.tickets = decode_stored(id, &stored.state)?;
                 }
+                STARTS => {
+                    stamper.note_state(id, &stored.state, 0);
+                    context.starts = decode_stored(id, &stored.state)?;
+                }
                 _ => {
                     let base = decode_stored::<LogState>(id, &stored.state)?.base;
                     stamper.note_state(id, &stored.state, stored.last_index.unwrap_or(0).max(base.index));
@@ -65,6 +74,8 @@ impl<E: Engine, T> Replicas<E, T> {
         let verdict = context.log.stamper.judge(stamp);
         tracing::info!(?verdict, "compared the log with the marker in the machine's memory");
         context.tickets.apply(verdict, found.keys().copied());
+        context.starts.begin(verdict, context.config.first_start_number);
+        context.peers.renumber(context.start());
         let mut groups = BTreeMap::new();
         for (id, (record, stored)) in found {
             groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
@@ -81,6 +92,8 @@ impl<E: Engine, T> Replicas<E, T> {
             by_first_hash,
             mapped,
             sources,
+            rivalry: Rivalry::default(),
+            ousted: None,
             last_tick: now,
             next_beat: 0,
         };
@@ -104,15 +117,28 @@ impl<E: Engine, T> Replicas<E, T> {
     /// Takes a `Message::Replica`. Malformed input is dropped.
     pub fn receive(&mut self, from: NodeId, envelope: Bytes) {
         let Some(envelope) = wire::unpack(envelope) else { return };
-        let Some((boot, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
+        let Some((header, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
             return;
         };
-        if let Some(change) = self.context.peers.hear(from, boot, self.context.now) {
+        if !self.admit(from, header) {
+            // Two nodes may each have to tell the other that it must take a higher number.
+            return messages.for_each(|(_, message)| self.take_refusal(&message));
+        }
+        if let Some(change) = self.context.peers.hear(from, header, self.context.now) {
             self.on_peer_change(from, change);
         }
         self.context.excused.remove(&from);
-        for (group, message) in messages.filter(|(group, _)| ![STAMP, TICKETS].contains(group)) {
-            self.deliver(from, group, message);
+        let is_for_another_start = ![0, self.boot()].contains(&header.heard.boot);
+        for (group, message) in messages {
+            self.take_refusal(&message);
+            self.note_starts(message.starts());
+            // A heartbeat's commit index is true only of the log that its leader has heard of.
+            let is_misdelivered = is_for_another_start
+                && matches!(message, Message::Raft { .. })
+                && self.groups.get(&group).is_some_and(|group| group.is_active());
+            if !is_misdelivered && ![STAMP, TICKETS, STARTS].contains(&group) {
+                self.deliver(from, group, message);
+            }
         }
     }
 
@@ -246,11 +272,11 @@ impl<E: Engine, T> Replicas<E, T> {
     }
 
     pub fn needs_flush(&self) -> bool {
-        let Context { dirty, events, fetches, peers, tickets, now, .. } = &self.context;
+        let Context { dirty, events, fetches, peers, now, .. } = &self.context;
         !dirty.is_empty()
             || !events.is_empty()
             || !fetches.is_empty()
-            || tickets.has_changed()
+            || self.context.have_tickets_changed()
             || peers.has_envelopes(*now)
             || self.sources.has_work()
             || self.is_engine_flush_due()
@@ -287,8 +313,10 @@ impl<E: Engine, T> Replicas<E, T> {
         let fetches = self.context.fetches.drain(..).map(|(fetch, stored)| Job::Entries(fetch, stored));
         let snapshot_jobs =
             fetches.chain(self.sources.jobs.drain(..).map(Job::Rows)).map(SnapshotJob).collect();
+        let mut messages = self.context.peers.take_envelopes(self.context.now);
+        messages.retain(|_| self.ousted.is_none());
         Ok(Output {
-            messages: self.context.peers.take_envelopes(self.context.now),
+            messages,
             log: self.context.log.take_batch(),
             flush_engine,
             snapshot_jobs,

@@ -3,10 +3,10 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
-use tidewell_model::{Millis, ShardId};
+use tidewell_model::{BootId, Millis, ShardId};
 use tidewell_replica::{Config, Marker};
 
-use crate::cluster::{Cluster, Disk, Node, STEP_MS, Weather, id};
+use crate::cluster::{Cluster, Disk, Node, STEP_MS, Stalled, Weather, id};
 use crate::history::{SPACES, hash, key};
 
 const STORM_MS: Millis = 60_000;
@@ -38,10 +38,22 @@ struct Chaos {
     load: f64,
     /// A deposed leader's reads wait behind its writes, so some runs give it only reads.
     writes_everywhere: bool,
+    /// Each node's other process, which stands still. Empty in a storm without them.
+    twins: Vec<Option<Stalled>>,
+    /// The last to wake. Its disk is an old one, although it does not know.
+    woken: Option<BootId>,
 }
 
 /// Returns how many operations were released.
 pub fn run(seed: u64) -> u64 {
+    storm(seed, false)
+}
+
+pub fn run_with_twins(seed: u64) -> u64 {
+    storm(seed, true)
+}
+
+fn storm(seed: u64, has_twins: bool) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
     let mut cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
     cluster.map_lags = seed % 7 < 5;
@@ -54,6 +66,8 @@ pub fn run(seed: u64) -> u64 {
         next_group: shards + 1,
         load: 0.3,
         writes_everywhere: seed.is_multiple_of(2),
+        twins: (0..nodes).filter(|_| has_twins).map(|_| None).collect(),
+        woken: None,
     };
     let mean_gap_ms = *[100.0, 300.0, 1_000.0].choose(&mut chaos.cluster.rng).unwrap();
     for _ in 0..STORM_MS / STEP_MS {
@@ -167,6 +181,7 @@ impl Chaos {
     /// Judged only by what the node itself can know.
     fn has_recovered(&mut self, node: usize) -> bool {
         self.cluster.has_rejoined(node)
+            && self.woken != Some(self.cluster.core(node).boot())
             && !self.cluster.scrub(node)
             && self.cluster.core(node).status().iter().all(|copy| !copy.damaged)
     }
@@ -176,6 +191,9 @@ impl Chaos {
             return;
         }
         self.harmed = Some(node);
+        if !self.twins.is_empty() && self.cluster.rng.random_ratio(3, 4) {
+            return self.switch_to_twin(node);
+        }
         let (cluster, backups) = (&mut self.cluster, &self.backups[node]);
         let old = if cluster.rng.random() { backups.last() } else { backups.choose(&mut cluster.rng) };
         let (old, present) = (old.unwrap().duplicate(), cluster.nodes[node].disk.clone());
@@ -208,6 +226,20 @@ impl Chaos {
                 cluster.start(node);
             }
             _ => cluster.restart_with(node, old),
+        }
+    }
+
+    /// The node's process stalls. Its twin wakes, or one is started on an empty disk or on a copy.
+    fn switch_to_twin(&mut self, node: usize) {
+        tracing::info!(node, self.cluster.now, "switching to a twin");
+        let copy = self.cluster.nodes[node].disk.duplicate();
+        match self.twins[node].replace(self.cluster.stall(node)) {
+            Some(twin) => {
+                self.cluster.wake(node, twin);
+                self.woken = self.cluster.nodes[node].core.as_ref().map(|core| core.boot());
+            }
+            None if self.cluster.rng.random() => self.cluster.restart_with(node, copy),
+            None => self.cluster.start(node),
         }
     }
 

@@ -10,7 +10,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
-use tidewell_replica::{Config, GroupStatus, Marker, Replicas, Role};
+use tidewell_replica::{Config, GroupStatus, Marker, Ousted, Replicas, Role};
 
 use crate::history::{History, Op};
 
@@ -44,6 +44,9 @@ pub struct Node {
     flush_ends: Option<Millis>,
     inbox: Vec<(usize, Bytes)>,
 }
+
+/// A process that stands still, with its machine.
+pub struct Stalled(Node, Marker);
 
 #[derive(Clone, Copy, Default)]
 pub struct Weather {
@@ -81,6 +84,8 @@ pub struct Cluster {
     pub bytes_sent: usize,
     pub messages_sent: usize,
     pub log_batches: usize,
+    /// The processes that had to stop. Each was started again at once.
+    pub ousted: Vec<(usize, Ousted)>,
     founded: Vec<(ShardId, HashRange, Vec<NodeId>)>,
     /// The newest that any node has shown.
     routes: BTreeMap<ShardId, Route>,
@@ -125,6 +130,7 @@ impl Cluster {
             bytes_sent: 0,
             messages_sent: 0,
             log_batches: 0,
+            ousted: Vec::new(),
             founded: (0..shards).map(founding).collect(),
             routes: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -182,6 +188,16 @@ impl Cluster {
         self.crash(node);
         self.nodes[node].disk = disk;
         self.start(node);
+    }
+
+    /// Leaves the node's name to an empty machine.
+    pub fn stall(&mut self, node: usize) -> Stalled {
+        self.learn_routes();
+        Stalled(std::mem::take(&mut self.nodes[node]), std::mem::take(&mut self.markers[node]))
+    }
+
+    pub fn wake(&mut self, node: usize, Stalled(process, marker): Stalled) {
+        (self.nodes[node], self.markers[node]) = (process, marker);
     }
 
     pub fn isolate(&mut self, node: usize) {
@@ -313,6 +329,12 @@ impl Cluster {
         if node.flush_ends.take_if(|due| *due <= now).is_some() {
             node.disk.engine.flush();
             core.engine_flushed();
+        }
+        if let Some(reason) = core.ousted() {
+            self.ousted.push((at, reason));
+            let had_power = std::mem::replace(&mut self.has_power, true);
+            self.restart(at);
+            return self.has_power = had_power;
         }
         let (mut messages, mut flushes) = (Vec::new(), 0);
         while core.needs_flush() {

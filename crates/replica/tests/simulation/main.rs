@@ -16,26 +16,37 @@ mod revival;
 mod serving;
 mod slow_copies;
 mod spare;
+mod twins;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 #[test]
 fn storms_lose_nothing_and_heal() {
+    run_storms("0..420", chaos::run);
+}
+
+#[test]
+fn storms_with_two_processes_under_one_name_lose_nothing() {
+    run_storms("0..150", chaos::run_with_twins);
+}
+
+fn run_storms(usual_seeds: &str, storm: fn(u64) -> u64) {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         tracing_subscriber::fmt()
             .with_env_filter(filter)
             .without_time()
             .with_target(false)
             .with_ansi(false)
-            .init();
+            .try_init()
+            .ok();
     }
-    let range = std::env::var("SEEDS").unwrap_or("0..420".into());
+    let range = std::env::var("SEEDS").unwrap_or(usual_seeds.into());
     let (start, end) = range.split_once("..").expect("SEEDS=start..end");
     let seeds = parking_lot::Mutex::new(start.parse().unwrap()..end.parse().unwrap());
     let (failed, released) = (parking_lot::Mutex::new(Vec::new()), AtomicU64::new(0));
     let work = || {
         while let Some(seed) = { seeds.lock().next() } {
-            match std::panic::catch_unwind(|| chaos::run(seed)) {
+            match std::panic::catch_unwind(|| storm(seed)) {
                 Ok(count) => drop(released.fetch_add(count, Ordering::Relaxed)),
                 Err(_) => {
                     eprintln!("seed {seed} failed");

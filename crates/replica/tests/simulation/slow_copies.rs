@@ -69,6 +69,20 @@ fn a_leader_with_a_stuck_disk_commits_on_its_followers_syncs_and_then_gives_way(
 }
 
 #[test]
+fn the_time_for_which_a_group_was_quiet_does_not_count_against_its_leaders_disk() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    for moment in 0..10 {
+        cluster.run(5_000 + 10 * moment);
+        cluster.nodes[0].disk_is_stuck = true;
+        assert!(cluster.begin(0, 0, true));
+        cluster.run(110);
+        cluster.nodes[0].disk_is_stuck = false;
+        assert_eq!(cluster.leader(1), Some(0));
+        (0..20).for_each(|_| cluster.write(0));
+    }
+}
+
+#[test]
 fn a_leaders_unsynced_entry_does_not_count_towards_the_quorum() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     (0..2).for_each(|node| cluster.nodes[node].disk_is_stuck = true);

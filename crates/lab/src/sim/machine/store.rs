@@ -239,6 +239,7 @@ impl SimStore {
             let work = first.remove();
             self.finish(work)?;
         }
+        self.host.replicas().ousted().map_or(Ok(()), |reason| Err(WriteError(reason.to_string())))?;
         let mut work = self.host.flush()?;
         self.host.check_invariants();
         let patience = self.host.patience(Duration::from_millis(self.port.now().mono));

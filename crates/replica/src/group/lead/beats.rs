@@ -93,11 +93,12 @@ impl<T> Group<T> {
                 node != context.me() && (beat != Beat::Confirm || self.record.layout.is_voter(node));
             let Some(progress) = self.raft.prs().get(raft_id(node)).filter(|_| is_wanted) else { continue };
             let commit = progress.matched.min(self.raft.raft_log.committed);
+            let starts = if self.record.layout.is_voter(node) { vec![] } else { self.latest_starts(context) };
             self.send_to_follower(
                 context,
                 node,
                 self.raft.term,
-                RaftMessage::Heartbeat { commit, round, beat },
+                RaftMessage::Heartbeat { commit, round, beat, starts },
             );
             if beat == Beat::Periodic && progress.next_idx <= oldest.index {
                 self.send_raft(context, node, RaftMessage::Oldest(oldest));

@@ -70,6 +70,8 @@ pub(crate) struct Leadership<T> {
     pub(super) reshape_index: u64,
     /// Counts broadcasts of heartbeats.
     round: u64,
+    /// A learner that has answered this round knows the members' latest starts.
+    pub(super) briefing_round: u64,
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
     commit_at_last_beat: u64,
@@ -86,6 +88,7 @@ impl<T> Leadership<T> {
     }
 
     fn set_followers(&mut self, layout: &Layout, context: &Context<T>) {
+        self.brief_learners();
         self.followers.retain(|follower| layout.has(follower.node));
         for node in layout.nodes() {
             if node != context.me() && self.follower(node).is_none() {
@@ -102,6 +105,10 @@ impl<T> Leadership<T> {
                 });
             }
         }
+    }
+
+    pub(super) fn brief_learners(&mut self) {
+        self.briefing_round = self.round + 1;
     }
 
     pub(super) fn wake(&mut self, peers: &Peers) {
@@ -173,6 +180,7 @@ impl<T> Group<T> {
                 handover: None,
                 reshape_index: 0,
                 round: 0,
+                briefing_round: 0,
                 quiet_round: None,
                 commit_at_last_beat: self.raft.raft_log.committed,
                 disk: DiskWatch::new(context.now),
