@@ -5,7 +5,7 @@ use tidewell_model::event::{Event, LogLine, ReplyTo};
 use tidewell_model::feed::{Change, FeedItem};
 use tidewell_model::outbox::{Effect, Letter, MaybeSecret, OutboxRow, Parcel};
 use tidewell_model::program::{Code, Program};
-use tidewell_model::wave::{Handled, IdRange};
+use tidewell_model::wave::{Handled, IdRange, Input};
 use tidewell_model::{DocId, EventError, Text};
 
 pub const KIB: usize = 1024;
@@ -67,6 +67,15 @@ impl Size for DocId {
 impl Size for IdRange {
     fn size(&self) -> usize {
         self.prefix.size() + self.above.size() + self.below.size() + 8
+    }
+}
+
+impl Size for Input {
+    fn size(&self) -> usize {
+        match self {
+            Self::Doc(id) => id.size(),
+            Self::Range(range) => range.size(),
+        }
     }
 }
 

@@ -90,6 +90,7 @@ fn event(round: u64) -> [Request; 2] {
         writes: vec![Write { id, value: Some(Json::from_compact("1".repeat(500))), hops: Hops::NONE }],
         derived: Vec::new(),
         stale_count: 0,
+        followed_are_current: true,
         handled: vec![Handled {
             seq,
             outcome: Ok(Json::NULL),

@@ -150,6 +150,8 @@ pub struct Node {
     pub rests_until: Millis,
     /// How many documents an index takes at a time. 0 for a derived value.
     pub batch: u16,
+    /// How many waves in a row have found its new value out of date, if a trigger follows it.
+    pub missed_waves: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -164,6 +166,8 @@ pub enum StoredNode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     pub stored: StoredNode,
+    /// The size of the stored node's inputs, which the store writes again with each mark.
+    pub stored_bytes: u32,
     /// The next wave will look at it.
     pub listed: bool,
     pub value_changed: bool,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tidewell_executor::testing::{Entrance, Halt, Run, Script, Spec};
+use tidewell_model::event::Source;
 use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::program::Code;
@@ -132,6 +133,9 @@ impl Library {
         let library = self.clone();
         Rc::new(move |spec: &Spec, run: &mut Run<'_>| {
             let (ops, label) = match &spec.entry {
+                Entrance::Handler(event) if event.source == Source::Change => {
+                    (Rc::default(), "trigger".to_owned())
+                }
                 Entrance::Handler(event) => (
                     library.steps.borrow()[number(&event.payload) as usize].clone(),
                     spec.program.to_string(),

@@ -1,11 +1,12 @@
 //! The executor against the real store core, on a seeded wire and a simulated clock.
 //!
 //! Every test that loses no commit ends in [`world::World::finish`], which replays all commits one at a time and checks each
-//! result, write, derived value, read and effect against that.
+//! result, write, derived value, read, `onChange` of a derived value and effect against that.
 
 mod conflicts;
 mod derived;
 mod fairness;
+mod followers;
 mod full_space;
 mod handover;
 mod indexes;
@@ -13,10 +14,13 @@ mod language;
 mod loads;
 mod lost_commits;
 mod memory;
+mod metered;
 mod oracle;
 mod outbox;
 mod random;
 mod reference;
 mod scale;
+mod told;
 mod user;
+mod wave_size;
 mod world;

@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewell_model::event::{Event, EventId, Outcome};
+use tidewell_model::event::{Event, EventId, Outcome, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Loaded;
 use tidewell_model::outbox::Effect;
 use tidewell_model::request::{CodeRef, Docs, Request, Response, Selection};
 use tidewell_model::run::{Entry, Host};
 use tidewell_model::watch::Target;
-use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave, is_under};
 use tidewell_model::{DocId, Epoch, EventErrorCode, Json, Message, Name, NodeId, Seq};
 
 use crate::language::Library;
 use crate::reference::State;
+use crate::told::{Change, Told};
 use crate::world::CLIENT;
 
 #[derive(Default)]
@@ -114,6 +115,12 @@ impl History {
         }
     }
 
+    /// What the space's triggers have been told so far, in order.
+    pub fn told(&self, space: &Name) -> Vec<Change> {
+        let events = self.spaces[space].events.values();
+        events.filter(|event| event.source == Source::Change).map(Change::of).collect()
+    }
+
     /// The state after all commits so far.
     pub fn state(&self, space: &Name, library: &Rc<Library>, seed: u64) -> State {
         self.replay(space, library, &mut Sent::new(), seed)
@@ -121,9 +128,11 @@ impl History {
 
     fn replay(&self, space: &Name, library: &Rc<Library>, sent: &mut Sent, seed: u64) -> State {
         let (log, state) = (&self.spaces[space], State::new(space, library));
-        let (stored, versions, last_change, last_handled) = Default::default();
-        let mut replay = Replay { history: self, log, state, stored, versions, last_change, last_handled };
+        let (stored, versions, last_change, last_handled, told) = Default::default();
+        let mut replay =
+            Replay { history: self, log, state, stored, versions, last_change, last_handled, told };
         replay.run(sent, seed);
+        replay.told.check(self.told(space), &format!("seed {seed}, {space}"));
         replay.state
     }
 
@@ -152,6 +161,7 @@ struct Replay<'a> {
     versions: BTreeMap<DocId, Seq>,
     last_change: Seq,
     last_handled: BTreeMap<Name, Seq>,
+    told: Told,
 }
 
 impl Replay<'_> {
@@ -175,6 +185,7 @@ impl Replay<'_> {
 
     fn apply_change(&mut self, change: &Request, seq: Seq) {
         self.last_change = seq;
+        let skips_triggers = matches!(change, Request::Commit(commit) if commit.skips_triggers);
         match change.clone() {
             Request::Commit(commit) => {
                 self.versions.extend(commit.writes.iter().map(|(id, _)| (id.clone(), seq)));
@@ -186,6 +197,7 @@ impl Replay<'_> {
             Request::RemoveProgram(program) => self.state.install(program, None),
             other => unreachable!("no test sends {other:?}"),
         }
+        self.told.on_commit(seq, &mut self.state, skips_triggers);
     }
 
     fn check_wave(&mut self, wave: &Wave, seq: Seq, sent: &mut Sent, place: &str) {
@@ -212,6 +224,21 @@ impl Replay<'_> {
         let writes = wave.writes.iter().map(|write| (write.id.clone(), write.value.clone()));
         assert_eq!((written.len(), &written), (wave.writes.len(), &writes.collect()), "{place}: writes");
         self.versions.extend(written.into_keys().map(|id| (id, seq)));
+        if !wave.writes.is_empty() {
+            self.told.on_commit(seq, &mut self.state, false);
+        }
+        for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
+            // Unless it may follow from the wave's writes, it is of the last state that the holder had seen.
+            let at = if wave.writes.is_empty() || value.is_none() { wave.seen } else { seq };
+            self.told.on_stored(
+                id,
+                (self.stored.get(id), value),
+                at,
+                &self.state,
+                self.history.loads_may_fail,
+                place,
+            );
+        }
         for update in wave.derived.iter().cloned() {
             match update {
                 DerivedUpdate::Set { id, value: Some(value), .. } => {
@@ -252,6 +279,24 @@ impl Replay<'_> {
                 targets.iter().flat_map(ids_of).collect()
             }
         };
+        // A watcher that has this answer is told only of what the store writes from here on.
+        let is_selected = |id: &DocId| match selection {
+            Selection::List { range, .. } => range.contains(id) && (!docs.more || Some(id) <= ids.last()),
+            Selection::Targets(targets) => {
+                targets.iter().any(|target| matches!(target, Target::Prefix(prefix) if is_under(id, prefix)))
+            }
+            Selection::Ids(_) | Selection::Query(_) => false,
+        };
+        let shown =
+            BTreeMap::from_iter(docs.docs.iter().map(|(id, found)| (id, found.as_ref().map(|it| &it.value))));
+        for id in
+            self.stored.keys().filter(|id| is_selected(id)).chain(ids.iter().filter(|id| id.is_derived()))
+        {
+            assert!(
+                shown.get(id).copied().flatten() == self.stored.get(id),
+                "{place}: {id} is not shown as stored"
+            );
+        }
         assert!(ids.iter().eq(docs.docs.iter().map(|(id, _)| id)), "{place}: ids");
         for (id, found) in &docs.docs {
             assert_eq!(

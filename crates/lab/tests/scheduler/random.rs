@@ -36,11 +36,18 @@ struct Dice {
     /// The chance that a read is of a derived value, which sets how common cycles are.
     derived_reads: f64,
     has_indexes: bool,
+    /// Some programs follow their own derived values.
+    has_triggers: bool,
 }
 
 impl Dice {
     fn new(seed: u64) -> Self {
-        let mut dice = Self { rng: ChaCha8Rng::seed_from_u64(!seed), derived_reads: 0.0, has_indexes: false };
+        let mut dice = Self {
+            rng: ChaCha8Rng::seed_from_u64(!seed),
+            derived_reads: 0.0,
+            has_indexes: false,
+            has_triggers: false,
+        };
         dice.derived_reads = dice.pick(&[0.1, 0.3, 0.5]);
         dice
     }
@@ -88,10 +95,19 @@ impl Dice {
     }
 
     fn deploy(&mut self, world: &mut World, program: &str) {
+        self.release(program)(world);
+    }
+
+    /// Gives what deploys it.
+    fn release<'a>(&mut self, program: &'a str) -> impl Fn(&mut World) -> u64 + use<'a> {
         let names = &INDEXES[..if self.has_indexes { self.below(3) as usize } else { 0 }];
         let indexes: Vec<_> =
             names.iter().map(|index| (*index, self.pick(&["a/", "a/", "b/", ""]))).collect();
-        world.deploy_indexed(program, &indexes, self.derived());
+        let (derived, own) = (self.derived(), format!("@{program}/"));
+        let follows = self.has_triggers && self.below(2) == 0;
+        move |world| {
+            world.deploy_all(program, &["run"], &indexes, &[own.as_str()][..follows.into()], derived.clone())
+        }
     }
 
     fn reads(&mut self) -> Vec<Op> {
@@ -198,6 +214,24 @@ impl Dice {
         }
     }
 
+    /// Removes all that derives, and deploys the same again after some writes and reads. No executor may be there.
+    fn remove_and_bring_back(&mut self, world: &mut World) {
+        let releases = PROGRAMS.map(|program| self.release(program));
+        releases.iter().for_each(|deploy| _ = deploy(world));
+        world.run_for(self.pick(&[20, 500]));
+        if self.below(2) == 0 {
+            let until = world.now + 3_000;
+            world.nodes.iter_mut().for_each(|node| node.paused_until = until);
+            world.run_for(2_900);
+        }
+        PROGRAMS.iter().for_each(|program| _ = world.request(SPACE, Request::RemoveProgram(name(program))));
+        world.commit(SPACE, self.writes());
+        world.run_for(self.below(4));
+        world.start_read(SPACE, self.selection());
+        world.run_for(self.below(4));
+        releases.iter().for_each(|deploy| _ = deploy(world));
+    }
+
     fn harm(&mut self, world: &mut World) {
         let (node, prefix) = (self.below(2) as usize, self.pick(&["a/", "b/1", "@p1/", "@"]));
         let prefix = if self.has_indexes && prefix == "@" { "@#" } else { prefix };
@@ -245,6 +279,33 @@ fn act_and_harm(seed: u64, has_indexes: bool) {
         world.run_for(dice.below(pause + 1));
     }
     world.finish();
+}
+
+#[test]
+fn triggers_hear_of_each_change_of_a_derived_value_once_and_of_nothing_else() {
+    for seed in seeds(0..300) {
+        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), has_triggers: true, ..Dice::new(seed) };
+        let mut setup = dice.setup(seed);
+        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+        let mut world = World::new(setup);
+        world.deploy_plain(&["sink", "away:sink"]);
+        world.deploy_following("ear", &["@"], Vec::new());
+        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+        let (pause, calm, imports) =
+            (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]), dice.pick(&[0, 10]));
+        for _ in 0..150 {
+            match dice.below(100) {
+                0..2 => dice.remove_and_bring_back(&mut world),
+                chance if chance < imports => drop(world.commit_as(SPACE, dice.writes(), true)),
+                _ => dice.act(&mut world),
+            }
+            if dice.below(calm) == 0 {
+                dice.harm(&mut world);
+            }
+            world.run_for(dice.below(pause + 1));
+        }
+        world.finish();
+    }
 }
 
 #[test]

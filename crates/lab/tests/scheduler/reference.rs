@@ -11,7 +11,7 @@ use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::language::{Library, entry};
 
@@ -90,13 +90,11 @@ impl State {
         event: &Event,
         written: &mut BTreeMap<DocId, Option<Json>>,
     ) -> Option<RunOutput> {
-        self.programs
-            .get(&event.program)?
-            .0
-            .manifest
-            .streams
-            .iter()
-            .find(|stream| ***stream == event.stream)?;
+        let manifest = &self.programs.get(&event.program)?.0.manifest;
+        let streams = manifest.streams.iter().map(|stream| stream.as_str());
+        streams
+            .chain(manifest.triggers.iter().map(|prefix| prefix.as_str()))
+            .find(|it| *it == event.stream)?;
         self.undo.clear();
         let output = self.run(&event.program, Entry::Handler(event))?;
         for (id, old) in std::mem::take(&mut self.undo).into_iter().rev() {
@@ -107,6 +105,13 @@ impl State {
             }
         }
         Some(output)
+    }
+
+    /// Each program with a prefix that it follows.
+    pub fn triggers(&self) -> impl Iterator<Item = (&Name, &Text)> {
+        self.programs
+            .iter()
+            .flat_map(|(name, (code, _))| code.manifest.triggers.iter().map(move |it| (name, it)))
     }
 
     /// Whether all derived values can be evaluated after each commit in good time.

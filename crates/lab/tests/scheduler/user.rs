@@ -47,19 +47,30 @@ impl World {
     }
 
     pub fn deploy_streams(&mut self, program: &str, streams: &[&str], derived: Vec<(&str, Vec<Op>)>) -> u64 {
-        self.deploy_all(program, streams, &[], derived)
+        self.deploy_all(program, streams, &[], &[], derived)
     }
 
     /// Each index is a name and a prefix.
     pub fn deploy_indexed(&mut self, program: &str, indexes: &[(&str, &str)], derived: Vec<(&str, Vec<Op>)>) {
-        self.deploy_all(program, &["run"], indexes, derived);
+        self.deploy_all(program, &["run"], indexes, &[], derived);
     }
 
-    fn deploy_all(
+    /// Its triggers do nothing. They must follow derived values only.
+    pub fn deploy_following(
+        &mut self,
+        program: &str,
+        triggers: &[&str],
+        derived: Vec<(&str, Vec<Op>)>,
+    ) -> u64 {
+        self.deploy_all(program, &["run"], &[], triggers, derived)
+    }
+
+    pub fn deploy_all(
         &mut self,
         program: &str,
         streams: &[&str],
         indexes: &[(&str, &str)],
+        triggers: &[&str],
         derived: Vec<(&str, Vec<Op>)>,
     ) -> u64 {
         let derived: Vec<_> = derived.into_iter().map(|(derived, ops)| (name(derived), ops)).collect();
@@ -71,7 +82,7 @@ impl World {
                 .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
                 .collect(),
             queries: vec![name("ask")],
-            ..Manifest::default()
+            triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
         };
         let source = format!("{manifest:?}");
         let (javascript, source_map) = Default::default();
@@ -96,6 +107,15 @@ impl World {
     }
 
     pub fn commit(&mut self, space: &str, writes: Vec<(DocId, Option<Json>)>) -> u64 {
+        self.commit_as(space, writes, false)
+    }
+
+    pub fn commit_as(
+        &mut self,
+        space: &str,
+        writes: Vec<(DocId, Option<Json>)>,
+        skips_triggers: bool,
+    ) -> u64 {
         self.request(
             space,
             Request::Commit(Commit {
@@ -103,7 +123,7 @@ impl World {
                 writes,
                 user: "test".into(),
                 key: None,
-                skips_triggers: false,
+                skips_triggers,
             }),
         )
     }

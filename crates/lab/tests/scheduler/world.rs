@@ -19,6 +19,7 @@ use tidewell_model::{Leadership, Message, Millis, Name, NodeId, Now};
 use tidewell_store::{Action, Context, Executors, Output, Shard, serve};
 
 use crate::language::{Library, name};
+use crate::metered::Metered;
 use crate::oracle::History;
 
 pub const STORE: NodeId = NodeId(1);
@@ -88,6 +89,8 @@ pub struct World {
     pub answers: BTreeMap<u64, Result<Response, Refusal>>,
     pub calls: u64,
     pub tables: MemoryTables,
+    /// The most bytes that the store has written in one step.
+    pub most_written: usize,
     generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
@@ -155,6 +158,7 @@ impl World {
             answers: BTreeMap::new(),
             calls: 0,
             tables,
+            most_written: 0,
             generation: route().generation,
             term: 1,
             rollbacks: Vec::new(),
@@ -310,11 +314,12 @@ impl World {
         let (mut out, route) = (Output::default(), Route { generation: self.generation, ..route() });
         let (now, executors) = (clock(self.now), &self.executors);
         self.admission.update(now.mono, self.shard.burden());
+        let mut txn = Metered { tables: &mut self.tables, bytes: 0 };
         act(
             &mut self.shard,
             &mut Context {
                 now,
-                txn: &mut self.tables,
+                txn: &mut txn,
                 executors,
                 admission: &mut self.admission,
                 route: &route,
@@ -322,6 +327,7 @@ impl World {
                 out: &mut out,
             },
         );
+        self.most_written = self.most_written.max(txn.bytes);
         for action in out.immediate.into_iter().chain(out.held) {
             match action {
                 Action::Send(to, message) => self.send(STORE, to, message, 0),

@@ -68,6 +68,8 @@ pub struct LoadReply {
     pub last_wave: Option<WaveFate>,
     /// Outbox rows and delayed sends in the snapshot.
     pub outbox_rows: u64,
+    /// The last wave's count of stale marks was [`crate::wave::ALL_STALE`].
+    pub all_stale: bool,
     /// Answers to the first loads, in order: at least one, and fewer than all if the reply grew large.
     pub loaded: Vec<Loaded>,
 }

@@ -54,7 +54,7 @@ pub struct Push {
 pub struct Position {
     pub channel: ChannelId,
     pub pushed: u64,
-    /// Its spaces in which some derived values wait for loads, and may wait for ever.
+    /// Its spaces in which some derived values wait for loads or for an executor, and may wait for ever.
     pub stale: Vec<Name>,
 }
 

@@ -46,7 +46,8 @@ pub enum Input {
     Range(Box<IdRange>),
 }
 
-/// Everything that a wave's runs rest on, what they read through derived values included.
+/// Everything that a wave's runs rest on, what they read through derived values included. If they write, the
+/// inputs of the derived values that commit with them are in it too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSet {
     pub docs: Vec<DocId>,
@@ -76,6 +77,8 @@ pub enum DerivedUpdate {
         value: Option<DerivedValue>,
         node: Option<GraphNode>,
         hops: Hops,
+        /// The value is the one that its program's deploy gave it: nothing that it read has changed since.
+        is_initial: bool,
     },
     /// Sets the stored node's stale mark alone, so that its inputs need not travel.
     Mark {
@@ -123,6 +126,9 @@ pub struct Handled {
     pub nearer_cause: Option<Hops>,
 }
 
+/// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.
+pub const ALL_STALE: u64 = u64::MAX;
+
 /// Only clients' direct writes and deploys can come between what a wave read and its commit, and
 /// each leaves a change row. So the store checks `reads` against the change rows after `seen`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,14 +143,24 @@ pub struct Wave {
     /// Each document once, with its last value.
     pub writes: Vec<Write>,
     pub derived: Vec<DerivedUpdate>,
-    /// How many derived values are marked stale once this wave has committed.
+    /// How many derived values are marked stale once this wave has committed, or [`ALL_STALE`].
     pub stale_count: u64,
+    /// Though some are stale, those that triggers follow are current, or cannot be computed for a failed load.
+    pub followed_are_current: bool,
     /// In the order in which they ran.
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.
     pub derived_logs: Vec<(DocId, Vec<LogLine>)>,
     /// Also asks for a turn for the next wave, which begins once the writes that waited for this one are done.
     pub takes_turn: bool,
+}
+
+impl Wave {
+    /// The updates and logs of derived values that could have been left for a later wave.
+    pub fn derived_items(&self) -> usize {
+        let updates = self.derived.iter().filter(|update| !matches!(update, DerivedUpdate::Row { .. }));
+        updates.count().max(self.derived_logs.len())
+    }
 }
 
 /// What became of a wave. It takes a seq of its own and is final: a resend changes nothing.
@@ -172,4 +188,8 @@ pub enum Verdict {
     TooManyValues { fitting: u32 },
     /// The value of the derived update at this index is too large for the triggers that it fires.
     ValueTooLarge { at: u32 },
+    /// Its derived values, marks and logs make it too much for one commit. The executor must send fewer.
+    TooMuchDerived,
+    /// It has writes, but followed derived values must first catch up with a commit that skipped triggers.
+    FollowedFirst,
 }

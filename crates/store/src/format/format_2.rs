@@ -5,7 +5,7 @@ use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
-use super::{Deletion, Header, Secrets, Stage, whole};
+use super::{Deletion, Followed, Header, Secrets, Stage, whole};
 use crate::executors::Lessee;
 
 #[derive(Deserialize)]
@@ -72,7 +72,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         periods: old.periods,
         oldest_stamp: old.oldest_stamp,
         has_faults: old.has_faults,
-        skips_triggers: old.skips_triggers,
+        followed: if old.skips_triggers { Followed::Muted } else { Followed::Behind },
         rollback: old.rollback,
         secrets: old.secrets,
         restoring: old.restoring,

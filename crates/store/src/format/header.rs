@@ -57,8 +57,8 @@ pub struct Header {
     /// `None` once no key or outcome of format 1 is left. None of them has an earlier stamp.
     pub oldest_stamp: Option<Millis>,
     pub has_faults: bool,
-    /// Since derived values were last current, only commits that skip triggers have changed anything.
-    pub skips_triggers: bool,
+    /// It counts only while derived values are not all current: see [`Self::followed_values`].
+    pub followed: Followed,
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
     pub secrets: Secrets,
@@ -72,6 +72,17 @@ pub struct Header {
     /// Format 1 kept neither count.
     pub failures_uncounted: bool,
     pub deletion: Option<Deletion>,
+}
+
+/// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Followed {
+    /// They may be behind writes whose triggers must fire.
+    #[default]
+    Behind,
+    /// They may be behind, but only by changes that skip triggers.
+    Muted,
+    Current,
 }
 
 /// The space's last deletion.
@@ -120,7 +131,9 @@ impl Header {
 
     /// Whether the space must have a lease holder.
     pub fn has_work(&self) -> bool {
-        (self.pending_events > 0 || self.outbox_rows > 0 || self.derived_change > 0) && !self.is_erasing()
+        // No reader may come to ask for a stale value that a trigger follows.
+        let must_derive = self.derived_change > 0 || (self.stale_count > 0 && self.triggering_programs > 0);
+        (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_erasing()
     }
 
     pub fn is_erasing(&self) -> bool {
@@ -139,7 +152,8 @@ impl Header {
         self.listed_failures + self.derived_errors
     }
 
-    /// Whether the holder has something left to do. It may give up stale values that it cannot compute.
+    /// Whether the holder has something left to do. In a space without triggers, it may give up stale
+    /// values that it cannot compute.
     pub fn is_busy(&self) -> bool {
         self.has_work() || (self.lease.is_some() && self.stale_count > 0)
     }
@@ -150,6 +164,10 @@ impl Header {
 
     pub fn derived_values_are_current(&self) -> bool {
         self.derived_change == 0 && self.stale_count == 0
+    }
+
+    pub fn followed_values(&self) -> Followed {
+        if self.derived_values_are_current() { Followed::Current } else { self.followed }
     }
 
     pub fn is_leased_at(&self, epoch: Epoch) -> bool {

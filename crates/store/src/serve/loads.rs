@@ -6,7 +6,7 @@ use tidewell_model::ids::INDEX_ROWS;
 use tidewell_model::load::{Load, LoadBatch, LoadReply, Loaded, Page, Versioned};
 use tidewell_model::outbox::{OutboxRow, OutboxSpan};
 use tidewell_model::request::Response;
-use tidewell_model::wave::{GraphNode, IdRange, Input};
+use tidewell_model::wave::{ALL_STALE, GraphNode, IdRange, Input};
 use tidewell_model::{DocId, Json, Name, Seq, mark};
 
 use super::faults::{Faults, Injected};
@@ -65,6 +65,7 @@ impl Snapshot<'_> {
             seq: header.seq,
             last_wave: header.last_wave,
             outbox_rows,
+            all_stale: header.stale_count == ALL_STALE,
             loaded,
         })))
     }

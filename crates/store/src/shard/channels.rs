@@ -16,6 +16,8 @@ use crate::problem::{Problem, Result};
 
 /// A channel that has not been renewed for this long is closed.
 const LAPSE: Millis = 10_000;
+/// Longer than a holder takes to hear of a change and answer it.
+const HOLDER_IS_LATE: Millis = 2_000;
 const MAX_BYTES: usize = 256 << 20;
 const SPACE_BYTES: usize = 32 << 20;
 const TARGET_BYTES: usize = 256;
@@ -45,7 +47,8 @@ pub struct Channels {
     last_id: ChannelId,
     open: BTreeMap<Subscriber, Channel>,
     spaces: HashMap<Name, Watched>,
-    stale: BTreeSet<Name>,
+    /// Spaces whose derived values are not current, and from when on that is reason for doubt.
+    stale: BTreeMap<Name, Millis>,
     /// Watched spaces that no executor could take.
     homeless: BTreeSet<Name>,
     bytes: usize,
@@ -75,7 +78,7 @@ impl Channels {
             last_id: xxhash_rust::xxh3::xxh3_64(&encode(leadership)),
             open: BTreeMap::new(),
             spaces: HashMap::default(),
-            stale: BTreeSet::new(),
+            stale: BTreeMap::new(),
             homeless: BTreeSet::new(),
             bytes: 0,
             next_sweep: 0,
@@ -148,7 +151,9 @@ impl Channels {
     pub fn renew(&mut self, asker: Asker, now: Millis) -> Option<Position> {
         let channel = self.open.get_mut(&subscriber(asker))?;
         channel.renewed_at = now;
-        let stale = self.stale.iter().filter(|space| channel.targets.contains_key(*space));
+        let stale =
+            self.stale.iter().filter(|(space, from)| **from <= now && channel.targets.contains_key(*space));
+        let stale = stale.map(|(space, _)| space);
         Some(Position { channel: channel.id, pushed: channel.pushed, stale: stale.cloned().collect() })
     }
 
@@ -158,12 +163,18 @@ impl Channels {
         space: &Name,
         header: &Header,
         written: Vec<(DocId, Option<Versioned>)>,
+        now: Millis,
         held: &mut Vec<Action>,
     ) {
         let Some(watched) = self.spaces.get_mut(space) else { return };
-        list_if(header.stale_count > 0, &mut self.stale, space);
         list_if(header.lease.is_none() && header.seq > 0, &mut self.homeless, space);
         let settled = header.derived_values_are_current();
+        if settled {
+            self.stale.remove(space);
+        } else {
+            let from = if header.stale_count > 0 { now } else { now + HOLDER_IS_LATE };
+            self.stale.entry(space.clone()).and_modify(|at| *at = from.min(*at)).or_insert(from);
+        }
         let mut pushes = BTreeMap::<Subscriber, Vec<(DocId, Option<Versioned>)>>::new();
         for doc in &written {
             for subscriber in watched.subscribers.selecting(&doc.0).flatten() {

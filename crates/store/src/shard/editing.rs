@@ -94,7 +94,7 @@ impl Shard {
         self.totals.counters = edited.counters;
         self.track(space, &before, &edited.header, runs.events, context.now.mono);
         if is_watched {
-            self.channels.push(space, &edited.header, edited.values, &mut context.out.held);
+            self.channels.push(space, &edited.header, edited.values, context.now.mono, &mut context.out.held);
         }
         context
             .out

@@ -45,6 +45,7 @@ fn write_values_and_logs(world: &mut World) {
     world.commit_wave("a", |wave| {
         let node = Some(GraphNode { inputs, stale: true });
         wave.derived.push(DerivedUpdate::Set {
+            is_initial: false,
             id: id("@p/d"),
             value: Some(failed(HandlerThrew)),
             node,

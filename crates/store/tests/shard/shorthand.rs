@@ -90,6 +90,7 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
         id: id(doc),
         value: Some(Ok(json(value))),
         node: Some(GraphNode::default()),
+        is_initial: true,
         hops: Hops::NONE,
     }
 }
@@ -188,6 +189,7 @@ impl World {
             writes,
             derived,
             stale_count: 0,
+            followed_are_current: false,
             handled,
             derived_logs,
             takes_turn: false,

@@ -110,3 +110,16 @@ fn a_space_watched_while_no_executor_answers_gets_a_holder_when_one_does() {
     world.pass(5_000);
     assert!(world.status("s").executor.is_some());
 }
+
+#[test]
+fn a_renewal_names_a_space_whose_derived_values_wait_for_an_executor() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("s", deploy("p", code("derives", &["d"], &[])));
+    world.commit_wave("s", |wave| wave.derived.push(derived("@p/d", "1")));
+    watch(world, &[Target::Id(id("@p/d"))], 1);
+    world.beats.clear();
+    world.put("s", "a", "1");
+    assert_eq!(renew(world).unwrap().stale, []);
+    world.pass(3_000);
+    assert_eq!(renew(world).unwrap().stale, [name("s")]);
+}

@@ -45,9 +45,20 @@ impl Touched {
 
 impl Footprint {
     pub fn of(attempt: &mut Attempt, cache: &mut Cache) -> Self {
-        let mut footprint = Self { programs: std::mem::take(&mut attempt.programs), ..Self::default() };
+        let footprint = Self::behind(std::mem::take(&mut attempt.programs), &attempt.reads, cache);
+        footprint.docs.iter().for_each(|ix| cache.pin(*ix));
+        footprint
+    }
+
+    /// What clean derived values rest on. It pins nothing, so it is good only for the present step.
+    pub fn of_values(values: impl Iterator<Item = CellIx>, cache: &Cache) -> Self {
+        Self::behind(Vec::new(), &Vec::from_iter(values.map(Edge::Cell)), cache)
+    }
+
+    fn behind(programs: Vec<Name>, reads: &[Edge], cache: &Cache) -> Self {
+        let mut footprint = Self { programs, ..Self::default() };
         let mut derived = Vec::new();
-        attempt.reads.iter().for_each(|edge| footprint.add(edge, cache, &mut derived));
+        reads.iter().for_each(|edge| footprint.add(edge, cache, &mut derived));
         let (mut seen, mut followed) = (HashSet::default(), 0);
         while let Some(ix) = derived.pop() {
             let Some(node) = cache[ix].node.as_ref().filter(|_| seen.insert(ix)) else { continue };
@@ -61,7 +72,6 @@ impl Footprint {
             }
             node.inputs.iter().for_each(|edge| footprint.add(edge, cache, &mut derived));
         }
-        footprint.docs.iter().for_each(|ix| cache.pin(*ix));
         footprint
     }
 
@@ -86,6 +96,10 @@ impl Footprint {
 
     pub fn ranges(&self) -> &[Arc<IdRange>] {
         &self.ranges
+    }
+
+    pub fn rests_on(&self, program: &Name) -> bool {
+        self.all_programs || self.programs.contains(program)
     }
 
     pub fn release(&self, cache: &mut Cache) {

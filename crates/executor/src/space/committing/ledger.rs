@@ -1,17 +1,21 @@
-//! What a wave says about derived values: only what differs from the store.
+//! What a wave says about derived values: only what differs from the store, and only so much at a time.
+//!
+//! A value goes only while its node is clean, so it is its function's result for the very state that the wave commits.
 //!
 //! After each wave, a stored value is right for the wave's state unless it, or one that it reads, is
-//! marked stale. That and the change rows are all that the next holder of the lease needs.
+//! marked stale. That and the change rows are all that the next holder of the lease needs. A wave that has no
+//! room even for its marks says that everything is stale, until later ones have brought the rest.
 
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
-use tidewell_model::wave::{DerivedUpdate, GraphNode, Input};
-use tidewell_model::{DocId, Seq};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input};
+use tidewell_model::{DocId, Seq, mark};
 
 use crate::cache::{CellIx, Edge, Ledger, Status, StoredNode};
 use crate::size::Size;
 use crate::space::Space;
 use crate::space::deriving::graph::nearest;
+use crate::space::deriving::index::rows::Rows;
 use crate::space::deriving::query::ANSWER_BYTES;
 
 #[derive(Default)]
@@ -21,42 +25,96 @@ pub struct DerivedPart {
     pub undo: Vec<(CellIx, Ledger)>,
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
+    lacks_marks: bool,
+    /// What values, inputs, logs and removals have taken.
     bytes: usize,
+    // The room that is left.
+    mark_bytes: usize,
     values: usize,
+    items: usize,
+}
+
+impl DerivedPart {
+    /// The cells whose values it carries.
+    pub fn values(&self) -> impl Iterator<Item = CellIx> + '_ {
+        let has_value = |update: &DerivedUpdate| matches!(update, DerivedUpdate::Set { value: Some(_), .. });
+        self.updates
+            .iter()
+            .zip(&self.undo)
+            .filter(move |(update, _)| has_value(update))
+            .map(|(_, (ix, _))| *ix)
+    }
+
+    /// Takes the room for a mark, if any is left.
+    fn fits_mark(&mut self, bytes: usize) -> bool {
+        let fits = self.mark_bytes > 0 && self.items > 0;
+        self.mark_bytes = self.mark_bytes.saturating_sub(bytes);
+        fits
+    }
 }
 
 impl Space {
     pub(super) fn cut_derived(&mut self, max_bytes: usize) -> DerivedPart {
-        let mut part = DerivedPart { stale_count: self.graph.dirty_count, ..DerivedPart::default() };
-        let max_values = self.values_for_a_wave();
+        let (values, items) = self.room_for_derived();
+        let mut part = DerivedPart { mark_bytes: max_bytes, values, items, ..DerivedPart::default() };
         let awaited = self.awaited_values();
+        let for_awaited = ANSWER_BYTES.saturating_sub(self.graph.rows.bytes + self.journal.bytes());
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
         for ix in std::mem::take(&mut self.graph.unsent) {
             self.drop_unchanged_value(ix);
-            let before = self.cache[ix].ledger;
-            let max_bytes = max_bytes + if awaited.contains(&ix) { ANSWER_BYTES } else { 0 };
-            let must_wait = before.value_changed && part.values >= max_values;
-            let update = match &self.cache[ix].node {
-                None if self.cache[ix].id.is_index_row() => self.row_update(ix),
-                None if must_wait && before.stored != StoredNode::Missing => self.postponement(ix, &mut part),
-                None => self.removal(ix),
-                Some(node) => {
-                    let has_content = before.value_changed || before.inputs_changed || !node.logs.is_empty();
-                    if must_wait || (has_content && part.bytes >= max_bytes) {
-                        self.postponement(ix, &mut part)
-                    } else {
-                        self.update(ix, &mut part)
-                    }
-                }
+            let (before, logs) = (self.cache[ix].ledger, part.logs.len());
+            let update = if self.cache[ix].id.is_index_row() {
+                self.row_update(ix, &mut part)
+            } else {
+                let max_bytes = max_bytes + if awaited.contains(&ix) { for_awaited } else { 0 };
+                let update = self.node_update(ix, &mut part, max_bytes);
+                part.items -= usize::from(update.is_some() || part.logs.len() > logs);
+                update
             };
             if let Some(update) = update {
-                part.values += usize::from(update.written().is_some());
+                part.values -= usize::from(update.written().is_some());
                 part.updates.push(update);
                 part.undo.push((ix, before));
             }
         }
+        part.stale_count =
+            if part.lacks_marks { ALL_STALE } else { part.stale_count + self.graph.dirty_count };
+        part.values().for_each(|ix| self.assert_is_current(ix));
         part
+    }
+
+    /// A clean node's value is its function's over the view, which is what the wave commits.
+    fn assert_is_current(&self, ix: CellIx) {
+        let is_clean = |edge: &Edge| !matches!(edge, Edge::Cell(ix) if self.status_of(*ix) != Status::Clean);
+        let node = self.cache[ix].node.as_ref().filter(|node| node.status == Status::Clean);
+        let id = &self.cache[ix].id;
+        assert!(node.is_some(), "the value of {id} in a wave of {} is current", self.name);
+        debug_assert!(
+            node.is_some_and(|node| node.inputs.iter().all(is_clean)),
+            "so are those that {id} read"
+        );
+    }
+
+    fn node_update(&mut self, ix: CellIx, part: &mut DerivedPart, max_bytes: usize) -> Option<DerivedUpdate> {
+        let cell = &self.cache[ix];
+        let ledger = cell.ledger;
+        let has_room = part.bytes < max_bytes && part.items > 0 && (part.values > 0 || !ledger.value_changed);
+        let Some(node) = &cell.node else {
+            let may_go = has_room || ledger.stored == StoredNode::Missing;
+            return if may_go { self.removal(ix, part) } else { self.postponement(ix, part) };
+        };
+        let has_value = ledger.value_changed && matches!(cell.pending(), Some(Some(_)));
+        if node.status != Status::Clean && (has_value || !node.logs.is_empty()) {
+            return self.withholding(ix, part);
+        }
+        let fits = if ledger.value_changed || ledger.inputs_changed || !node.logs.is_empty() {
+            has_room
+        } else {
+            let is_marked_so = (ledger.stored == StoredNode::Stale) == (node.status == Status::Dirty);
+            is_marked_so || part.fits_mark(cell.id.size() + ledger.stored_bytes as usize)
+        };
+        if fits { self.update(ix, part) } else { self.postponement(ix, part) }
     }
 
     /// It may have changed and changed back.
@@ -70,44 +128,86 @@ impl Space {
         }
     }
 
-    fn row_update(&mut self, ix: CellIx) -> Option<DerivedUpdate> {
+    /// An index's entries commit together. Its notes of what is left to do are like marks.
+    fn row_update(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         let cell = &mut self.cache[ix];
+        if cell.pending().is_some() && Rows::is_note(&cell.id) && !part.fits_mark(cell.id.size()) {
+            part.lacks_marks = true;
+            self.keep_listed(ix, 0);
+            return None;
+        }
         cell.ledger = Ledger::default();
         Some(DerivedUpdate::Row { id: cell.id.clone(), value: cell.pending()?.clone().and_then(Result::ok) })
     }
 
-    fn removal(&mut self, ix: CellIx) -> Option<DerivedUpdate> {
+    fn removal(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
+        let id = self.cache[ix].id.clone();
         if std::mem::take(&mut self.cache[ix].ledger).stored == StoredNode::Missing {
             self.cache.set_pending(ix, None);
+            self.graph.removed.remove(&id);
             return None;
         }
-        Some(DerivedUpdate::Remove { id: self.cache[ix].id.clone() })
+        part.bytes += id.size();
+        Some(DerivedUpdate::Remove { id })
     }
 
+    /// For what is right, but has no room in this wave.
     fn postponement(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         part.stale_count += u64::from(self.status_of(ix) != Status::Dirty);
-        self.graph.unsent.push(ix);
-        let cell = &mut self.cache[ix];
-        self.graph.unsent_bytes += 1 + cell.pending().map_or(0, Size::size);
-        let id = cell.id.clone();
-        match std::mem::replace(&mut cell.ledger.stored, StoredNode::Stale) {
-            StoredNode::Stale => None,
-            StoredNode::Fresh => Some(DerivedUpdate::Mark { id, stale: true }),
-            StoredNode::Missing => {
-                let node = Some(GraphNode { inputs: Vec::new(), stale: true });
-                Some(DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE })
-            }
+        self.keep_listed(ix, self.cache[ix].pending().map_or(0, Size::size));
+        self.stale_mark(ix, part)
+    }
+
+    /// For a value or logs whose inputs have changed since. They may be of a state that never commits, as when a run
+    /// was withdrawn. The node is listed again once it has been evaluated.
+    fn withholding(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
+        mark!("a wave leaves out a value that is out of date");
+        self.on_value_withheld(ix);
+        let update = self.stale_mark(ix, part);
+        match self.cache[ix].ledger.stored {
+            StoredNode::Stale => self.cache[ix].ledger.listed = false,
+            StoredNode::Fresh | StoredNode::Missing => self.keep_listed(ix, 0),
         }
+        update
+    }
+
+    fn keep_listed(&mut self, ix: CellIx, bytes: usize) {
+        self.graph.unsent.push(ix);
+        self.graph.unsent_bytes += 1 + bytes;
+    }
+
+    fn stale_mark(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
+        let cell = &mut self.cache[ix];
+        if cell.ledger.stored == StoredNode::Stale {
+            return None;
+        }
+        if !part.fits_mark(cell.id.size() + cell.ledger.stored_bytes as usize) {
+            mark!("a wave has no room for all its stale marks");
+            part.lacks_marks = true;
+            return None;
+        }
+        let id = cell.id.clone();
+        Some(if std::mem::replace(&mut cell.ledger.stored, StoredNode::Stale) == StoredNode::Missing {
+            let node = Some(GraphNode { inputs: Vec::new(), stale: true });
+            DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false }
+        } else {
+            DerivedUpdate::Mark { id, stale: true }
+        })
     }
 
     fn update(&mut self, ix: CellIx, part: &mut DerivedPart) -> Option<DerivedUpdate> {
         let stale = self.status_of(ix) == Status::Dirty;
         let stored = if stale { StoredNode::Stale } else { StoredNode::Fresh };
         let cell = &mut self.cache[ix];
-        let before = std::mem::replace(&mut cell.ledger, Ledger { stored, ..Ledger::default() });
+        let before = cell.ledger;
+        cell.ledger = Ledger { stored, stored_bytes: before.stored_bytes, ..Ledger::default() };
         let id = cell.id.clone();
         let value = cell.pending().filter(|_| before.value_changed).cloned().flatten();
-        let logs = std::mem::take(&mut cell.node.as_mut()?.logs);
+        let node = cell.node.as_mut()?;
+        if node.status == Status::Clean {
+            node.missed_waves = 0;
+        }
+        let logs = std::mem::take(&mut node.logs);
         if !logs.is_empty() {
             part.bytes += logs.size();
             part.logs.push((id.clone(), logs));
@@ -116,23 +216,22 @@ impl Space {
         if value.is_none() && !before.inputs_changed {
             return mark_changed.then_some(DerivedUpdate::Mark { id, stale });
         }
-        let node = (before.inputs_changed || mark_changed)
-            .then(|| GraphNode { inputs: self.inputs_of(ix, part), stale });
+        let node =
+            (before.inputs_changed || mark_changed).then(|| GraphNode { inputs: self.inputs_of(ix), stale });
+        if let Some(node) = &node {
+            self.cache[ix].ledger.stored_bytes = node.inputs.size() as u32;
+            part.bytes += node.inputs.size();
+        }
         part.bytes += id.size() + value.size();
-        Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default() })
+        let is_initial = value.is_some() && self.is_initial_value(ix);
+        Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default(), is_initial })
     }
 
-    fn inputs_of(&self, ix: CellIx, part: &mut DerivedPart) -> Vec<Input> {
+    fn inputs_of(&self, ix: CellIx) -> Vec<Input> {
         let edges = self.cache[ix].node.iter().flat_map(|node| &node.inputs);
         let input_of = |edge: &Edge| match edge {
-            Edge::Cell(ix) => {
-                part.bytes += self.cache[*ix].id.size();
-                Input::Doc(self.cache[*ix].id.clone())
-            }
-            Edge::Range(range) => {
-                part.bytes += range.size();
-                Input::Range(Box::new((**range).clone()))
-            }
+            Edge::Cell(ix) => Input::Doc(self.cache[*ix].id.clone()),
+            Edge::Range(range) => Input::Range(Box::new((**range).clone())),
         };
         edges.map(input_of).collect()
     }
@@ -140,8 +239,14 @@ impl Space {
     pub(super) fn commit_derived(&mut self, updates: &[DerivedUpdate], undo: &[(CellIx, Ledger)], seq: Seq) {
         for (update, &(ix, _)) in updates.iter().zip(undo) {
             let value = match update {
-                DerivedUpdate::Set { value: Some(value), .. } => Some(value.clone()),
-                DerivedUpdate::Remove { .. } => None,
+                DerivedUpdate::Set { id, value: Some(value), .. } => {
+                    self.newborn.forget(id);
+                    Some(value.clone())
+                }
+                DerivedUpdate::Remove { id } => {
+                    self.graph.removed.remove(id);
+                    None
+                }
                 DerivedUpdate::Row { value, .. } => value.clone().map(Ok),
                 DerivedUpdate::Set { .. } | DerivedUpdate::Mark { .. } => continue,
             };
@@ -156,7 +261,7 @@ impl Space {
     pub(super) fn unsend_derived(&mut self, undo: Vec<(CellIx, Ledger)>, logs: &[(DocId, Vec<LogLine>)]) {
         for (ix, before) in undo {
             let ledger = &mut self.cache[ix].ledger;
-            ledger.stored = before.stored;
+            (ledger.stored, ledger.stored_bytes) = (before.stored, before.stored_bytes);
             ledger.value_changed |= before.value_changed;
             ledger.inputs_changed |= before.inputs_changed;
             ledger.hops = nearest(ledger.hops, before.hops);

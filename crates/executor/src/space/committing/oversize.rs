@@ -4,30 +4,44 @@
 //! It refuses such a wave whole, and the next is smaller, until one run or one derived value is left. That fails.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewell_model::wave::{DerivedUpdate, DerivedValue, Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, DerivedValue, IdRange, Verdict, Wave};
 use tidewell_model::{DocId, EventError, EventErrorCode, limits, mark};
 
+use crate::cache::Edge;
 use crate::context::Context;
 use crate::space::Space;
+use crate::space::deriving::graph::Cause;
+
+/// A prefix that no derived value has, and that each deploy disturbs. As an input it is stored with a refused value, so
+/// that a later holder tries the value again too.
+const TRIGGERS: &str = "@/triggers";
 
 #[derive(Default)]
 pub struct Oversize {
     /// How many derived values a wave may change. It grows back with each commit.
     fewer_values: Option<usize>,
+    /// The same for all its updates and logs of derived values.
+    fewer_items: Option<usize>,
     /// The lengths at which derived values were refused, under the triggers that are installed.
     refused: BTreeMap<DocId, usize>,
 }
 
 impl Oversize {
     pub fn on_committed(&mut self) {
-        self.fewer_values = self.fewer_values.and_then(|values| values.checked_add(values / 8 + 1));
+        for fewer in [&mut self.fewer_values, &mut self.fewer_items] {
+            *fewer = fewer.and_then(|count| count.checked_add(count / 8 + 1));
+        }
     }
 
-    /// The value, or the error that stands for it.
-    pub fn check(&self, id: &DocId, value: DerivedValue) -> DerivedValue {
+    /// The value, or the error that stands for it, which also depends on the space's triggers.
+    pub fn check(&self, id: &DocId, value: DerivedValue, inputs: &mut Vec<Edge>) -> DerivedValue {
         match (&value, self.refused.get(id)) {
-            (Ok(json), Some(&length)) if json.byte_len() >= length => Err(too_many_triggers("value")),
+            (Ok(json), Some(&length)) if json.byte_len() >= length => {
+                inputs.push(Edge::Range(Arc::new(IdRange::under(TRIGGERS))));
+                Err(too_many_triggers("value"))
+            }
             _ => value,
         }
     }
@@ -40,9 +54,11 @@ fn too_many_triggers(what: &str) -> Box<EventError> {
 }
 
 impl Space {
-    /// A wave without runs has room for one at least.
-    pub(super) fn values_for_a_wave(&self) -> usize {
-        self.oversize.fewer_values.unwrap_or(usize::MAX).max(usize::from(self.journal.open.is_empty()))
+    /// How many values, and how many items in all. A wave without runs has room for one at least.
+    pub(super) fn room_for_derived(&self) -> (usize, usize) {
+        let room =
+            |fewer: Option<usize>| fewer.unwrap_or(usize::MAX).max(self.journal.open.is_empty().into());
+        (room(self.oversize.fewer_values), room(self.oversize.fewer_items))
     }
 
     /// The wave's runs and values are back among the unsent.
@@ -60,6 +76,7 @@ impl Space {
                 let fitting = wave.derived.iter().take(fitting as usize);
                 self.oversize.fewer_values = Some(fitting.filter_map(DerivedUpdate::written).count());
             }
+            Verdict::TooMuchDerived => self.oversize.fewer_items = Some(wave.derived_items() / 2),
             Verdict::ValueTooLarge { at } => {
                 let Some((id, Some(Ok(value)), _)) = wave.derived[at as usize].written() else {
                     unreachable!("only a value has a size")
@@ -74,6 +91,7 @@ impl Space {
     /// Triggers may have gone.
     pub(in crate::space) fn retry_refused_values(&mut self) {
         std::mem::take(&mut self.oversize.refused).keys().for_each(|id| self.recompute(id));
+        self.disturb(&DocId::new(TRIGGERS).expect("it is an id"), Cause::Client);
     }
 
     fn recompute(&mut self, id: &DocId) {

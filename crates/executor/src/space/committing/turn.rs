@@ -290,7 +290,7 @@ impl Space {
                     (self.jobs[id].is_writer() || is_favourite) && self.can_go_on_without_wave(*id)
                 };
                 let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);
-                seq <= self.seq && (all_in || self.journal.is_full())
+                seq <= self.seq && (all_in || self.handlers_must_wait())
             }
         }
     }

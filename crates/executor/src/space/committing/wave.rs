@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewell_model::feed::Change;
 use tidewell_model::request::Request;
-use tidewell_model::wave::{Verdict, Wave, WaveFate, Write};
+use tidewell_model::wave::{ALL_STALE, Verdict, Wave, WaveFate, Write};
 use tidewell_model::{Millis, mark};
 
 use super::footprint::Footprint;
@@ -24,7 +24,7 @@ use crate::space::{Ending, Space, Start};
 const CHANGES_LINGER: Millis = 1_000;
 const CHANGES_BYTES: usize = 256 * KIB;
 /// Stale marks alone wait this long for the loads that would make them needless.
-const MARKS_LINGER: Millis = 20;
+pub const MARKS_LINGER: Millis = 20;
 const RESEND_AFTER_ERROR: Millis = 100;
 
 struct Flight {
@@ -44,6 +44,9 @@ pub struct Waves {
     /// When a wave must go, even with nothing in it.
     send_by: Option<Millis>,
     change_bytes: usize,
+    /// What the last wave said.
+    pub said_all_stale: bool,
+    pub said_followed_are_current: bool,
 }
 
 impl Waves {
@@ -67,9 +70,11 @@ impl Waves {
         self.last_number = last.map_or(0, |fate| fate.number);
     }
 
-    pub fn note_change(&mut self, change: &Change, now: Millis) {
+    /// Where triggers follow derived values, other writes may be waiting to hear that those are current.
+    pub fn note_change(&mut self, change: &Change, has_followers: bool, now: Millis) {
         self.change_bytes += change.size();
-        self.send_no_later_than(if self.change_bytes < CHANGES_BYTES { now + CHANGES_LINGER } else { now });
+        let linger = if has_followers { MARKS_LINGER } else { CHANGES_LINGER };
+        self.send_no_later_than(if self.change_bytes < CHANGES_BYTES { now + linger } else { now });
     }
 
     pub fn doom(&mut self) {
@@ -93,6 +98,7 @@ impl Space {
         !self.journal.open.is_empty()
             || !self.queries.parked.is_empty()
             || self.contention.holds_turn()
+            || self.followers.has_a_value_to_catch
             || (!graph.unsent.is_empty() && (graph.unsent_bytes > 0 || graph.dirty_count == 0))
             || self.waves.send_by.is_some_and(|at| at <= now)
     }
@@ -104,9 +110,18 @@ impl Space {
             }
             return;
         }
+        self.followers.has_a_value_to_catch = false;
         let derived = self.cut_derived(cx.config.derived_bytes);
+        let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
+        let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
+            | (!std::mem::replace(&mut self.waves.said_followed_are_current, followed_are_current)
+                && followed_are_current
+                && !self.followers.is_empty());
         self.board_queries(cx);
-        let awaited = self.waves.send_by.take().is_some() | self.end_turn() | !self.queries.riding.is_empty();
+        let awaited = has_news
+            | self.waves.send_by.take().is_some()
+            | self.end_turn()
+            | !self.queries.riding.is_empty();
         if !awaited && self.journal.open.is_empty() && derived.updates.is_empty() && derived.logs.is_empty() {
             return;
         }
@@ -114,15 +129,18 @@ impl Space {
         self.waves.change_bytes = 0;
         self.waves.last_number += 1;
         let takes_turn = self.wave_takes_turn(cx);
-        let runs = &self.journal.sent;
+        let (runs, writes) = (&self.journal.sent, self.last_writes());
+        // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
+        let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.cache));
         let wave = Wave {
             epoch: self.epoch,
             number: self.waves.last_number,
             seen: self.seq,
-            reads: Footprint::read_set(runs.iter().map(|run| &run.footprint), &self.cache),
-            writes: self.last_writes(),
+            reads: Footprint::read_set(runs.iter().map(|run| &run.footprint).chain(&values), &self.cache),
+            writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
+            followed_are_current,
             handled: runs.iter().map(|run| run.handled.clone()).collect(),
             derived_logs: derived.logs,
             takes_turn,
@@ -187,10 +205,13 @@ impl Space {
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();
+                self.followers.must_catch_up &= !flight.wave.followed_are_current;
             }
             Verdict::Conflict
             | Verdict::Full
             | Verdict::TooLarge
+            | Verdict::TooMuchDerived
+            | Verdict::FollowedFirst
             | Verdict::TooManyValues { .. }
             | Verdict::ValueTooLarge { .. } => {
                 mark!("a wave is refused");
@@ -201,6 +222,10 @@ impl Space {
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
                 self.contention.on_refused();
                 self.send_less(cx, &flight.wave, fate.verdict);
+                if fate.verdict == Verdict::FollowedFirst {
+                    self.followers.must_catch_up = true;
+                    self.keep_first_runs(cx, 0);
+                }
                 if fate.verdict == Verdict::Full {
                     self.quota.full_at = fate.seq;
                     self.keep_first_runs(cx, 0);

@@ -82,6 +82,7 @@ impl Space {
 
     fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
         self.program_bytes += program.size();
+        self.followers.replace(self.programs.get(&name), program.as_ref());
         let old = match program {
             Some(program) => self.programs.insert(name, program),
             None => self.programs.remove(&name),

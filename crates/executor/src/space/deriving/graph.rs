@@ -37,6 +37,8 @@ pub enum Cause {
 #[derive(Default)]
 pub struct Graph {
     pub members: BTreeMap<DocId, CellIx>,
+    /// The derived values that are gone from the view, but whose removal has not committed.
+    pub removed: BTreeSet<DocId>,
     /// Rises whenever an edge comes or goes.
     pub version: u64,
     pub dirty_count: u64,
@@ -124,7 +126,7 @@ impl Space {
     }
 
     /// Gives the status that the node had.
-    fn mark(&mut self, ix: CellIx, status: Status, hops: Option<Hops>) -> Status {
+    pub(super) fn mark(&mut self, ix: CellIx, status: Status, hops: Option<Hops>) -> Status {
         let node = self.node(ix);
         let was = node.status;
         node.status = was.max(status);
@@ -179,7 +181,8 @@ impl Space {
     }
 
     pub(in crate::space) fn start_deriving(&mut self, ix: CellIx) -> JobId {
-        let job = self.spawn(Task::Derive(ix), Losses::default(), true);
+        let count = self.node(ix).missed_waves.into();
+        let job = self.spawn(Task::Derive(ix), Losses { count, to_clients: count > 0 }, true);
         self.node(ix).job = Some(job);
         job
     }
@@ -189,14 +192,16 @@ impl Space {
         &mut self,
         ix: CellIx,
         value: DerivedValue,
-        inputs: Vec<Edge>,
+        mut inputs: Vec<Edge>,
         logs: Vec<LogLine>,
     ) {
+        let value = Some(self.oversize.check(&self.cache[ix].id, value, &mut inputs));
+        self.followers.has_a_value_to_catch |= self.node(ix).missed_waves > 0;
         self.set_inputs(ix, inputs);
         self.graph.unsent_bytes += logs.size();
         self.node(ix).logs = logs;
         self.list_unsent(ix);
-        let (hops, value) = (self.node(ix).hops, Some(self.oversize.check(&self.cache[ix].id, value)));
+        let hops = self.node(ix).hops;
         let changed = self.cache[ix].visible() != Some(&value);
         // A reader in the same cycle got that error without reading it, so an equal value says nothing.
         if changed || value.as_ref() == Some(&*CYCLE) {
@@ -236,6 +241,7 @@ impl Space {
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
         }
+        self.on_node_at_rest(ix);
         if was_stuck {
             self.graph.stuck_retries = 0;
             self.retry_stuck_nodes();
@@ -246,6 +252,7 @@ impl Space {
         if !std::mem::replace(&mut self.node(ix).stuck, true) {
             self.graph.stuck.push(ix);
         }
+        self.on_node_at_rest(ix);
         let wait = backoff(FIRST_STUCK_RETRY, MAX_STUCK_RETRY, self.graph.stuck_retries);
         self.graph.retry_at.get_or_insert(now + wait);
     }
@@ -269,6 +276,7 @@ impl Space {
 
     pub(in crate::space) fn restore_node(&mut self, id: &DocId, stored: GraphNode) {
         let ix = self.cache.intern(id);
+        self.cache[ix].ledger.stored_bytes = stored.inputs.size() as u32;
         let edge_of = |input| match input {
             Input::Doc(id) => Edge::Cell(self.cache.intern(&id)),
             Input::Range(range) => Edge::Range(Arc::from(range)),
@@ -299,6 +307,7 @@ impl Space {
     pub(super) fn add_node(&mut self, id: &DocId) -> CellIx {
         let ix = self.cache.intern(id);
         self.graph.members.insert(id.clone(), ix);
+        self.graph.removed.remove(id);
         self.cache[ix].node = Some(Box::new(new_node(id)));
         self.forget_value(ix);
         self.disturb(id, Cause::Client);
@@ -315,6 +324,8 @@ impl Space {
         self.set_inputs(ix, Vec::new());
         self.mark_clean(ix);
         self.cache[ix].node = None;
+        self.graph.removed.extend((!id.is_index()).then(|| id.clone()));
+        self.newborn.forget(id);
         self.forget_value(ix);
         self.disturb(id, Cause::Client);
     }

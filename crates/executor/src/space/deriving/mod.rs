@@ -1,8 +1,11 @@
 //! Keeps derived values: `graph` knows which are out of date, `deploy` which exist, `resting` which may wait, and `query` answers
 //! clients' reads of them. An `index` is a kind of derived value that is brought up to date in parts.
+//! `followers` and `newborn` know what triggers need of them.
 
 mod deploy;
+pub mod followers;
 pub mod graph;
 pub mod index;
+pub mod newborn;
 pub mod query;
 pub mod resting;

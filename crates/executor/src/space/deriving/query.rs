@@ -14,6 +14,7 @@ use tidewell_model::{
     ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
 
+use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Value};
 use crate::context::Context;
 use crate::size::{MIB, Size};
@@ -129,7 +130,7 @@ impl Space {
             return;
         }
         let Some(docs) = self.evaluate_query(cx, id) else { return };
-        if self.journal.is_empty() && !has_uncommitted(&docs) {
+        if self.journal.is_empty() && !has_uncommitted(&docs) && self.removals_seen(id).next().is_none() {
             let (query, _) = self.take_query(id);
             self.answer(cx, &query, docs);
         } else {
@@ -139,6 +140,25 @@ impl Space {
                 self.shield_until_cut(id, cx.now);
             }
         }
+    }
+
+    /// The values that a read has found absent, though the store still has them. Were one to come back before its
+    /// removal has committed, nothing would tell a watcher.
+    fn removals_seen(&self, id: JobId) -> impl Iterator<Item = &DocId> {
+        let (job, removed) = (&self.jobs[&id], &self.graph.removed);
+        let is_read =
+            matches!(&job.task, Task::Answer(query) if !matches!(query.selection, Selection::Query(_)));
+        let reads = if is_read && !removed.is_empty() { &job.attempt.reads[..] } else { &[] };
+        reads.iter().flat_map(|edge| {
+            let (cell, range) = match edge {
+                Edge::Cell(ix) => (removed.get(&self.cache[*ix].id), None),
+                Edge::Range(range) => (
+                    None,
+                    range.prefix.starts_with('@').then(|| removed.range::<str, _>(Span::of(range).bounds())),
+                ),
+            };
+            cell.into_iter().chain(range.into_iter().flatten())
+        })
     }
 
     fn park_query(&mut self, id: JobId) {
@@ -226,7 +246,7 @@ impl Space {
             let Some(docs) = self.evaluate_query(cx, id) else { continue };
             let is_postponed =
                 |id: &DocId| self.cache.find(id).is_some_and(|ix| self.cache[ix].ledger.value_changed);
-            if docs.docs.iter().any(|(id, _)| is_postponed(id)) {
+            if docs.docs.iter().map(|(id, _)| id).chain(self.removals_seen(id)).any(is_postponed) {
                 mark!("a read waits for a value that did not fit in the wave");
                 self.park_query(id);
                 continue;

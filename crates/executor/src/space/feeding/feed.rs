@@ -106,12 +106,13 @@ impl Space {
     }
 
     fn apply_change(&mut self, cx: &mut Context, change: Change) {
-        self.waves.note_change(&change, cx.now);
+        self.waves.note_change(&change, !self.followers.is_empty(), cx.now);
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
         self.causes.on_commit(change.seq);
         for (id, value) in change.docs {
             self.causes.on_client_write(&id, change.seq);
+            self.newborn.on_write(&id, change.seq);
             let value = value.map(Ok);
             if let Some(ix) = self.cache.cell_for_change(&id) {
                 let cell = &self.cache[ix];
@@ -123,6 +124,7 @@ impl Space {
             }
             self.disturb(&id, Cause::Client);
         }
+        self.note_deploys(&change.programs, change.seq);
         self.deploy(change.programs);
     }
 

@@ -14,6 +14,7 @@ use tidewell_model::{DocId, Name, Seq, mark};
 
 use crate::context::Context;
 use crate::loader::{Priority, Want};
+use crate::space::committing::wave::MARKS_LINGER;
 use crate::space::deriving::graph::Cause;
 use crate::space::{Space, Start};
 
@@ -29,6 +30,8 @@ pub struct Opening {
     changes_through: Option<Seq>,
     oldest_programs_seq: Option<Seq>,
     changes_lost: bool,
+    /// The stored graph lacks some of its stale marks.
+    pub all_stale: bool,
     changed_docs: BTreeSet<DocId>,
     changed_programs: BTreeSet<Name>,
 }
@@ -97,9 +100,11 @@ impl Space {
         opening.changes_through = after.is_none().then_some(seq);
         self.waves.continue_after(last);
         for change in page.items {
-            self.waves.note_change(&change, cx.now);
+            self.waves.note_change(&change, false, cx.now);
+            change.docs.iter().for_each(|(id, _)| self.newborn.on_write(id, change.seq));
             opening.changed_docs.extend(change.docs.into_iter().map(|(id, _)| id));
             for (name, program) in change.programs {
+                self.newborn.on_deploy(&name, program.as_ref(), change.seq, |_| false);
                 opening.changed_programs.insert(name.clone());
                 opening.learn(name, change.seq, program);
             }
@@ -138,9 +143,18 @@ impl Space {
         self.spread_stored_marks();
         opening.changed_programs.iter().for_each(|name| self.match_nodes_to(name, true));
         opening.changed_docs.iter().for_each(|id| self.disturb(id, Cause::Client));
-        if opening.changes_lost {
+        if !opening.changed_programs.is_empty() {
+            self.retry_refused_values();
+        }
+        self.forget_stored_newborn();
+        if opening.changes_lost || opening.all_stale {
+            self.newborn = Default::default();
             self.recompute_all();
             self.waves.send_no_later_than(cx.now);
+        }
+        if !self.followers.is_empty() && !self.waves.is_quiet() {
+            // Writes may be waiting to hear that the followed values are current.
+            self.waves.send_no_later_than(cx.now + MARKS_LINGER);
         }
         let asked_at = std::mem::replace(&mut self.seq, seq);
         if asked_at < seq {

@@ -255,7 +255,12 @@ impl Space {
     }
 
     fn has_room_for_a_run(&self) -> bool {
-        !self.journal.is_full() && !self.expects_held_writes()
+        !self.handlers_must_wait() && !self.expects_held_writes()
+    }
+
+    /// Whether no handler may run before a wave has gone.
+    pub(in crate::space) fn handlers_must_wait(&self) -> bool {
+        self.journal.is_full() || self.followers.must_catch_up || self.followers.has_a_value_to_catch
     }
 
     fn may_derive_now(&self, cx: &Context) -> bool {

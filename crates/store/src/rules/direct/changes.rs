@@ -87,7 +87,9 @@ impl Edit<'_> {
 
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
-        let derives = had_derived_values || self.header.deriving_programs > 0;
+        // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
+        let derives =
+            had_derived_values || self.header.deriving_programs > 0 || self.header.derived_change > 0;
         if derives {
             self.header.derived_change = change.seq;
         }

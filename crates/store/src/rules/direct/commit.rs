@@ -38,11 +38,8 @@ impl Edit<'_> {
         if writes.iter().any(|(_, value)| value.is_some()) {
             self.check_room()?;
         }
-        if skips_triggers {
-            self.skip_triggers()?;
-        }
+        self.begin_change(skips_triggers)?;
         let seq = self.next_seq();
-        self.header.skips_triggers &= skips_triggers;
         let firings = if skips_triggers { Firings::default() } else { self.firings_of_commit(&writes)? };
         for (id, value) in &writes {
             self.write_value(id, value.clone().map(Ok), seq);

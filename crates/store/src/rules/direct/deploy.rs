@@ -112,8 +112,8 @@ impl Edit<'_> {
 
     fn replace_programs(&mut self, replacements: Vec<Replacement>) -> Result<Seq> {
         self.check_change_backlog()?;
+        self.begin_change(false)?;
         let seq = self.next_seq();
-        self.header.skips_triggers = false;
         let had_derived_values = self.header.deriving_programs > 0;
         let mut programs = Vec::with_capacity(replacements.len());
         for (name, old, new) in replacements {

@@ -1,5 +1,5 @@
 //! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
-//! the `triggers` that they fire.
+//! the `triggers` that they fire, or are `skipping`.
 
 pub mod changes;
 mod commit;
@@ -7,4 +7,5 @@ pub mod deploy;
 mod faults;
 mod fingerprints;
 mod guarded;
+mod skipping;
 pub mod triggers;

@@ -8,11 +8,11 @@ use serde::Serialize;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::watch::{Target, TargetMap};
-use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::format::rows::{Installed, PROGRAMS, values_of};
-use crate::format::{Span, decode, name_in};
+use crate::format::{Followed, Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -110,7 +110,7 @@ impl Edit<'_> {
     pub(super) fn firings_of_commit(&mut self, writes: &[(DocId, Option<Json>)]) -> Result<Firings> {
         let mut firings = Firings::default();
         for (id, value) in writes {
-            let firing = self.firing(id, value.as_ref(), Hops::NONE)?;
+            let firing = self.firing(id, value.as_ref(), Hops::NONE, false)?;
             if !self.fits(firing, &mut firings) {
                 let limit = self.setting.trigger_bytes >> 20;
                 let message = format!("one commit's onChange events exceed the limit of {limit} MiB");
@@ -125,11 +125,11 @@ impl Edit<'_> {
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
-        if self.header.skips_triggers && wave.writes.is_empty() {
+        if self.header.followed_values() == Followed::Muted && wave.writes.is_empty() {
             return Ok(Ok(firings));
         }
         for write in &wave.writes {
-            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change())?;
+            let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
             if !self.fits(firing, &mut firings) {
                 return Ok(Err(Verdict::TooLarge));
             }
@@ -137,7 +137,10 @@ impl Edit<'_> {
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             let after = value.and_then(|value| value.as_ref().ok());
-            let Some(mut firing) = self.firing(id, after, hops.through_change())? else { continue };
+            let is_initial = matches!(update, DerivedUpdate::Set { is_initial: true, .. });
+            let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
+                continue;
+            };
             let is_too_much = |bytes| firing.weight(self.space(), bytes) > self.setting.trigger_bytes;
             // Nothing can refuse what replaces a derived value, so it leaves room for being the `before` of its like.
             if after.is_some_and(|value| is_too_much(2 * (value.byte_len() + id.len()) + PAYLOAD_FRAME)) {
@@ -166,7 +169,13 @@ impl Edit<'_> {
     }
 
     /// What fires if `id` gets the value `after`. Each id is written once a commit.
-    fn firing(&mut self, id: &DocId, after: Option<&Json>, hops: Hops) -> Result<Option<Firing>> {
+    fn firing(
+        &mut self,
+        id: &DocId,
+        after: Option<&Json>,
+        hops: Hops,
+        is_initial: bool,
+    ) -> Result<Option<Firing>> {
         if self.header.triggering_programs == 0 {
             return Ok(None);
         }
@@ -177,8 +186,9 @@ impl Edit<'_> {
         }
         let old = absent_if_malformed(stored.get(values_of(id), id))?;
         let before = old.as_ref().and_then(|old| old.value.as_ref().ok());
-        // A derived value's first value comes of installing its program, which must not fire that program.
-        let installed = id.derived_parts().filter(|_| old.is_none()).map(|(program, _)| program);
+        // Installing a program must not fire that program.
+        let installed =
+            id.derived_parts().filter(|_| is_initial && old.is_none()).map(|(program, _)| program);
         let triggers: Vec<_> =
             matching.filter(|(_, program)| installed != Some(program.as_str())).cloned().collect();
         Ok((before != after && !triggers.is_empty()).then(|| Firing {
@@ -211,16 +221,8 @@ impl Edit<'_> {
         Ok(ids)
     }
 
-    /// Derived values change in later waves, which do not say why. So their triggers stay off only while
-    /// nothing else can be the cause: from a state in which they are current, until any other write.
-    pub(super) fn skip_triggers(&mut self) -> Result<()> {
-        let is_catching_up = self.header.derived_change > 0 && !self.header.skips_triggers;
-        if is_catching_up && self.triggers()?.on_derived_values > 0 {
-            let message = "triggers cannot be skipped while derived values catch up with other writes";
-            return Err(Problem::refused(ErrorCode::Unavailable, message));
-        }
-        self.header.skips_triggers |= self.header.derived_values_are_current();
-        Ok(())
+    pub(in crate::rules) fn follows_derived_values(&mut self) -> Result<bool> {
+        Ok(self.header.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
     }
 
     fn triggers(&mut self) -> Result<&Triggers> {

@@ -8,7 +8,7 @@ use tidewell_model::event::{Event, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
-use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, Verdict, Wave, WaveFate};
+use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, WaveFate};
 use tidewell_model::{Name, Seq, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
@@ -17,9 +17,12 @@ use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
 
+/// For a wave of one run or none. It has room for all the values that one read may wait for.
+const DERIVED_WAVE_BYTES: usize = 40 << 20;
+
 impl Edit<'_> {
     /// The epoch must be current. Returns `None` for a wave that has been judged before.
-    /// After `LimitExceeded`, another edit must record that the wave is too large.
+    /// After `LimitExceeded`, another edit must call [`Self::refuse_large_wave`].
     pub fn wave(&mut self, wave: &Wave) -> Result<Option<Verdict>> {
         let last_number = self.header.last_wave.map_or(0, |fate| fate.number);
         if wave.number <= last_number {
@@ -36,7 +39,13 @@ impl Edit<'_> {
         }
     }
 
-    pub fn refuse_wave(&mut self, wave: &Wave, verdict: Verdict) -> Verdict {
+    /// Derived values make way before a run fails.
+    pub fn refuse_large_wave(&mut self, wave: &Wave) -> Verdict {
+        let is_for_runs = wave.handled.len() > 1 || wave.derived_items() == 0;
+        self.refuse_wave(wave, if is_for_runs { Verdict::TooLarge } else { Verdict::TooMuchDerived })
+    }
+
+    fn refuse_wave(&mut self, wave: &Wave, verdict: Verdict) -> Verdict {
         self.counters.waves_refused += 1;
         self.record_fate(wave, verdict);
         verdict
@@ -58,9 +67,12 @@ impl Edit<'_> {
         if wave.number != last_number + 1 || wave.seen > self.header.seq {
             return Ok(Err(Verdict::Invalid));
         }
-        if self.conflicts(wave.seen, &wave.reads)? {
+        if self.conflicts(wave.seen, &wave.reads)? || self.misses_a_deploy(wave)? {
             mark!("a wave conflicts with a direct write");
             return Ok(Err(Verdict::Conflict));
+        }
+        if self.must_wait_for_followed_values(wave)? {
+            return Ok(Err(Verdict::FollowedFirst));
         }
         if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
             return Ok(Err(Verdict::Full));
@@ -73,17 +85,23 @@ impl Edit<'_> {
         Ok(self.take_events(&seqs)?.map(|events| (events, firings)).ok_or(Verdict::Invalid))
     }
 
+    /// A later holder tells from the change rows alone whether a new value's inputs have changed since its deploy.
+    fn misses_a_deploy(&mut self, wave: &Wave) -> Result<bool> {
+        let programs = ReadSet { all_programs: true, ..ReadSet::default() };
+        Ok(!wave.writes.is_empty()
+            && self.follows_derived_values()?
+            && self.conflicts(wave.seen, &programs)?)
+    }
+
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
         let seq = self.record_fate(wave, Verdict::Committed);
-        self.consume_changes(wave.seen)?;
-        self.header.skips_triggers &= wave.writes.is_empty();
+        self.advance_derived_values(wave)?;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
         for update in &wave.derived {
             self.update_derived(update, seq)?;
         }
-        self.header.stale_count = wave.stale_count;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
@@ -99,11 +117,13 @@ impl Edit<'_> {
         self.flush_outbox();
         self.counters.waves_committed += 1;
         self.fire(firings)?;
-        if wave.handled.len() <= 1 {
-            return Ok(());
+        match (wave.handled.len(), wave.derived_items()) {
+            // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
+            (2.., _) => self.check_size(self.setting.wave_bytes),
+            (1, 1..) | (0, 2..) => self.check_size(DERIVED_WAVE_BYTES),
+            // It cannot be made smaller.
+            _ => Ok(()),
         }
-        // Runs must not suffer for having shared a wave, so it is refused and they come again in smaller ones.
-        self.check_size(self.setting.wave_bytes)
     }
 
     fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {

@@ -58,7 +58,7 @@ impl Shard {
         });
         let judged = match judged {
             Err(Problem::Refused(error)) if error.code == ErrorCode::LimitExceeded => {
-                let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_wave(wave, Verdict::TooLarge));
+                let refuse = |edit: &mut Edit<'_>| Ok(edit.refuse_large_wave(wave));
                 Some(Some(self.edit(call.context, call.space, refuse)?))
             }
             judged => judged?,

@@ -1,0 +1,86 @@
+//! The derived values that triggers follow, which must get into a wave though no one reads them.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::Text;
+use tidewell_model::program::Program;
+use tidewell_model::wave::IdRange;
+
+use crate::cache::span::Span;
+use crate::cache::{CellIx, Status};
+use crate::space::Space;
+
+#[derive(Default)]
+pub struct Followers {
+    /// How many programs follow each prefix of derived values.
+    prefixes: BTreeMap<Text, usize>,
+    /// The store takes no writes until it hears that the followed values are current.
+    pub must_catch_up: bool,
+    /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
+    pub has_a_value_to_catch: bool,
+}
+
+fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
+    program
+        .into_iter()
+        .flat_map(|program| &program.manifest.triggers)
+        .filter(|prefix| prefix.starts_with('@'))
+}
+
+impl Followers {
+    pub fn is_empty(&self) -> bool {
+        self.prefixes.is_empty()
+    }
+
+    pub fn replace(&mut self, old: Option<&Program>, new: Option<&Program>) {
+        prefixes_of(new).for_each(|prefix| *self.prefixes.entry(prefix.clone()).or_default() += 1);
+        for prefix in prefixes_of(old) {
+            let count = self.prefixes.get_mut(prefix).expect("it was counted with its program");
+            *count -= 1;
+            if *count == 0 {
+                self.prefixes.remove(prefix);
+            }
+        }
+    }
+
+    fn follow(&self, id: &str) -> bool {
+        !self.is_empty() && (1..=id.len()).any(|length| self.prefixes.contains_key(&id[..length]))
+    }
+}
+
+impl Space {
+    /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.
+    pub(in crate::space) fn followed_are_current(&self) -> bool {
+        let is_told = |ix: CellIx| {
+            let cell = &self.cache[ix];
+            let is_sent = !cell.ledger.value_changed;
+            cell.is_index()
+                || cell
+                    .node
+                    .as_ref()
+                    .map_or(is_sent, |node| node.stuck || (node.status == Status::Clean && is_sent))
+        };
+        self.followers.prefixes.keys().all(|prefix| {
+            let span = Span::of(&IdRange::under(prefix.clone()));
+            let members = self.graph.members.range::<str, _>(span.bounds()).map(|(_, ix)| *ix);
+            let removed =
+                self.graph.removed.range::<str, _>(span.bounds()).filter_map(|id| self.cache.find(id));
+            members.chain(removed).all(is_told)
+        })
+    }
+
+    /// The node is clean or stuck. If it was the last followed one, a wave must say so.
+    pub(super) fn on_node_at_rest(&mut self, ix: CellIx) {
+        if !self.waves.said_followed_are_current && self.followers.follow(&self.cache[ix].id) {
+            self.list_unsent(ix);
+        }
+    }
+
+    /// Its inputs changed between its evaluation and the cut. Only a dirty node counts as stale.
+    pub(in crate::space) fn on_value_withheld(&mut self, ix: CellIx) {
+        self.mark(ix, Status::Dirty, None);
+        let is_followed = self.followers.follow(&self.cache[ix].id);
+        let node = self.node(ix);
+        node.missed_waves = node.missed_waves.saturating_add(is_followed.into());
+    }
+}

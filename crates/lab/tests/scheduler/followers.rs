@@ -1,0 +1,227 @@
+//! What triggers hear of derived values.
+
+use tidewell_model::index::Ask;
+use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
+use tidewell_model::watch::Target;
+use tidewell_model::{ErrorCode, EventErrorCode, Json, Message};
+
+use crate::language::{Op, get, id, increment, name, set};
+use crate::user::SPACE;
+use crate::world::World;
+
+const NOTHING: [(Option<u64>, Option<u64>); 0] = [];
+
+fn told(world: &World) -> Vec<(Option<u64>, Option<u64>)> {
+    world.history.told(&name(SPACE)).iter().map(|change| (change.before, change.after)).collect()
+}
+
+/// A settled space whose program follows its one value.
+fn following(ops: Vec<Op>) -> World {
+    let mut world = World::default();
+    world.deploy_following("p", &["@p/"], vec![("v", ops)]);
+    world.settle();
+    world
+}
+
+/// Posts an event, and commits a write while the wave with its run is on its way.
+fn race(world: &mut World, handler: Vec<Op>, doc: &str, value: u64) {
+    world.filter = Box::new(|message| {
+        Some(if matches!(message, Message::Call { request: Request::Wave(_), .. }) { 10 } else { 0 })
+    });
+    let waves = world.record(|message| {
+        matches!(message, Message::Call { request: Request::Wave(wave), .. } if !wave.writes.is_empty())
+    });
+    world.post("p", handler);
+    world.run_until("the run is in a wave", |_| !waves.borrow().is_empty());
+    world.put(doc, value);
+}
+
+#[test]
+fn nothing_is_told_of_a_run_that_lost_a_race_while_the_value_waits_for_a_load() {
+    let mut world = following(vec![get("order"), Op::Follow("notes/"), Op::Times(10), get("approved")]);
+    world.fault("notes/1", LoadFault::Delay(200));
+    race(&mut world, vec![get("order"), Op::IfEven(vec![Op::Add(7), set("approved")])], "order", 1);
+    world.settle();
+    assert_eq!(told(&world), [(Some(0), Some(10))]);
+    world.finish();
+}
+
+#[test]
+fn a_value_does_not_commit_with_a_run_if_a_write_to_another_input_came_first() {
+    let mut world = following(vec![get("stock"), Op::Times(10), get("reserved")]);
+    race(&mut world, vec![Op::Add(3), set("reserved")], "stock", 5);
+    world.settle();
+    assert!(!told(&world).iter().any(|(_, after)| *after == Some(3)), "{:?}", told(&world));
+    assert_eq!(world.value("@p/v"), 53);
+    world.finish();
+}
+
+#[test]
+fn a_first_value_fires_its_own_program_only_if_it_holds_a_change() {
+    for (doc, by_handler, is_leased) in
+        (0..8).map(|bits| (["input", "other"][bits & 1], bits & 2 > 0, bits & 4 > 0))
+    {
+        let mut world = World::default();
+        world.deploy_plain(&["writer"]);
+        if is_leased {
+            world.run("writer", Vec::new());
+        }
+        world.fault("slow", LoadFault::Delay(10));
+        world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow"), get("input")])]);
+        if by_handler {
+            world.post("writer", vec![Op::Add(5), set(doc)]);
+        } else {
+            world.put(doc, 5);
+        }
+        world.settle();
+        let afters = Vec::from_iter(told(&world).into_iter().map(|(_, after)| after));
+        assert_eq!(afters, [Some(5)][..usize::from(doc == "input")], "{doc} {by_handler} {is_leased}");
+        world.finish();
+    }
+}
+
+#[test]
+fn an_index_takes_in_what_was_written_while_it_was_removed_and_no_executor_ran() {
+    let mut world = World::default();
+    let count = || vec![("total", vec![Op::Index(name("i"), Default::default(), Ask::Totals)])];
+    world.put("a/1", 100);
+    world.deploy_indexed("p", &[("i", "a/")], count());
+    assert_eq!(world.value("@p/total"), 101);
+    world.run_until("the lease is given back", |world| world.status(SPACE).executor.is_none());
+    let until = world.now + 5_000;
+    world.nodes.iter_mut().for_each(|node| node.paused_until = until);
+    world.run_for(4_000);
+    world.request(SPACE, Request::RemoveProgram(name("p")));
+    world.put("a/2", 200);
+    world.deploy_indexed("p", &[("i", "a/")], count());
+    assert_eq!(world.value("@p/total"), 302);
+    world.finish();
+}
+
+/// A watcher that has read an absence hears of the value's return only if the store writes it again.
+#[test]
+fn a_value_that_was_read_as_absent_comes_back_with_a_new_version() {
+    for target in [Target::Id(id("@cart/total")), Target::Prefix("@cart/".into())] {
+        let mut world = World::default();
+        let total = || vec![("total", vec![Op::Add(42)])];
+        world.deploy("cart", total());
+        world.deploy("report", vec![("costly", vec![get("@cart/total"), Op::Spin(2_000)])]);
+        world.settle();
+        world.run_for(20_000);
+        world.request(SPACE, Request::RemoveProgram(name("cart")));
+        let absent = world.try_read(SPACE, Selection::Targets(vec![target])).unwrap();
+        assert!(absent.docs.iter().all(|(_, found)| found.is_none()));
+        world.deploy("cart", total());
+        let back = world.try_read(SPACE, Selection::Ids(vec![id("@cart/total")])).unwrap();
+        assert!(back.docs[0].1.as_ref().unwrap().version > absent.seq);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_change_is_told_without_a_reader_after_a_long_load_failure() {
+    let mut world = following(vec![get("stock"), get("rules")]);
+    world.fault("rules", LoadFault::Fail);
+    world.evict();
+    world.put("stock", 1);
+    world.run_for(70_000);
+    world.clear_faults();
+    world.run_until("the change is told", |world| told(world) == [(Some(0), Some(1))]);
+    world.finish();
+}
+
+#[test]
+fn a_costly_value_is_told_while_its_input_keeps_changing() {
+    for by_handler in [false, true] {
+        let mut world = following(vec![get("count"), Op::Spin(500)]);
+        let mut count = 0;
+        world.run_until("the value is told twice", |world| {
+            count += 1;
+            if by_handler {
+                world.try_post("p", increment("count"));
+            } else {
+                world.put("count", count);
+            }
+            told(world).len() >= 2
+        });
+        world.finish();
+    }
+}
+
+fn import(world: &mut World, doc: &str, value: u64) -> Result<(), ErrorCode> {
+    let call = world.commit_as(SPACE, vec![(id(doc), Some(Json::of(&value)))], true);
+    world.answer(call).map(drop).map_err(|refusal| match refusal {
+        Refusal::Error(error) => error.code,
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn an_import_waits_for_followed_values_but_not_for_others_and_fires_nothing() {
+    let mut world = World::default();
+    world.deploy_following(
+        "p",
+        &["@p/v"],
+        vec![("v", vec![get("a"), get("slow/1")]), ("other", vec![get("b"), get("slow/2")])],
+    );
+    world.settle();
+    world.fault("slow/1", LoadFault::Delay(200));
+    world.fault("slow/2", LoadFault::Delay(3_000));
+    world.evict();
+    world.put("a", 1);
+    world.put("b", 1);
+    world.run_for(100);
+    assert_eq!(import(&mut world, "a", 2), Err(ErrorCode::Unavailable));
+    world.run_until("the import is taken", |world| import(world, "a", 2).is_ok());
+    assert!(world.history.waves.values().next_back().unwrap().stale_count > 0);
+    world.settle();
+    assert_eq!(told(&world), [(Some(0), Some(1))]);
+    world.finish();
+}
+
+#[test]
+fn writes_just_after_an_import_are_told_apart_from_it() {
+    for by_handler in [false, true] {
+        let mut world = following(vec![get("imported"), get("written"), get("slow")]);
+        world.fault("slow", LoadFault::Delay(200));
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        if by_handler {
+            world.run("p", increment("written"));
+        } else {
+            world.run_until("the write is taken", |world| {
+                let call = world.put("written", 1);
+                world.answer(call).is_ok()
+            });
+        }
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))]);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
+    let mut world = following(vec![get("imported"), get("broken")]);
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    assert_eq!(world.run("p", increment("other")), 1);
+    assert_eq!(told(&world), NOTHING);
+    world.finish();
+}
+
+/// The model has no limits, so this history is not replayed.
+#[test]
+fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder() {
+    for is_removed_first in [false, true] {
+        let mut world = World::default();
+        (0..20).for_each(|n| _ = world.deploy_following(&format!("ear{n}"), &["@p/"], Vec::new()));
+        world.deploy("p", vec![("v", vec![Op::Add(1), Op::Pad(1_000_000)])]);
+        assert_eq!(world.read("@p/v").unwrap().unwrap_err().code, EventErrorCode::LimitExceeded);
+        world.evict();
+        world.run_for(if is_removed_first { 0 } else { 100 });
+        (0..20).for_each(|n| _ = world.request(SPACE, Request::RemoveProgram(name(&format!("ear{n}")))));
+        assert_eq!(world.value("@p/v"), 1);
+    }
+}

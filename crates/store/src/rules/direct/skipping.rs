@@ -1,0 +1,63 @@
+//! Keeping the changes that skip triggers apart from those that fire them.
+//!
+//! Derived values change in later waves, which cannot say what part each write had in a change. So where triggers
+//! follow derived values, those are brought up to date between a change of one kind and one of the other.
+
+use tidewell_model::wave::Wave;
+use tidewell_model::{ErrorCode, mark};
+
+use crate::format::Followed;
+use crate::problem::{Problem, Result};
+use crate::rules::Edit;
+
+impl Edit<'_> {
+    /// Refuses a change while followed values catch up with changes of the other kind.
+    pub(in crate::rules) fn check_followed_values(&mut self, skips_triggers: bool) -> Result<()> {
+        let message = match (self.header.followed_values(), skips_triggers) {
+            (Followed::Behind, true) => {
+                "triggers cannot be skipped while derived values catch up with other writes"
+            }
+            (Followed::Muted, false) => "derived values are catching up with writes that skipped triggers",
+            _ => return Ok(()),
+        };
+        if self.follows_derived_values()? {
+            Err(Problem::refused(ErrorCode::Unavailable, message))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
+    pub(super) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
+        let is_restore = self.header.restoring.is_some();
+        if !is_restore {
+            self.check_followed_values(skips_triggers)?;
+        }
+        self.header.followed = if skips_triggers || is_restore { Followed::Muted } else { Followed::Behind };
+        Ok(())
+    }
+
+    pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
+        let must_wait = !wave.writes.is_empty()
+            && self.header.followed_values() == Followed::Muted
+            && self.follows_derived_values()?;
+        if must_wait {
+            mark!("a wave's writes wait for values that skip triggers");
+        }
+        Ok(must_wait)
+    }
+
+    /// Takes the wave's changes off the record, and notes how it leaves the derived values.
+    pub(in crate::rules) fn advance_derived_values(&mut self, wave: &Wave) -> Result<()> {
+        let stays_muted = self.header.followed_values() == Followed::Muted && wave.writes.is_empty();
+        self.consume_changes(wave.seen)?;
+        self.header.stale_count = wave.stale_count;
+        self.header.followed =
+            match (wave.followed_are_current && self.header.derived_change == 0, stays_muted) {
+                (true, _) => Followed::Current,
+                (false, true) => Followed::Muted,
+                (false, false) => Followed::Behind,
+            };
+        Ok(())
+    }
+}
