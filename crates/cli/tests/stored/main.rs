@@ -4,17 +4,49 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tidewell_lab::chaos::until;
 use tidewell_lab::client::{Client, Method, Request};
 use tidewell_lab::local::{LocalCluster, Options};
 
-#[tokio::test]
-async fn format_1_opens_with_its_documents_programs_keys_failures_timers_and_pending_events() {
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
+
+fn unpack(format: u8) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&dir).status().unwrap().success());
-    let (binary, dir) = (Some(env!("CARGO_BIN_EXE_tidewell").into()), Some(dir.path().into()));
-    let cluster = LocalCluster::start(Options { binary, dir, executors: 1, ..Options::default() }).unwrap();
+    let archive = format!("{}/tests/stored/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir).status().unwrap().success());
+    dir
+}
+
+fn start(dir: Option<&TempDir>) -> LocalCluster {
+    let (binary, dir) = (Some(BINARY.into()), dir.map(|dir| dir.path().into()));
+    LocalCluster::start(Options { binary, dir, executors: 1, ..Options::default() }).unwrap()
+}
+
+#[tokio::test]
+async fn a_folder_of_format_1_opens_whole() {
+    let dir = unpack(1);
+    check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
+async fn a_folder_of_format_2_opens_whole() {
+    let dir = unpack(2);
+    check_all_is_there(&start(Some(&dir))).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_2_restores_whole() {
+    let (dir, cluster) = (unpack(2), start(None));
+    let mut restore = Command::new(BINARY);
+    restore.args(["restore", "--from"]).arg(dir.path().join("backup")).arg("--dir").arg(&cluster.dir);
+    let output = restore.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    check_all_is_there(&cluster).await;
+}
+
+/// Documents, programs, logs, keys, failures, timers and pending events.
+async fn check_all_is_there(cluster: &LocalCluster) {
     let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
     let get =
         async |path: &str| client.call::<Value>(&Request::in_space(Method::GET, "team", path)).await.unwrap();
