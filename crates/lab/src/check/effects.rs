@@ -17,7 +17,7 @@ struct Sent<'a> {
     send: &'a Send,
     /// The run's digest when it sent it. A run of the same script that was withdrawn has another.
     stamp: u32,
-    /// The first run to cancel its key, or to use that for another.
+    /// The first run to cancel its key, or to use that for another, unless its event came after the due time.
     cancelled_by: Option<Run<'a>>,
 }
 
@@ -30,7 +30,7 @@ impl Sent<'_> {
         clocks.may_have_shown(self.due(), (self.by.receipt.accepted_at, event.accepted_at))
     }
 
-    /// A later cancellation may count too, since a timer falls due only once a leader sees that it is.
+    /// Otherwise a clock that was ahead may have let it fall due first.
     fn is_cancelled_in_time(&self, clocks: &Clocks) -> bool {
         self.cancelled_by.is_some_and(|run| {
             run.committed == self.by.committed || !self.may_be_due_before(run.receipt, clocks)
@@ -57,7 +57,8 @@ impl<'a> Sends<'a> {
 
     pub fn cancel(&mut self, by: Run<'a>, key: &'a str) {
         if let Some(place) = self.keys.remove(&(by.space, by.receipt.program.as_str(), key)) {
-            self.all[place].cancelled_by = Some(by);
+            let sent = &mut self.all[place];
+            sent.cancelled_by = (by.receipt.accepted_at <= sent.due()).then_some(by);
         }
     }
 }

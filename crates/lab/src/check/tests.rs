@@ -267,6 +267,7 @@ fn a_delayed_effect_must_not_arrive_if_it_was_cancelled_or_replaced_in_time() {
         };
         assert_eq!(violations(100, true), [Violation::CancelIgnored]);
         assert_eq!([violations(100, false), violations(901, true)], [[], []]);
+        assert!(violations(901, false).contains(&Violation::EffectLost));
     }
 }
 
