@@ -131,7 +131,9 @@ impl Size for Effect {
 impl Size for OutboxRow {
     fn size(&self) -> usize {
         match &self.parcel {
-            Parcel::Letter { letter, .. } | Parcel::Bounce { letter, .. } => letter.size(),
+            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
+                letter.size()
+            }
             Parcel::Reply { reply_to, outcome, .. } => RECORD + reply_to.size() + outcome.size(),
         }
     }

@@ -192,4 +192,6 @@ pub enum Verdict {
     TooMuchDerived,
     /// It has writes, but followed derived values must first catch up with a commit that skipped triggers.
     FollowedFirst,
+    /// A run has failed because the space was full, and it no longer is. The run must be made again.
+    HasRoom,
 }

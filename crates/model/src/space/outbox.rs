@@ -137,6 +137,13 @@ pub enum Parcel {
         letter: Letter,
         reason: String,
     },
+    /// A letter that has bounced and goes again. It keeps the id that it had at `first`.
+    Retry {
+        first: Place,
+        sender: Name,
+        attempt: u32,
+        letter: Letter,
+    },
 }
 
 /// The rows that the source still holds for a target: `delivered + 1 ..= last`.

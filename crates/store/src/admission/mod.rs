@@ -298,7 +298,9 @@ impl Arrival {
 fn weight_of(request: &Request) -> usize {
     let size = |value: &Option<Json>| value.as_ref().map_or(0, Json::byte_len);
     let parcel_size = |parcel: &Parcel| match parcel {
-        Parcel::Letter { letter, .. } | Parcel::Bounce { letter, .. } => letter.payload.byte_len(),
+        Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } | Parcel::Bounce { letter, .. } => {
+            letter.payload.byte_len()
+        }
         Parcel::Reply { outcome, .. } => outcome.as_ref().map_or(0, Json::byte_len),
     };
     let (rows, bytes) = match request {

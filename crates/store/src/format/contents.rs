@@ -103,7 +103,9 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
     } else if let Some((key, effect)) = read(&OUTBOX, row)? {
         let target = String::from_utf8_lossy(key.split(|&byte| byte == 0).next().unwrap_or_default());
         match effect.parcel {
-            Parcel::Letter { letter, .. } => format!("an effect {}", to(&target, &letter)),
+            Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
+                format!("an effect {}", to(&target, &letter))
+            }
             Parcel::Reply { .. } | Parcel::Bounce { .. } => format!("a reply to {target}"),
         }
     } else if let Some((_, pending)) = read(&REQUESTS, row)? {

@@ -186,7 +186,13 @@ impl Row for StoredSecret {
     }
 }
 
-impl Row for Size {}
+impl Row for Size {
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        format_2::size(bytes)
+    }
+}
+
+impl Row for Orphans {}
 
 impl Row for Vec<Fault> {}
 

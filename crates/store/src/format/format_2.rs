@@ -5,6 +5,7 @@ use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
+use super::rows::Size;
 use super::{Deletion, Followed, Header, Secrets, Stage, whole};
 use crate::executors::Lessee;
 
@@ -86,7 +87,12 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
             key,
             tokens_from,
         }),
+        ..Header::default()
     };
     // So its leader looks, and keeps their key before the cluster's secret can be lost.
     Some(if header.may_have_fingerprints() { Header { secrets: Secrets::Unknown, ..header } } else { header })
+}
+
+pub fn size(bytes: &[u8]) -> Option<Size> {
+    whole(bytes).map(|(counted, written)| Size { counted, written, outbox: 0 })
 }

@@ -72,6 +72,10 @@ pub struct Header {
     /// Format 1 kept neither count.
     pub failures_uncounted: bool,
     pub deletion: Option<Deletion>,
+    /// Bytes written that the row of its size does not include yet.
+    pub unsaved_growth: u64,
+    /// The age at which it last forgot keys, and how far back those reached that it kept.
+    pub keys_forgotten: Option<(Millis, Millis)>,
 }
 
 /// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.

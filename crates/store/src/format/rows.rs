@@ -33,6 +33,8 @@ pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure")
 pub const FAILURE_NUMBERS: Family<EventId, u64> = Family::new(Data, b'n', "failure's number");
 /// By program, then [`timer_name`].
 pub const TIMER_KEYS: Family<(Name, (u8, Text)), TimerKey> = Family::new(Data, b'k', "key of a delayed send");
+/// By program.
+pub const ORPHANS: Family<Name, Orphans> = Family::new(Data, b'r', "note of a removed program's timers");
 pub const SECRETS: Family<Name, StoredSecret> = Family::new(Data, b'w', "secret");
 /// The keys of the keyed hashes that the space has stored.
 pub const FINGERPRINT_KEYS: Family<(), Vec<StoredSecret>> = Family::new(Data, b'h', "keys of fingerprints");
@@ -107,6 +109,8 @@ pub struct OutboxEnds {
 pub struct Size {
     pub counted: u64,
     pub written: u64,
+    /// The outbox's share of `counted`.
+    pub outbox: u64,
 }
 
 /// A failure, with what a retry needs besides.
@@ -188,6 +192,15 @@ pub struct Timer {
 pub struct DueTimer {
     pub timer_key: TimerKey,
     pub timer: Timer,
+}
+
+/// The timers that a removed program has left, and that have yet to be deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orphans {
+    /// Those with higher numbers belong to a later program of the same name.
+    pub last_timer: u64,
+    /// The last of the program's keys that has been visited.
+    pub cursor: Option<Vec<u8>>,
 }
 
 /// Names a timer among its program's: by the program's key, or else by its number.

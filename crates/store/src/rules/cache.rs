@@ -33,8 +33,6 @@ pub struct Cache {
     pub(super) triggers: Option<Triggers>,
     pub(super) periods: CachedPeriods,
     pub(super) size: Option<Size>,
-    /// Bytes written that `size` does not include yet.
-    pub(super) unsaved_growth: u64,
 }
 
 #[derive(Debug, Default)]

@@ -179,7 +179,9 @@ impl Edit<'_> {
             return Ok(false);
         }
         let number = match parcel {
-            Parcel::Letter { .. } => return Ok(self.header.is_being_deleted() && source == self.space()),
+            Parcel::Letter { .. } | Parcel::Retry { .. } => {
+                return Ok(self.header.is_being_deleted() && source == self.space());
+            }
             Parcel::Reply { answers, .. } => *answers,
             Parcel::Bounce { place, .. } => place.number,
         };

@@ -2,13 +2,13 @@
 //!
 //! An exact size would cost a read for each row that is overwritten. So a space keeps an upper estimate:
 //! its last count, and all that it has written since. Only when that passes the limit are its rows counted,
-//! and only a count can make it full. The estimate may miss one `step` at each change of leader.
+//! and only a count can make it full.
 
 use tidewell_model::storage::{Scan, Table};
 use tidewell_model::{ErrorCode, limits, mark};
 
 use super::Edit;
-use crate::format::rows::{SIZE, Size};
+use crate::format::rows::{OUTBOX, SIZE, Size};
 use crate::format::{successor, tables_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
@@ -26,6 +26,8 @@ pub struct Count {
     /// The last key visited in the current table.
     cursor: Option<Vec<u8>>,
     bytes: u64,
+    /// The outbox's share of those.
+    outbox: u64,
     /// What had been written before the count began.
     written: Option<u64>,
 }
@@ -50,9 +52,16 @@ impl Edit<'_> {
         Ok(is_full)
     }
 
+    /// Spaces whose outboxes alone are over the limit may be waiting for each other, or one for itself, and no
+    /// deletion could end that. So they take letters for as long as their other rows fit.
+    pub(super) fn holds_letters_back(&mut self) -> Result<bool> {
+        let (Size { counted, outbox, .. }, limit) = (self.size()?, self.setting.space_bytes);
+        Ok(self.is_full()? && (outbox <= limit || counted - outbox > limit))
+    }
+
     /// For a list of spaces, which shows a large one's last count.
     pub(super) fn recount_if_outdated(&mut self) -> Result<()> {
-        let Size { counted, written } = self.size()?;
+        let Size { counted, written, .. } = self.size()?;
         self.needs_count |= written > counted / 16;
         Ok(())
     }
@@ -78,13 +87,17 @@ impl Edit<'_> {
             return Ok(());
         }
         let limit = self.setting.space_bytes;
-        self.cache.unsaved_growth += self.writes.bytes() as u64;
-        if self.cache.unsaved_growth < MAX_STEP.min(limit / 64) {
+        if self.writes.has_deletions() {
+            // Asks for a count, or events that wait would fail although there is room.
+            self.is_full()?;
+        }
+        self.header.unsaved_growth += self.writes.bytes() as u64;
+        if self.header.unsaved_growth < MAX_STEP.min(limit / 64) {
             return Ok(());
         }
-        let Size { counted, written } = self.size()?;
-        let written = written + std::mem::take(&mut self.cache.unsaved_growth);
-        self.set_size(Size { counted, written });
+        let size @ Size { counted, written, .. } = self.size()?;
+        let written = written + std::mem::take(&mut self.header.unsaved_growth);
+        self.set_size(Size { written, ..size });
         // A space that stays just under the limit is not counted all the time.
         self.needs_count |= counted + written > limit && written > limit / 8;
         Ok(())
@@ -105,12 +118,16 @@ impl Edit<'_> {
         }
         let (prefix, limit) = (self.stored.prefix.bytes(), self.setting.space_bytes);
         let end = successor(prefix.to_vec());
-        while let Some(&table) = count.tables.get(count.tables_done).filter(|_| count.bytes <= limit) {
+        while let Some(&table) =
+            count.tables.get(count.tables_done).filter(|_| count.bytes - count.outbox <= limit)
+        {
             let start = count.cursor.take().map_or(prefix.to_vec(), |key| [&key[..], &[0]].concat());
             self.stored.view.scan(
                 Scan { table, start: &start, end: Some(&end), reverse: false },
                 &mut |key, row| {
-                    count.bytes += (key.len() + row.len()) as u64;
+                    let bytes = (key.len() + row.len()) as u64;
+                    count.bytes += bytes;
+                    count.outbox += OUTBOX.own_key(table, &key[prefix.len()..]).map_or(0, |_| bytes);
                     budget = budget.saturating_sub(row.len().max(COST_OF_A_ROW));
                     count.cursor = (budget == 0).then(|| key.to_vec());
                     budget > 0
@@ -122,7 +139,11 @@ impl Edit<'_> {
             count.tables_done += 1;
         }
         mark!("a space's size has been counted");
-        self.set_size(Size { counted: count.bytes, written: written.saturating_sub(written_before) });
+        self.set_size(Size {
+            counted: count.bytes,
+            outbox: count.outbox,
+            written: written.saturating_sub(written_before),
+        });
         Ok(None)
     }
 }

@@ -40,6 +40,10 @@ impl Writes {
         self.rows.is_empty()
     }
 
+    pub fn has_deletions(&self) -> bool {
+        self.rows.iter().any(|&write| self.row(write).is_none())
+    }
+
     /// Of all keys and rows.
     pub fn bytes(&self) -> usize {
         self.text.len()

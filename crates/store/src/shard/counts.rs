@@ -23,7 +23,8 @@ pub struct Counts {
 
 impl Counts {
     pub fn ask_for(&mut self, space: &Name) {
-        if !self.spaces.contains(space) {
+        // A count that has begun may have passed the rows that have gone since.
+        if !self.spaces.iter().skip(usize::from(self.under_way.is_some())).any(|waiting| waiting == space) {
             self.spaces.push_back(space.clone());
         }
     }

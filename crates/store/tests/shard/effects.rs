@@ -223,3 +223,30 @@ fn delayed_sends_end_with_their_program_however_many_there_are() {
         assert_eq!(world.keys(Table::Data, "a", 'k'), []);
     }
 }
+
+#[test]
+fn an_undeliverable_effect_keeps_its_id_through_every_retry() {
+    for target in ["a", "b"] {
+        with_two_spaces(|world| {
+            world.emit("a", vec![send(target, letter("q", "1"))]);
+            let mut ids = Vec::new();
+            for _ in 0..2 {
+                world.drain("a", target);
+                world.drain(target, "a");
+                let id = world.failures("a").remove(0).id;
+                ids.push(expect!(Response::Event, world.ok("a", Request::RetryFailure(id.clone()))).id);
+                assert_eq!(
+                    code_of(world.event("a", &id)),
+                    ErrorCode::NotFound,
+                    "it no longer counts as failed"
+                );
+                ids.push(id);
+            }
+            world.ok(target, deploy("q", code("q", &[], &[])));
+            world.drain("a", target);
+            let event = world.handle_next(target, Ok(json("1")), vec![]);
+            assert_eq!((ids, event.attempt), (vec![event.id.clone(); 4], 3));
+            assert_eq!(world.outcome(target, &event.id), Some(Ok(json("1"))));
+        });
+    }
+}

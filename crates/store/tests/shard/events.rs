@@ -283,3 +283,20 @@ fn the_backlog_shows_the_oldest_work() {
         assert_eq!((&backlog.targets[0].target, backlog.delayed_sends), (&name("b"), 1));
     });
 }
+
+#[test]
+fn a_longer_retention_does_not_let_a_forgotten_key_run_again() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let key = uuid_v7(world.now.wall);
+    seq_of(world, &key);
+    world.pass(RETENTION * 3 / 2);
+    world.retention = 10 * RETENTION;
+    world.reopen();
+    let later_key = uuid_v7(world.now.wall);
+    for _ in 0..2 {
+        assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+        world.pass(2 * RETENTION);
+    }
+    seq_of(world, &later_key);
+}

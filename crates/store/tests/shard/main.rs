@@ -15,6 +15,7 @@ mod loads;
 mod periods;
 mod programs;
 mod random;
+mod room;
 mod secrets;
 mod shorthand;
 mod timers;

@@ -5,6 +5,7 @@ use tidewell_model::event::Source;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
+use tidewell_model::wave::{Verdict, Wave};
 
 use crate::damage::spoil;
 use crate::shorthand::*;
@@ -118,4 +119,59 @@ fn a_malformed_marker_still_fires_its_timers_and_a_malformed_timer_is_listed() {
             }
         });
     }
+}
+
+#[test]
+fn an_event_accepted_after_the_due_time_is_too_late_although_the_leader_has_not_looked_yet() {
+    let replace = send_later("3", 400, Some("k"));
+    for (effect, expected) in [(cancel(), &["1"][..]), (replace, &["1", "3"])] {
+        for has_marker in [false, true] {
+            in_every_mode(|world| {
+                world.install("a");
+                world.emit("a", vec![send_later("1", 100, Some("k"))]);
+                world.jump(101);
+                world.post("a");
+                if has_marker {
+                    world.pass(10);
+                }
+                run_next(world, vec![effect.clone()]);
+                if has_marker {
+                    finish_marker(world);
+                }
+                world.pass(500);
+                assert_eq!(sent(world), expected);
+                assert_eq!(world.keys(Table::Data, "a", 'k'), []);
+            });
+        }
+    }
+}
+
+#[test]
+fn all_timers_of_a_removed_program_are_deleted_before_they_are_due_and_none_of_its_successor() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 1 << 40, None); 53_000]);
+    world.ok("a", Request::RemoveProgram(name("p")));
+    world.install("a");
+    world.emit("a", vec![send_later("2", 1 << 40, Some("k"))]);
+    world.pass(10);
+    world.change_leader();
+    world.pass(100);
+    let rows = [(Table::Queues, 't'), (Table::Data, 'k'), (Table::Data, 'r')];
+    assert_eq!(rows.map(|(table, tag)| world.keys(table, "a", tag).len()), [1, 1, 0]);
+}
+
+#[test]
+fn a_wave_of_markers_is_refused_before_all_their_timers_are_read() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let large = format!("\"{}\"", "x".repeat(250_000));
+    (0..20).for_each(|_| world.emit("a", vec![send_later(&large, 100, None); 17]));
+    world.post("a");
+    world.pass(400);
+    let handled = world.pending("a").iter().map(|event| handled(event.seq, vec![])).collect();
+    let wave = Wave { handled, ..world.wave("a") };
+    world.disk.reads.set(0);
+    assert_eq!(world.judge("a", wave), Verdict::TooLarge);
+    assert!(world.disk.reads.get() < 20 * 17 / 2, "{}", world.disk.reads.get());
 }

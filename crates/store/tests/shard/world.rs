@@ -98,6 +98,8 @@ pub struct World {
     pub mode: Mode,
     /// For the next leader.
     pub keyring: Keyring,
+    pub retention: Millis,
+    pub space_bytes: u64,
     pub now: Now,
     pub disk: Disk,
     /// Followers that differ from the leader's disk.
@@ -151,6 +153,8 @@ impl World {
         let mut world = Self {
             mode,
             keyring,
+            retention: RETENTION,
+            space_bytes: u64::MAX,
             now,
             shard: Shard::open(config(mode, keyring), leadership(1), range, &disk, now).unwrap(),
             disk,
@@ -195,7 +199,11 @@ impl World {
     /// The same leadership, with nothing left in its memory.
     pub fn reopen(&mut self) {
         let shard = Shard::open(
-            config(self.mode, self.keyring),
+            Config {
+                retention: self.retention,
+                space_bytes: self.space_bytes,
+                ..config(self.mode, self.keyring)
+            },
             leadership(self.route.term),
             self.route.range,
             &self.disk,

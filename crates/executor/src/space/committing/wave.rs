@@ -209,6 +209,7 @@ impl Space {
             }
             Verdict::Conflict
             | Verdict::Full
+            | Verdict::HasRoom
             | Verdict::TooLarge
             | Verdict::TooMuchDerived
             | Verdict::FollowedFirst
@@ -226,8 +227,8 @@ impl Space {
                     self.followers.must_catch_up = true;
                     self.keep_first_runs(cx, 0);
                 }
-                if fate.verdict == Verdict::Full {
-                    self.quota.full_at = fate.seq;
+                if matches!(fate.verdict, Verdict::Full | Verdict::HasRoom) {
+                    self.quota.full_at = if fate.verdict == Verdict::Full { fate.seq } else { 0 };
                     self.keep_first_runs(cx, 0);
                 }
             }

@@ -19,7 +19,7 @@ pub struct Quota {
     pub effects_committed: u64,
     counted_rows: u64,
     counted_at: u64,
-    /// The store found the space full at this seq, so events up to it fail.
+    /// The store found the space full at this seq, so events up to it fail until it says otherwise.
     pub full_at: Seq,
 }
 

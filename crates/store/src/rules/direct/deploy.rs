@@ -98,6 +98,7 @@ impl Edit<'_> {
         if from == to.hash {
             return Ok(self.header.seq);
         }
+        self.check_room()?;
         self.store_code(to)?;
         let seq = self.replace_programs(replacements)?;
         self.check_size(MAX_WRITTEN_BYTES)?;

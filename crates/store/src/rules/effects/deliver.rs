@@ -32,10 +32,10 @@ impl Edit<'_> {
                 }
                 continue;
             }
-            let must_wait = matches!(row.parcel, Parcel::Letter { .. })
+            let must_wait = matches!(row.parcel, Parcel::Letter { .. } | Parcel::Retry { .. })
                 && (self.header.pending_events >= limits::PENDING_EVENTS_FOR_EFFECTS
                     || (self.setting.lacks_disk && !self.header.is_being_deleted())
-                    || self.is_full()?);
+                    || self.holds_letters_back()?);
             if after != mark.head() || must_wait {
                 mark!("an effect comes ahead of its turn");
                 break;
@@ -62,9 +62,10 @@ impl Edit<'_> {
         if self.is_for_former_tenant(source, &parcel)? {
             return Ok(());
         }
+        let place = if let Parcel::Retry { first, .. } = parcel { first } else { place };
         let id = EventId::Effect { source: source.clone(), target: self.space().clone(), place };
         match parcel {
-            Parcel::Letter { sender, attempt, letter } => {
+            Parcel::Letter { sender, attempt, letter } | Parcel::Retry { sender, attempt, letter, .. } => {
                 if let Some(reason) = self.reason_to_refuse(source, &sender, &letter)? {
                     mark!("an effect bounces");
                     let bounce = Parcel::Bounce { place, sender, attempt, letter, reason };

@@ -3,21 +3,24 @@
 //!
 //! Falling due takes a place in the sending program's order. If events are pending, a marker joins the
 //! queue behind them as an event of that program, and the wave that finishes the marker fires the timer.
-//! So an event ahead of the marker can still cancel it, however late it runs, and none behind it can.
+//! So an event ahead of the marker can still cancel it, however late it runs, and none behind it can. Markers may be
+//! late, so the event must also have been accepted by the time that the timer was due.
 
 use std::collections::BTreeMap;
 
-use tidewell_model::event::Source;
+use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
 use tidewell_model::{Json, Name, Seq, Text, UnixMs, mark};
 
-use crate::format::rows::{DUE_TIMERS, DueTimer, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name};
-use crate::format::{Span, decode, number_in, pair_in};
+use crate::format::rows::{
+    DUE_TIMERS, DueTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name,
+};
+use crate::format::{Span, decode, name_in, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-/// How many timers a program's removal deletes. Any others are dropped when they fall due.
+/// How many timers a program's removal deletes. Any others follow, and none of them fires meanwhile.
 const CANCELLED_AT_ONCE: usize = 50_000;
 /// A timer takes one from a tick's budget, and another for each of this many bytes.
 const BYTES_PER_STEP: usize = 4_096;
@@ -28,7 +31,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn set_timer(&mut self, due: UnixMs, timer: &Timer) {
         self.header.last_timer += 1;
         self.header.timers += 1;
-        self.header.next_timer = Some(self.header.next_timer.map_or(due, |next| next.min(due)));
+        self.look_at_timers_by(due);
         let number = self.header.last_timer;
         self.put(&TIMERS, &(due, number), timer);
         self.put(
@@ -38,36 +41,81 @@ impl Edit<'_> {
         );
     }
 
-    pub(in crate::rules) fn cancel_timer(&mut self, program: &Name, key: &Text) -> Result<()> {
+    /// Frees the key. A timer that was due before `cause` was accepted goes on under its number.
+    pub(in crate::rules) fn cancel_timer(&mut self, cause: &Event, key: &Text) -> Result<()> {
         if self.header.timers == 0 {
             return Ok(());
         }
-        let name = (program.clone(), timer_name(Some(key), 0));
-        if let Some(timer_key) = absent_if_malformed(self.get(&TIMER_KEYS, &name))? {
-            self.delete(&TIMER_KEYS, &name);
-            self.delete_timer(timer_key)?;
+        let name = (cause.program.clone(), timer_name(Some(key), 0));
+        let Some(timer_key @ (due, number)) = absent_if_malformed(self.get(&TIMER_KEYS, &name))? else {
+            return Ok(());
+        };
+        self.delete(&TIMER_KEYS, &name);
+        if cause.accepted_at <= due {
+            return self.delete_timer(timer_key);
+        }
+        self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);
+        Ok(())
+    }
+
+    /// Deletes the name that stands for this timer. False if none does, since it has been cancelled.
+    fn take_name(&mut self, timer_key: TimerKey, timer: &Timer) -> Result<bool> {
+        for key in timer.key.iter().map(Some).chain([None]) {
+            let name = (timer.sender.clone(), timer_name(key, timer_key.1));
+            let is_its_own = match self.get(&TIMER_KEYS, &name) {
+                Err(Problem::Malformed(_)) => true,
+                named => named? == Some(timer_key),
+            };
+            if is_its_own {
+                self.delete(&TIMER_KEYS, &name);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(in crate::rules) fn cancel_timers_of(&mut self, program: &Name) -> Result<()> {
+        let orphans = Orphans { last_timer: self.header.last_timer, cursor: None };
+        self.delete_orphans(program, orphans, &mut { CANCELLED_AT_ONCE })
+    }
+
+    /// What `budget` does not reach is left for [`Edit::fire_timers`].
+    fn delete_orphans(&mut self, program: &Name, mut orphans: Orphans, budget: &mut usize) -> Result<()> {
+        let (mut found, after) = (Vec::new(), orphans.cursor.take());
+        self.stored.scan(
+            &TIMER_KEYS,
+            &Span::under(program).after(after.as_deref().as_ref()),
+            |key, row| {
+                found.push((key.to_vec(), decode::<TimerKey>(row)));
+                *budget = budget.saturating_sub(1);
+                orphans.cursor = (*budget == 0).then(|| key.to_vec());
+                Ok(*budget > 0)
+            },
+        )?;
+        for (name, timer_key) in found {
+            if timer_key.is_none_or(|(_, number)| number <= orphans.last_timer) {
+                self.delete_scanned(&TIMER_KEYS, &name);
+                timer_key.map_or(Ok(()), |timer_key| self.delete_timer(timer_key))?;
+            }
+        }
+        if orphans.cursor.is_some() {
+            self.put(&ORPHANS, program, &orphans);
+            self.look_at_timers_by(self.setting.now.wall);
+        } else {
+            self.delete(&ORPHANS, program);
         }
         Ok(())
     }
 
-    pub(in crate::rules) fn cancel_timers_of(&mut self, program: &Name) -> Result<()> {
-        let mut found = Vec::new();
-        self.stored.scan(&TIMER_KEYS, &Span::under(program), |key, row| {
-            found.push((key.to_vec(), decode::<TimerKey>(row)));
-            Ok(found.len() < CANCELLED_AT_ONCE)
-        })?;
-        for (name, timer_key) in found {
-            self.delete_scanned(&TIMER_KEYS, &name);
-            timer_key.map_or(Ok(()), |timer_key| self.delete_timer(timer_key))?;
-        }
-        Ok(())
+    fn look_at_timers_by(&mut self, time: UnixMs) {
+        self.header.next_timer = Some(self.header.next_timer.map_or(time, |next| next.min(time)));
     }
 
     /// For an operator.
     pub(in crate::rules) fn cancel_timer_at(&mut self, timer_key: TimerKey) -> Result<Seq> {
         let gone = || Problem::not_found("the space has no such timer: it may have fallen due");
-        let Timer { sender, key, .. } = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
-        self.delete(&TIMER_KEYS, &(sender, timer_name(key.as_ref(), timer_key.1)));
+        let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
+        self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;
         Ok(self.next_seq())
     }
@@ -89,8 +137,19 @@ impl Edit<'_> {
         }
     }
 
-    /// Fires the timers that are due, or puts them behind a marker, as far as `budget` goes.
+    /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
     pub fn fire_timers(&mut self, budget: &mut usize) -> Result<()> {
+        self.take_up_due_timers(budget)?;
+        let mut removed = Vec::new();
+        self.stored.scan(&ORPHANS, &Span::all(), |key, row| {
+            removed.extend(name_in(key).zip(decode(row)));
+            Ok(true)
+        })?;
+        removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
+    }
+
+    /// Fires them, or puts them behind a marker.
+    fn take_up_due_timers(&mut self, budget: &mut usize) -> Result<()> {
         let Some(floor) = self.header.next_timer else { return Ok(()) };
         let (mut due, mut next) = (Vec::new(), None);
         self.stored.scan(&TIMERS, &Span::all().from(&floor), |key, row| {
@@ -112,7 +171,8 @@ impl Edit<'_> {
             };
             if self.header.pending_events == 0 {
                 self.count_deleted_timer();
-                self.fire_timer(timer_key.1, timer)?;
+                self.take_name(timer_key, &timer)?;
+                self.fire_timer(timer)?;
                 continue;
             }
             if !markers.contains_key(&timer.sender) {
@@ -143,13 +203,8 @@ impl Edit<'_> {
                 self.report_loss(DUE_TIMERS.kind)?;
                 continue;
             };
-            let name = (timer.sender.clone(), timer_name(timer.key.as_ref(), timer_key.1));
-            let stands = match self.get(&TIMER_KEYS, &name) {
-                Err(Problem::Malformed(_)) => true,
-                named => named? == Some(timer_key),
-            };
-            if stands {
-                self.fire_timer(timer_key.1, timer)?;
+            if self.take_name(timer_key, &timer)? {
+                self.fire_timer(timer)?;
             } else {
                 mark!("a timer that is due is cancelled by an earlier event");
             }
@@ -157,9 +212,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn fire_timer(&mut self, number: u64, timer: Timer) -> Result<()> {
-        let Timer { set_at, sender, key, target, letter } = timer;
-        self.delete(&TIMER_KEYS, &(sender.clone(), timer_name(key.as_ref(), number)));
+    fn fire_timer(&mut self, Timer { set_at, sender, target, letter, .. }: Timer) -> Result<()> {
         let program_lives = match self.program(&sender) {
             Err(Problem::Malformed(_)) => true,
             row => row?.is_some_and(|row| row.since < set_at),

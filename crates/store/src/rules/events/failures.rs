@@ -102,7 +102,7 @@ impl Edit<'_> {
         let number = self.unlist(id)?;
         let FailureRow { failure, again } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
-        let Failure { mut id, program, stream, payload, attempt, .. } = failure;
+        let Failure { id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
         let seq = match again {
             Again::Never => {
@@ -118,9 +118,11 @@ impl Edit<'_> {
             }
             Again::Letter { sender, target, stream } => {
                 let letter = Letter { program, stream, payload, reply_to: None };
-                let place = self.send(&target, Hops::NONE, Parcel::Letter { sender, attempt, letter })?;
-                let place = place.ok_or_else(|| OUTBOX_ENDS.malformed())?;
-                id = EventId::Effect { source: self.space().clone(), target, place };
+                let EventId::Effect { place: first, .. } = id else { return Err(FAILURES.malformed()) };
+                let sent =
+                    self.send(&target, Hops::NONE, Parcel::Retry { first, sender, attempt, letter })?;
+                sent.ok_or_else(|| OUTBOX_ENDS.malformed())?;
+                self.forget_outcome(&id)?;
                 self.next_seq()
             }
             Again::Request { seq, request } => {

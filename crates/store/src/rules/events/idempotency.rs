@@ -70,7 +70,7 @@ impl Edit<'_> {
 
     /// For a key that is not known.
     pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
-        let expired_before = self.setting.now.wall.saturating_sub(self.setting.retention);
+        let expired_before = self.setting.now.wall.saturating_sub(self.reach_of_keys());
         if claim.made_at.is_none_or(|made_at| made_at > expired_before) {
             return Ok(());
         }

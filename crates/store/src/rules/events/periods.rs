@@ -16,7 +16,7 @@ use super::sweep::Sweep;
 use crate::format::rows::PERIODS;
 use crate::format::{Aging, Header, KeyPart, Reader, Row, Span, period_around, tables_of};
 use crate::problem::Result;
-use crate::rules::Edit;
+use crate::rules::{Edit, Setting};
 
 /// With more, expired rows would go sooner, and a new key would be looked for in more tables.
 const PERIODS_PER_RETENTION: Millis = 4;
@@ -113,10 +113,23 @@ impl Edit<'_> {
         for period in &over {
             mark!("a space leaves a period");
             self.delete(&PERIODS, period);
+            self.note_forgetting();
         }
         self.header.periods = kept.last().copied().zip(kept.first().copied());
         self.cache.periods.known = kept;
         Ok(over)
+    }
+
+    /// How far back the space's keys reach. Just after the retention was raised, that is less.
+    pub(super) fn reach_of_keys(&self) -> Millis {
+        let Setting { age, retention, .. } = self.setting;
+        let reach =
+            self.header.keys_forgotten.map(|(at, reach)| reach.saturating_add(age.saturating_sub(at)));
+        reach.map_or(retention, |reach| reach.min(retention))
+    }
+
+    pub(super) fn note_forgetting(&mut self) {
+        self.header.keys_forgotten = Some((self.setting.age, self.reach_of_keys()));
     }
 
     /// Writes the age clock down, so that the next leader need not start from an old reading.

@@ -38,6 +38,7 @@ impl Edit<'_> {
         if due.is_none_or(|due| due > self.setting.age) {
             return Ok(None);
         }
+        self.note_forgetting();
         if !sweep.keys_done {
             sweep.keys_done = self.sweep_family(&STAMPED_KEYS, &mut sweep, budget)?;
         }

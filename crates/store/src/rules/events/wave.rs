@@ -9,7 +9,7 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, WaveFate};
-use tidewell_model::{Name, Seq, mark};
+use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
 use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
@@ -19,6 +19,11 @@ use crate::rules::direct::triggers::Firings;
 
 /// For a wave of one run or none. It has room for all the values that one read may wait for.
 const DERIVED_WAVE_BYTES: usize = 40 << 20;
+
+fn has_failed_for_room(run: &Handled) -> bool {
+    let error = run.outcome.as_ref().err();
+    error.is_some_and(|it| it.code == EventErrorCode::LimitExceeded && it.message == limits::SPACE_IS_FULL)
+}
 
 impl Edit<'_> {
     /// The epoch must be current. Returns `None` for a wave that has been judged before.
@@ -76,6 +81,9 @@ impl Edit<'_> {
         }
         if wave.handled.iter().any(|handled| handled.outcome.is_ok()) && self.is_full()? {
             return Ok(Err(Verdict::Full));
+        }
+        if wave.handled.iter().any(has_failed_for_room) && !self.is_full()? {
+            return Ok(Err(Verdict::HasRoom));
         }
         let firings = match self.firings_of_wave(wave)? {
             Ok(firings) => firings,
@@ -193,7 +201,7 @@ impl Edit<'_> {
         match effect {
             Effect::Send { target, letter, delay_ms, key } => {
                 if let Some(key) = key {
-                    self.cancel_timer(sender, key)?;
+                    self.cancel_timer(cause, key)?;
                 }
                 let (sender, letter) = (sender.clone(), letter.clone());
                 if *delay_ms == 0 {
@@ -210,7 +218,7 @@ impl Edit<'_> {
                 self.set_timer(due, &Timer { set_at, sender, key, target, letter });
                 Ok(())
             }
-            Effect::Cancel { key } => self.cancel_timer(sender, key),
+            Effect::Cancel { key } => self.cancel_timer(cause, key),
             Effect::Request(request) => {
                 let seq = self.next_seq();
                 self.add_request(

@@ -1,0 +1,67 @@
+//! The limit on what a space stores.
+
+use tidewell_model::request::Request;
+use tidewell_model::{ErrorCode, EventErrorCode};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+const LIMIT: usize = 1 << 20;
+
+fn limited(mode: Mode) -> World {
+    let mut world = World::new(mode);
+    world.space_bytes = LIMIT as u64;
+    world.reopen();
+    world.install("a");
+    world.install("b");
+    world
+}
+
+fn text(bytes: usize) -> String {
+    format!("\"{}\"", "x".repeat(bytes))
+}
+
+fn takes_a_write(world: &mut World, doc: &str, bytes: usize) -> bool {
+    let taken = world.call("a", Request::Commit(commit(&[(doc, Some(&text(bytes)))]))).is_ok();
+    world.pass(10);
+    taken
+}
+
+#[test]
+fn small_writes_count_although_the_leader_forgets_the_space_between_them() {
+    let world = &mut limited(Mode::Uncached);
+    let taken = (0..3_000).take_while(|number| takes_a_write(world, &number.to_string(), 1_000)).count();
+    assert!((900..1_200).contains(&taken), "{taken}");
+}
+
+#[test]
+fn a_full_space_takes_no_upgrade() {
+    let world = &mut limited(Mode::Warm);
+    assert!((0..10).any(|number| !takes_a_write(world, &number.to_string(), LIMIT / 2)));
+    let upgrade = Request::Upgrade { from: code("plain", &[], &[]).hash, to: code("new", &[], &[]) };
+    assert_eq!(code_of(world.call("a", upgrade)), ErrorCode::LimitExceeded);
+}
+
+#[test]
+fn spaces_that_are_full_of_letters_to_themselves_or_each_other_can_be_emptied() {
+    for pairs in [&[("a", "a")][..], &[("a", "b"), ("b", "a")]] {
+        let world = &mut limited(Mode::Warm);
+        for &(source, target) in pairs {
+            world.emit(source, vec![send(target, letter("p", &text(LIMIT / 4))); 6]);
+        }
+        world.pass(3_000);
+        assert!(!takes_a_write(world, "doc", 1));
+        for &(source, target) in pairs.iter().cycle().take(8) {
+            world.drain(source, target);
+            while !world.pending(target).is_empty() {
+                let event = world.handle_next(target, failed(EventErrorCode::HandlerThrew), vec![]);
+                world.ok(target, Request::DismissFailure(event.id));
+            }
+            world.pass(3_000);
+        }
+        assert!(pairs.iter().all(|&(source, target)| world.outbox(source, target).is_empty()));
+        takes_a_write(world, "doc", 1);
+        world.pass(3_000);
+        assert!(takes_a_write(world, "doc", 1));
+    }
+}
