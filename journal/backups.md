@@ -41,10 +41,9 @@ to one that is not there yet, and they would bounce. So all spaces first get a s
 last their headers.
 
 Keys and outcomes lie in periods of the old shard's age clock, and one new shard takes spaces from several old ones. They all go into
-one new period, a retention ahead, which is never too early. Those of format 1 keep their stamps. They can go early only if
-the empty cluster has run for longer than a retention before the restore.
+one new period, a retention ahead, which is never too early. Those of format 1 are stamped anew in the same way.
 
-`restore --space` is ordinary commits and deploys. Putting back a space's queue and marks would double or lose effects with its neighbours,
+`restore --space` is commits and deploys in a [closed space](bugs/a-space-was-seen-half-restored.md). Putting back a space's queue and marks would double or lose effects with its neighbours,
 which have gone on.
 
 ## What the tests found

@@ -217,6 +217,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
         overloaded: false,
         rollback_noticed_at: None,
         is_being_deleted: false,
+        is_being_restored: false,
         unreadable: None,
     };
     let rig = Rig::new(false, [Ok(Response::Status(status))]).await;

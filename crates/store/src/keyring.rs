@@ -71,10 +71,6 @@ impl Keyring {
         self.current.id
     }
 
-    pub(crate) fn has(&self, id: KeyId) -> bool {
-        self.old.iter().chain([&self.current]).any(|key| key.id == id)
-    }
-
     /// The current one comes first.
     pub(crate) fn fingerprint_keys(&self) -> Vec<blake3::Hash> {
         [&self.current].into_iter().chain(&self.old).map(|key| key.for_fingerprints).collect()

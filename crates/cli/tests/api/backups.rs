@@ -8,33 +8,33 @@ use std::process::{Child, Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewell_lab::local::{LocalCluster, Options};
-use tidewell_model::Name;
-use tidewell_model::backup::{RestoreBatch, RestoreStep, StoredRow};
-use tidewell_model::storage::Table;
+use tidewell_lab::local::{LocalCluster, Node, Options};
+use tidewell_model::backup::{Cursor, Pin, RestoreBatch, RestoreStep, RowPage, StoredRow};
+use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::{Name, NodeId};
 
-use crate::requests::{Server, caller_on, cluster_that_may_reach};
-use crate::support::{Space, assert_contains, each, eventually, options, stderr, stdout};
+use crate::requests::{Server, caller_on, cluster_that_may_reach, response};
+use crate::support::{BINARY, Space, assert_contains, each, eventually, options, stderr, stdout};
 
-const PROGRAM: &str = "on: {
+pub const PROGRAM: &str = "on: {
     add(ctx, item) { ctx.set('items', [...(ctx.get('items') ?? []), item]); return crypto.randomUUID() },
     later(ctx, delayMs) { ctx.send('p/add', 'late', { delayMs }) },
     fail() { throw new Error('no') },
 }, derive: { count: (ctx) => (ctx.get('items') ?? []).length }";
 
-fn small(flags: &str) -> Options {
+pub fn small(flags: &str) -> Options {
     Options { stores: 1, executors: 1, ..options(flags) }
 }
 
-fn new_space() -> Space {
+pub fn new_space() -> Space {
     Space::once_ready(LocalCluster::start(small("")).unwrap(), "team")
 }
 
-fn run(space: &Space, line: &str, place: &Path) -> Output {
+pub fn run(space: &Space, line: &str, place: &Path) -> Output {
     space.command(&Vec::from_iter(line.split(' ').chain(place.to_str()))).output().unwrap()
 }
 
-fn back_up(space: &Space) -> TempDir {
+pub fn back_up(space: &Space) -> TempDir {
     let folder = TempDir::new().unwrap();
     stdout(&run(space, "backup --to", folder.path()));
     folder
@@ -150,6 +150,11 @@ fn a_request_goes_on_with_its_key_and_secret_but_only_in_a_cluster_that_can_open
 
     let stranger = new_space();
     assert_contains(stderr(&run(&stranger, "restore --from", backup.path())), "--old-secret-file");
+    assert_contains(
+        stderr(&run(&stranger, "restore --space caller --from", backup.path())),
+        "--old-secret-file",
+    );
+    stdout(&run(&stranger, "restore --accept-lost-secrets --from", backup.path()));
     let before = server.requests().len();
     let heir = Options { dir: Some(dir.path().into()), ..small("--allow-host 127.0.0.1") };
     let heir = Space::once_ready(LocalCluster::start(heir).unwrap(), &name);
@@ -203,6 +208,36 @@ fn a_snapshot_shows_one_state_to_its_own_space_alone_and_ends_with_its_last_page
     assert_eq!((&second["seq"], each(&second["docs"], "value")), (&first["seq"], json!([1])));
     space.get(&next).fails(404, "not_found");
     space.get("docs?snapshot=old").fails(400, "bad_request");
+    space.get(&format!("docs?snapshot={}", "7".repeat(32))).fails(404, "not_found");
+}
+
+fn second_page(space: &Space) -> String {
+    space.send("POST commit", json!({ "set": { "a": 1, "b": 1, "c": 1 } })).is(200);
+    let first = space.get("docs?limit=1&snapshot=new").is(200);
+    format!("docs?after=a&limit=1&snapshot={}", first["snapshot"].as_str().unwrap())
+}
+
+#[test]
+fn the_next_tenant_cannot_read_on_in_a_snapshot_of_the_former() {
+    let space = Space::new();
+    let page = second_page(&space);
+    space.as_user("ada", "read").get(&page).is(200);
+    stdout(&space.command(&["spaces", "delete", &space.name, "--yes"]).output().unwrap());
+    space.as_user("bob", "read").get(&page).fails(404, "not_found");
+    space.get(&page).is(200);
+}
+
+#[test]
+fn a_snapshot_ends_with_a_store_that_stays_away() {
+    let space = Space::once_ready(LocalCluster::start(options("")).unwrap(), "team");
+    let page = second_page(&space);
+    let mut cluster = space.into_cluster();
+    let is_keeper =
+        |node: &Node| page.contains(&format!("={:016x}", NodeId::of(&node.name.parse().unwrap()).0));
+    let keeper = cluster.nodes.iter().position(is_keeper).unwrap();
+    cluster.kill(&cluster.nodes[keeper].name.clone()).unwrap();
+    cluster.nodes.remove(keeper);
+    Space::on(cluster.into(), "team").get(&page).fails(404, "not_found");
 }
 
 #[test]
@@ -232,6 +267,23 @@ fn one_space_is_put_back_in_a_cluster_in_use_and_its_pending_work_is_listed() {
         space.send_with(&format!("PUT secrets/{name}"), &[("if-none-match", "*")], "\"c\"").is(status);
     }
     assert_contains(stderr(&run(&space, "restore --space typo --from", backup.path())), "no space \"typo\"");
+}
+
+#[test]
+fn a_backup_starts_again_however_many_stores_fail() {
+    let (pin, range) = (Pin { node: NodeId(1), id: 1 }, HashRange { first: 0, last: 0 });
+    let node = Server::answering(move |requests| {
+        let (status, body) = match requests.len() {
+            odd if odd % 2 == 1 => ("200 OK", postcard::to_stdvec(&vec![Cursor { pin, range, after: None }])),
+            ..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
+            _ => ("200 OK", postcard::to_stdvec(&RowPage::default())),
+        };
+        Some(response(status, body.unwrap()))
+    });
+    let (url, folder) = (format!("http://{}", node.address), TempDir::new().unwrap());
+    let mut backup = Command::new(BINARY);
+    backup.args(["backup", "--url", &url, "--token", "any", "--to"]).arg(folder.path());
+    assert_contains(stdout(&backup.output().unwrap()), "Backed up");
 }
 
 /// rclone's S3 server, which checks signatures.

@@ -24,6 +24,7 @@ mod operations;
 mod outsiders;
 mod pending;
 mod programs;
+mod put_back;
 mod queries;
 mod queue;
 mod replies;

@@ -8,13 +8,13 @@ use futures_util::stream::FuturesUnordered;
 use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::json;
-use tidewell_model::backup::{Cursor, CutStep, Part, PinnedRead, RestoreBatch};
+use tidewell_model::backup::{Cursor, CutStep, Occupancy, Part, PinnedRead, RestoreBatch, being_restored};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, SpaceHash, limits};
 
+use super::snapshots::read_on;
 use super::{Answer, ok};
 use crate::Gateway;
 use crate::auth::Claims;
@@ -22,14 +22,18 @@ use crate::calls::{unavailable, wrong_response};
 use crate::http::{Upload, bad_request, reply_of};
 
 const CURSOR_BYTES: usize = 64 << 10;
-/// Any row has once been in a message.
-const BATCH_BYTES: usize = limits::MESSAGE_BYTES;
+/// Any row has once been part of an edit.
+const BATCH_BYTES: usize = limits::EDIT_BYTES;
 const STEPS_AT_ONCE: usize = 64;
 
 /// Pins one state of all shards, and answers with the first cursor of each.
 pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let shards = survey(gateway).await?;
+    let parts = on_all_lanes(gateway, &shards, CutStep::Survey).await?;
+    if let Some((_, space)) = parts.into_iter().find_map(|part| part.restoring) {
+        return Err(being_restored(&space));
+    }
     let id = RandomState::new().hash_one(());
     let held = on_all_lanes(gateway, &shards, CutStep::Hold).await;
     let cursors = match &held {
@@ -54,18 +58,20 @@ async fn pin(gateway: &Gateway, range: HashRange, id: u64) -> Result<Cursor, Api
 pub async fn rows(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
     claims.require_admin()?;
     let cursor: Cursor = decoded(body, "the cursor", CURSOR_BYTES).await?;
-    let call = Call::Pinned(cursor.pin.node, None, PinnedRead::Rows(cursor));
-    match gateway.calls.call(call, gateway.calls.deadline()).await? {
+    let pin = cursor.pin;
+    let call = Call::Pinned(pin.node, None, PinnedRead::Rows(cursor));
+    match read_on(gateway, pin, || gateway.calls.call(call, gateway.calls.deadline())).await? {
         Response::Rows(page) => encoded(&page),
         _ => Err(wrong_response()),
     }
 }
 
-/// How many spaces stand in the way of a restore.
+/// What stands in the way of a restore.
 pub async fn occupancy(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let parts = on_all_lanes(gateway, &survey(gateway).await?, CutStep::Survey).await?;
-    Ok(ok(&json!({ "spaces": parts.iter().map(|part| part.spaces).sum::<u64>() })))
+    let restoring = parts.iter().filter_map(|part| Some(part.restoring.as_ref()?.0)).max();
+    Ok(ok(&Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }))
 }
 
 pub async fn restore(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
@@ -78,8 +84,11 @@ pub async fn restore(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) 
         }
         calls.push(gateway.calls.ask(&space, Request::Restore(backup, step)));
     }
-    while calls.try_next().await?.is_some() {}
-    Ok(ok(&json!({})))
+    // A step that can stop early comes alone.
+    match calls.try_collect::<Vec<_>>().await?.pop() {
+        Some(Response::Restored(stopped_at)) => Ok(ok(&stopped_at)),
+        _ => Ok(ok(&())),
+    }
 }
 
 /// Walks the shards by what each says of its own end, so a split on the way cannot hide one.

@@ -17,6 +17,7 @@ mod reads;
 mod route;
 mod scope;
 mod secrets;
+mod snapshots;
 mod spaces;
 mod status;
 mod versions;

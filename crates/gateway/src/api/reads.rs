@@ -2,13 +2,14 @@
 
 use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewell_model::backup::{Pin, PinnedRead};
+use tidewell_model::backup::{Pin, PinnedRead, snapshot_has_ended};
 use tidewell_model::caller::Call;
 use tidewell_model::load::Versioned;
 use tidewell_model::request::{Docs, Request, Response, Selection};
 use tidewell_model::wave::IdRange;
 use tidewell_model::{ApiError, DocId, ErrorCode, EventError, Json, Seq, Text, limits};
 
+use super::snapshots::read_on;
 use super::versions::read_version;
 use super::{Answer, Scope, ok};
 use crate::auth::Right;
@@ -76,23 +77,32 @@ async fn list_pinned(
     snapshot: &str,
     selection: Selection,
 ) -> Result<(Docs, Option<Pin>), ApiError> {
-    // A snapshot outlasts a deletion, and its pages do not pass the leader.
-    scope.gateway.calls.check_issued(&scope.space, scope.claims.issued()).await?;
-    let space = scope.space.clone();
-    let call = match snapshot.parse::<Pin>() {
-        Ok(pin) => Call::Pinned(pin.node, Some(space), PinnedRead::Docs(pin, selection)),
+    let (calls, space) = (&scope.gateway.calls, &scope.space);
+    let read = |call| calls.read(space, call, calls.deadline());
+    let page = match snapshot.parse::<Pin>() {
+        Ok(pin) => {
+            let call = Call::Pinned(pin.node, Some(space.clone()), PinnedRead::Docs(pin, selection));
+            // A snapshot outlasts a deletion, and its pages do not pass the leader.
+            let deleted_at = match scope.claims.issued() {
+                Some(_) => scope.ask(Request::CheckIssued).await?,
+                None => Response::Committed(0),
+            };
+            match (read_on(scope.gateway, pin, || read(call)).await?, deleted_at) {
+                (Response::PinnedDocs(docs, _), Response::Committed(seq)) if docs.seq < seq => {
+                    return Err(snapshot_has_ended());
+                }
+                (page, _) => page,
+            }
+        }
         _ if snapshot == "new" => {
-            Call::Space(space, Request::Pinned(Box::new(PinnedRead::FirstDocs(selection))))
+            let first = Request::Pinned(Box::new(PinnedRead::FirstDocs(selection)));
+            read(Call::to_space(space, first, scope.claims.issued())).await?
         }
         _ => return Err(bad_request("`snapshot` must be `new`, or what the page before gave")),
     };
-    match scope.gateway.calls.read(&scope.space, call, scope.gateway.calls.deadline()).await? {
-        Response::PinnedDocs(docs, pin) => {
-            let pin = docs.more.then_some(pin);
-            Ok((docs, pin))
-        }
-        _ => Err(wrong_response()),
-    }
+    let Response::PinnedDocs(docs, pin) = page else { return Err(wrong_response()) };
+    let pin = docs.more.then_some(pin);
+    Ok((docs, pin))
 }
 
 pub async fn read(scope: &Scope<'_>, body: &mut Upload<'_>) -> Answer {

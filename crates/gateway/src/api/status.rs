@@ -34,6 +34,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "overloaded": status.overloaded,
         "rollbackNoticedAt": status.rollback_noticed_at,
         "deleting": status.is_being_deleted,
+        "restoring": status.is_being_restored,
     })))
 }
 

@@ -3,15 +3,18 @@
 //! Spaces touch each other only through deliveries. While every lane of every leader holds those back, no mark
 //! moves, so snapshots taken in that time agree on each effect, however far apart they are.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
-use crate::{Leadership, Name, NodeId, SpaceHash};
+use crate::{ApiError, DocId, ErrorCode, Json, Leadership, Name, NodeId, SpaceHash, Text};
 
 /// A step of a cut, for one lane of a shard's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +36,10 @@ pub struct Part {
     pub leadership: Leadership,
     /// A hash of the shard for each of its lanes.
     pub lanes: Vec<SpaceHash>,
-    /// Not counting those that are being restored.
+    /// Not counting those that a whole restore has yet to open.
     pub spaces: u64,
+    /// Of the spaces that are being restored, one that has come furthest.
+    pub restoring: Option<(Restoring, Name)>,
     /// Which of its holds is under way.
     pub hold: Option<u64>,
 }
@@ -58,6 +63,11 @@ impl FromStr for Pin {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u128::from_str_radix(text, 16).map(|both| Self { node: NodeId((both >> 64) as u64), id: both as u64 })
     }
+}
+
+pub fn snapshot_has_ended() -> ApiError {
+    let message = "the snapshot has ended: it lay unread for too long, or its store was restarted or is gone";
+    ApiError::new(ErrorCode::NotFound, message)
 }
 
 /// What is asked of the snapshots that a node keeps. Only the first two go through a leader.
@@ -119,18 +129,74 @@ impl StoredRow {
     }
 }
 
+/// Why a space is closed. It is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Restoring {
+    /// The run with this id is making it what it was.
+    PutBack(u64),
+    /// Its rows are being written from the backup with this id.
+    Begun(u64),
+    /// All of that backup's rows have been written, those of other spaces too.
+    Sealed(u64),
+}
+
+pub fn being_restored(space: &Name) -> ApiError {
+    let message = format!("the space {space:?} is being restored; if that was interrupted, run it again");
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
 /// Each step is taken for all spaces before the next, since an open space sends effects to the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
-    /// Writes nothing, and is refused if the space with this header could not be restored.
-    Check(Bytes),
+    /// Writes nothing. It is refused if a header among these could not be restored, or a secret not be opened.
+    Check(Vec<StoredRow>),
     /// From then on the space answers nothing else.
     Begin,
     Write(Vec<StoredRow>),
+    /// Tells a later run of the command that only opening is left to do.
+    Seal,
     /// Gives the space its header.
     Open(Bytes),
-    /// For a space that is in use, and no step of a whole restore: these replace its secrets.
-    ReplaceSecrets(Vec<StoredRow>),
+    /// For a space that is in use, and no step of a whole restore.
+    PutBack(PutBack),
+}
+
+/// A step in making a space that is in use what it was. They come under the id of a run, not of a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PutBack {
+    /// From then on it runs nothing, and refuses clients and effects.
+    Close,
+    /// Removes all others.
+    KeepOnly {
+        programs: BTreeSet<Name>,
+        secrets: BTreeSet<Name>,
+    },
+    /// Secrets, and what keeps the name's former tenants out.
+    Rows(Vec<StoredRow>),
+    /// In order of id. They replace all from `after` through the last of them, or to the end.
+    Documents {
+        after: Option<DocId>,
+        documents: Vec<(DocId, Json)>,
+        is_last: bool,
+    },
+    Program(SavedProgram),
+    Open,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedProgram {
+    pub name: Name,
+    pub code: Arc<Code>,
+    pub config: Json,
+    pub accept_from: Vec<Text>,
+    pub annotation: Text,
+}
+
+/// The answer to `GET /v1/restore`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Occupancy {
+    pub spaces: u64,
+    pub restoring: Option<Restoring>,
 }
 
 /// The body of `POST /v1/restore`.

@@ -70,7 +70,7 @@ pub enum Request {
     CancelRequest(EventId),
     /// `Deleted`. Begins to delete the space, unless a deletion has begun since the seq `seen`, or under this key.
     Delete { seen: Seq, key: Option<Text> },
-    /// `Done`, if the call's right to ask still holds.
+    /// `Committed`, with the seq of the space's last deletion or 0, if the call's right to ask still holds.
     CheckIssued,
     /// `Committed`. `None` deletes.
     SetSecret { name: Name, value: Option<Secret> },
@@ -80,7 +80,7 @@ pub enum Request {
     InjectFault(InjectedFault),
     /// As each read says.
     Pinned(Box<PinnedRead>),
-    /// `Done`. A step in restoring the space from the backup with this id.
+    /// `Restored`. A step in restoring the space from the backup with this id.
     Restore(u64, RestoreStep),
 
     /// `Channel`. From then on, the asker is pushed the writes to these targets. A node's stamps rise.
@@ -321,6 +321,8 @@ pub enum Response {
     Pinned(Pin),
     PinnedDocs(Docs, Pin),
     Rows(Box<RowPage>),
+    /// The last document or name that it has dealt with, if the step was too much at once.
+    Restored(Option<Text>),
 }
 
 /// Why a request got no [`Response`].
@@ -378,4 +380,5 @@ pub struct SpaceStatus {
     /// When it was last found to have lost commits.
     pub rollback_noticed_at: Option<UnixMs>,
     pub is_being_deleted: bool,
+    pub is_being_restored: bool,
 }

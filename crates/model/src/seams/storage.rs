@@ -107,7 +107,15 @@ pub trait View {
 
     /// Visits keys and values in order, for as long as `visit` returns true.
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError>;
+
+    /// The same state for the keys of these scans alone, which can be kept for long at a cost of at most `bytes` of
+    /// memory. `None` if there is no such view.
+    fn narrowed(&self, _scans: &[Scan<'_>], _bytes: usize) -> Option<SharedView> {
+        None
+    }
 }
+
+pub type SharedView = std::sync::Arc<dyn View + Send + Sync>;
 
 impl<V: View> View for std::sync::Arc<V> {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {

@@ -14,10 +14,10 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_model::load::{self, Load::Doc, Load::LikelyReads};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::Request;
-use tidewell_model::storage::View;
+use tidewell_model::storage::{SharedView as Snapshot, View};
 use tidewell_model::{Message, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
-use tidewell_store::{Pins, Served, SharedView as Snapshot, serve};
+use tidewell_store::{Pins, Served, serve};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 

@@ -108,6 +108,10 @@ impl ClearedRange {
     pub fn contains(&self, key: &[u8]) -> bool {
         &self.start[..] <= key && self.end.as_ref().is_none_or(|end| key < &end[..])
     }
+
+    pub fn as_write(&self) -> EngineWrite<'_> {
+        EngineWrite::DeleteRange { table: self.table, start: &self.start, end: self.end.as_deref() }
+    }
 }
 
 pub struct Buffer {

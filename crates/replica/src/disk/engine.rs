@@ -207,6 +207,39 @@ mod tests {
     }
 
     #[test]
+    fn a_narrowed_snapshot_sees_the_same_rows_and_keeps_no_buffer() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let engine = &mut DiskEngine::open(&folder, true, 64 << 20).unwrap();
+        let (table, (done, flushed)) = (Table::Data, std::sync::mpsc::channel());
+        [b"a1", b"a2", b"a3", b"a4"].iter().for_each(|key| put(engine, *key, b"on disk"));
+        engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+        engine.write(&[EngineWrite::DeleteRange { table, start: b"a1", end: Some(b"a3") }]).unwrap();
+        [b"a2", b"a5", b"a6"].iter().for_each(|key| put(engine, *key, b"older"));
+        engine.flush(drop);
+        engine.write(&[EngineWrite::Delete { table, key: b"a3" }]).unwrap();
+        put(engine, b"a5", b"newer");
+        put(engine, b"b", &[0; 2_000]);
+        let snapshot = engine.snapshot();
+        put(engine, b"a6", b"too late");
+
+        let scan = Scan { table, start: b"a", end: Some(b"b"), reverse: false };
+        assert!(snapshot.narrowed(&[Scan { end: None, ..scan }], 2_000).is_none());
+        let (narrowed, mut rows) = (snapshot.narrowed(&[scan], 2_000).unwrap(), Vec::new());
+        let layer = Arc::downgrade(&snapshot.top);
+        drop(snapshot);
+        engine.top = Layer::new(engine.buffers[0].clone(), Below::Rocks(Arc::new(engine.rocks.snapshot())));
+        assert_eq!(layer.strong_count(), 0);
+        let mut note = |key: &[u8], value: &[u8]| {
+            rows.push(format!("{} {}", key.escape_ascii(), value.escape_ascii()));
+            true
+        };
+        narrowed.scan(scan, &mut note).unwrap();
+        assert_eq!(rows, ["a2 older", "a4 on disk", "a5 newer", "a6 older"]);
+    }
+
+    #[test]
     fn a_snapshot_lets_go_of_an_older_buffer_that_rocksdb_has_taken_and_still_sees_its_rows() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());

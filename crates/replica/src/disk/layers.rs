@@ -3,17 +3,22 @@
 //! Only the newest buffer is still written. Readers lock a buffer for a few rows at a time, and never while
 //! they call out or read the disk, so they do not hold up the writer.
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewell_model::storage::{ReadError, Scan, Table, View};
+use tidewell_model::storage::{ReadError, Scan, SharedView, Table, View};
 
 use super::buffer::{BatchNumber, Buffer, Row};
 use super::rocks::RocksSnapshot;
+use crate::EngineWrite;
 use crate::key::Key;
 
 const ROWS_PER_LOCK: usize = 64;
+/// It grows as needed, but its chains do not.
+const NARROW_BUFFER_BYTES: usize = 256 << 10;
+const ROW_OVERHEAD: usize = 128;
 
 type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
@@ -68,6 +73,33 @@ impl View for DiskSnapshot {
 
     fn scan(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), ReadError> {
         self.top.as_of(self.batch).scan(scan, visit)
+    }
+
+    /// Copies what the buffers have of those keys into a small one.
+    fn narrowed(&self, scans: &[Scan<'_>], bytes: usize) -> Option<SharedView> {
+        let mut layers = vec![self.top.clone()];
+        let base = loop {
+            match layers.last()?.below() {
+                Below::Layer(next) => layers.push(next),
+                base => break base,
+            }
+        };
+        let (mut copy, mut copied) = (Buffer::with_capacity(NARROW_BUFFER_BYTES), 0);
+        for (layer, &scan @ Scan { table, .. }) in layers.iter().rev().flat_map(|it| repeat(it).zip(scans)) {
+            // They hide only older layers' rows, so they come first.
+            for range in layer.buffer.read().cleared(table, self.batch) {
+                copy.write(&[range.as_write()], 0);
+            }
+            for (key, value) in BufferRows::new(&layer.buffer, scan, self.batch) {
+                copied += ROW_OVERHEAD + key.len() + value.as_ref().map_or(0, Bytes::len);
+                if copied > bytes {
+                    return None;
+                }
+                let put = value.as_ref().map(|value| EngineWrite::Put { table, key: &key, value });
+                copy.write(&[put.unwrap_or(EngineWrite::Delete { table, key: &key })], 0);
+            }
+        }
+        Some(Arc::new(DiskSnapshot { top: Layer::new(Arc::new(RwLock::new(copy)), base), batch: 0 }))
     }
 }
 

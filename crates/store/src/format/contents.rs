@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
-use tidewell_model::backup::StoredRow;
+use tidewell_model::backup::{SavedProgram, StoredRow};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::Table;
-use tidewell_model::{ApiError, DocId, HashMap, Json, Name, Text};
+use tidewell_model::{ApiError, DocId, HashMap, Json, Name};
 
-use super::rows::{CODE, DOCS, DUE_TIMERS, EVENTS, OUTBOX, PROGRAMS, REQUESTS, SECRETS, TIMERS};
+use super::rows::{
+    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, OUTBOX, PROGRAMS, REQUESTS,
+    SECRETS, StoredSecret, TIMERS,
+};
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
 
@@ -19,37 +21,37 @@ pub enum Kind {
     /// That of one which was deleted, or has only been sent to.
     Tombstone,
     Document,
+    /// A secret, or those that a request has carried.
+    Secret,
     Other,
 }
 
 impl Kind {
-    pub fn of(row: &StoredRow) -> Self {
-        match row.table {
-            Table::Spaces if decode::<Header>(&row.value).is_some_and(|it| it.is_in_use) => Self::Space,
+    pub fn of(StoredRow { table, key, value }: &StoredRow) -> Self {
+        match *table {
+            Table::Spaces if decode::<Header>(value).is_some_and(|it| it.is_in_use) => Self::Space,
             Table::Spaces => Self::Tombstone,
-            table if DOCS.own_key(table, &row.key).is_some() => Self::Document,
+            table if DOCS.own_key(table, key).is_some() => Self::Document,
+            table if SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some() => Self::Secret,
             _ => Self::Other,
         }
     }
 }
 
-/// As a deploy takes it.
-#[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct SavedProgram {
-    source: String,
-    config: Json,
-    accept_from: Vec<Text>,
-    annotation: Text,
+pub fn secrets_in(row: &StoredRow) -> Result<Vec<StoredSecret>> {
+    let carried = read(&CARRIED, row)?.map(|(_, all)| all).unwrap_or_default();
+    Ok(carried.into_iter().chain(read(&SECRETS, row)?.map(|(_, secret)| secret)).collect())
 }
 
 /// One space in a backup.
 #[derive(Default)]
 pub struct Contents {
     pub documents: BTreeMap<DocId, Json>,
-    pub programs: BTreeMap<Name, SavedProgram>,
+    pub programs: Vec<SavedProgram>,
     /// Still encrypted.
-    pub secrets: Vec<StoredRow>,
+    pub secrets: BTreeMap<Name, StoredRow>,
+    /// Those that keep the requests and tokens of the name's former tenants out.
+    pub of_former_tenants: Vec<StoredRow>,
     /// Its events, effects, delayed sends and requests, in words.
     pub pending: Vec<String>,
 }
@@ -66,26 +68,33 @@ impl Contents {
 
     fn gather(rows: Vec<StoredRow>) -> Result<Self> {
         let (mut contents, mut sources, mut programs) = (Self::default(), HashMap::default(), Vec::new());
+        let mut deleted_at = 0;
         for row in rows {
-            if let Some((key, doc)) = read(&DOCS, &row)? {
+            if row.table == Table::Spaces {
+                deleted_at = decode::<Header>(&row.value).and_then(|it| it.deletion).map_or(0, |it| it.seq);
+                contents.of_former_tenants.push(row);
+            } else if DELETION_KEYS.own_key(row.table, &row.key).is_some()
+                || read(&EARLY_TOKENS, &row)?.is_some_and(|(_, seen_at)| seen_at < deleted_at)
+            {
+                contents.of_former_tenants.push(row);
+            } else if let Some((key, doc)) = read(&DOCS, &row)? {
                 let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok());
                 contents.documents.extend([id.zip(doc.value.ok()).ok_or(DOCS.malformed())?]);
             } else if let Some((key, installed)) = read(&PROGRAMS, &row)? {
                 programs.push((name_in(key).ok_or(PROGRAMS.malformed())?, installed));
             } else if let Some((_, code)) = read(&CODE, &row)? {
                 sources.insert(code.hash, code);
-            } else if SECRETS.own_key(row.table, &row.key).is_some() {
-                contents.secrets.push(row);
+            } else if let Some(name) = SECRETS.own_key(row.table, &row.key).and_then(name_in) {
+                contents.secrets.insert(name, row);
             } else {
                 contents.pending.extend(describe_work(&row).unwrap_or(Some("work that is malformed".into())));
             }
         }
         for (name, installed) in programs {
             let (program, annotation) = (installed.program, installed.annotation);
-            let source = sources.get(&program.code).ok_or(CODE.malformed())?.source.clone();
-            let saved =
-                SavedProgram { source, config: program.config, accept_from: program.accept_from, annotation };
-            contents.programs.insert(name, saved);
+            let code = sources.get(&program.code).ok_or(CODE.malformed())?.clone();
+            let (config, accept_from) = (program.config, program.accept_from);
+            contents.programs.push(SavedProgram { name, code, config, accept_from, annotation });
         }
         Ok(contents)
     }

@@ -1,6 +1,7 @@
 //! The layouts of format 2 that have changed since.
 
 use serde::Deserialize;
+use tidewell_model::backup::Restoring;
 use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
@@ -76,7 +77,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         followed: if old.skips_triggers { Followed::Muted } else { Followed::Behind },
         rollback: old.rollback,
         secrets: old.secrets,
-        restoring: old.restoring,
+        restoring: old.restoring.map(Restoring::Begun),
         is_in_use: old.is_in_use,
         listed_failures: old.listed_failures,
         derived_errors: old.derived_errors,

@@ -1,10 +1,11 @@
 //! The one row that every write to a space rewrites.
 
 use serde::{Deserialize, Serialize};
+use tidewell_model::backup::{Restoring, being_restored};
 use tidewell_model::feed::Holder;
 use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
-use tidewell_model::{Epoch, ErrorCode, Leadership, Millis, Name, Seq, UnixMs};
+use tidewell_model::{Epoch, Leadership, Millis, Name, Seq, UnixMs};
 
 use crate::executors::Lessee;
 use crate::keyring::KeyId;
@@ -62,8 +63,7 @@ pub struct Header {
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
     pub secrets: Secrets,
-    /// The backup that its rows are being written from.
-    pub restoring: Option<u64>,
+    pub restoring: Option<Restoring>,
 
     /// It has been given something to store since it was last deleted.
     pub is_in_use: bool,
@@ -127,17 +127,24 @@ impl Secrets {
 
 impl Header {
     pub fn check_is_open(&self, space: &Name) -> Result<()> {
-        if self.restoring.is_none() {
-            return Ok(());
-        }
-        Err(Problem::refused(ErrorCode::Unavailable, format!("the space {space:?} is being restored")))
+        self.restoring.map_or(Ok(()), |_| Err(Problem::Refused(being_restored(space))))
+    }
+
+    /// It is in a whole restore, which brings its real header last.
+    pub fn is_stand_in(&self) -> bool {
+        matches!(self.restoring, Some(Restoring::Begun(_) | Restoring::Sealed(_)))
+    }
+
+    /// Its rows are in no state that an executor may see.
+    pub fn is_off_limits(&self) -> bool {
+        self.is_erasing() || self.restoring.is_some()
     }
 
     /// Whether the space must have a lease holder.
     pub fn has_work(&self) -> bool {
         // No reader may come to ask for a stale value that a trigger follows.
         let must_derive = self.derived_change > 0 || (self.stale_count > 0 && self.triggering_programs > 0);
-        (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_erasing()
+        (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_off_limits()
     }
 
     pub fn is_erasing(&self) -> bool {

@@ -3,55 +3,75 @@
 //! Until its last step the space has only a stand-in for a header, which makes it refuse all else. So an effect for
 //! it waits at its source, and a restore that was cut short leaves nothing half in use.
 
-use tidewell_model::backup::{RestoreStep, StoredRow};
+use tidewell_model::backup::{RestoreStep, Restoring, StoredRow};
 use tidewell_model::storage::Table;
-use tidewell_model::{ErrorCode, Name};
+use tidewell_model::{ErrorCode, Millis, Name, Text};
 
 use super::rollback::LEAP;
 use super::{Cache, Edit};
-use crate::format::rows::{PERIODS, SECRETS, SIZE};
-use crate::format::{Header, Secrets, Span, decode, name_in, tables_of};
+use crate::format::contents::secrets_in;
+use crate::format::rows::{PERIODS, RECEIPTS, SIZE, STAMPED_KEYS};
+use crate::format::{Header, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
-fn refusal(space: &Name, reason: &str) -> Problem {
+pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
     Problem::refused(ErrorCode::BadRequest, format!("the space {space:?} {reason}"))
 }
 
 impl Edit<'_> {
-    pub fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<()> {
-        let is_begun = self.header.restoring == Some(backup);
+    /// See [`Self::put_back`] for the answer.
+    pub fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Option<Text>> {
+        let is_sealed = self.header.restoring == Some(Restoring::Sealed(backup));
+        let is_begun = is_sealed || self.header.restoring == Some(Restoring::Begun(backup));
         let is_vacant = is_begun || self.header == Header::default();
+        let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
         match step {
-            RestoreStep::ReplaceSecrets(rows) => self.replace_secrets(&rows),
-            RestoreStep::Check(_) | RestoreStep::Begin if !is_vacant => {
-                Err(refusal(self.space(), "is not empty, and a backup goes only into an empty cluster"))
-            }
-            RestoreStep::Check(header) => match self.saved_header(&header)?.secrets {
-                Secrets::AllUnder(key) if !self.setting.keyring.has(key) => Err(refusal(
-                    self.space(),
-                    "has secrets that only the secret of the backup's cluster opens; give the nodes that one, as \
-                     their own or with --old-secret-file",
-                )),
-                _ => Ok(()),
-            },
-            RestoreStep::Begin => {
-                self.header.restoring = Some(backup);
-                Ok(())
-            }
+            RestoreStep::PutBack(step) => return self.put_back(backup, step),
+            RestoreStep::Check(rows) => rows.iter().try_for_each(|row| match row.table {
+                Table::Spaces if !is_vacant => Err(not_empty(self.space())),
+                Table::Spaces => self.saved_header(&row.value).map(drop),
+                _ => self.check_secrets(row),
+            })?,
+            RestoreStep::Begin if !is_vacant => return Err(not_empty(self.space())),
+            RestoreStep::Begin => _ = self.header.restoring.get_or_insert(Restoring::Begun(backup)),
             RestoreStep::Write(rows) if is_begun => {
+                self.check_disk()?;
                 rows.iter().for_each(|row| self.restore_row(row));
-                Ok(())
             }
-            RestoreStep::Open(header) if is_begun => self.open(self.saved_header(&header)?),
+            RestoreStep::Seal if is_begun => self.header.restoring = Some(Restoring::Sealed(backup)),
+            RestoreStep::Open(header) if is_sealed => self.open(self.saved_header(&header)?)?,
             // A repeat.
-            RestoreStep::Open(_) if !is_vacant && self.header.restoring.is_none() => Ok(()),
-            RestoreStep::Write(_) | RestoreStep::Open(_) => {
-                Err(refusal(self.space(), "is not being restored from this backup"))
+            RestoreStep::Seal | RestoreStep::Open(_) if !is_vacant && !self.header.is_stand_in() => {}
+            RestoreStep::Write(_) | RestoreStep::Seal | RestoreStep::Open(_) => {
+                return Err(refusal(self.space(), "is not being restored from this backup"));
             }
+        }
+        Ok(None)
+    }
+
+    /// Retryable, since a compaction that has fallen behind the restore soon makes room.
+    pub(super) fn check_disk(&self) -> Result<()> {
+        match self.setting.lacks_disk {
+            true => Err(Problem::refused(ErrorCode::Overloaded, "the disk of a store is nearly full")),
+            false => Ok(()),
         }
     }
 
-    fn saved_header(&self, bytes: &[u8]) -> Result<Header> {
+    fn check_secrets(&self, row: &StoredRow) -> Result<()> {
+        let opened = secrets_in(row).and_then(|all| all.iter().try_for_each(|it| self.decrypt(it).map(drop)));
+        opened.map_err(|problem| {
+            let reason = match problem {
+                Problem::NoKey(_) => {
+                    "has secrets that only a secret of the backup's cluster opens; give the nodes that one, as \
+                     their own or with --old-secret-file, or restore with --accept-lost-secrets"
+                }
+                _ => "has a secret that is malformed; --accept-lost-secrets restores all else",
+            };
+            refusal(self.space(), reason)
+        })
+    }
+
+    pub(super) fn saved_header(&self, bytes: &[u8]) -> Result<Header> {
         decode(bytes).ok_or_else(|| refusal(self.space(), "has a header that this version cannot read"))
     }
 
@@ -68,6 +88,16 @@ impl Edit<'_> {
             _ if PERIODS.own_key(*table, key).or(SIZE.own_key(*table, key)).is_some() => return,
             table => table,
         };
+        // So do the stamps of format 1.
+        let is_stamped = STAMPED_KEYS.own_key(table, key).or(RECEIPTS.own_key(table, key)).is_some();
+        let value =
+            match decode_start::<Millis>(value).filter(|(stamp, _)| is_stamped && *stamp != Millis::MAX) {
+                Some((_, rest)) => {
+                    let stamp = self.setting.age.saturating_add(self.setting.retention);
+                    &[&postcard::to_stdvec(&(value[0], stamp)).expect("numbers encode"), rest].concat()
+                }
+                None => &value[..],
+            };
         self.writes.push_encoded(table, [self.stored.prefix.bytes(), key], value);
     }
 
@@ -75,24 +105,8 @@ impl Edit<'_> {
         // Clients may hold versions that the old cluster gave out after the backup.
         let seq = if saved.seq == 0 { 0 } else { saved.seq.saturating_add(LEAP) };
         self.header = Header { seq, periods: self.header.periods, ..saved };
+        self.header.oldest_stamp = saved.oldest_stamp.map(|_| self.setting.age);
         *self.cache = Cache::default();
         self.revoke()
-    }
-
-    fn replace_secrets(&mut self, rows: &[StoredRow]) -> Result<()> {
-        self.header.check_is_open(self.space())?;
-        let mut names = Vec::new();
-        self.stored.scan(&SECRETS, &Span::all(), |key, _| {
-            names.extend(name_in(key));
-            Ok(true)
-        })?;
-        names.iter().try_for_each(|name| self.set_secret(name, None).map(drop))?;
-        for row in rows {
-            let name = SECRETS.own_key(row.table, &row.key).and_then(name_in).ok_or(SECRETS.malformed())?;
-            let secret = (self.setting.keyring.decrypt(self.space(), &SECRETS.decode(&row.value)?))
-                .map_err(|problem| Problem::refused(ErrorCode::BadRequest, problem.into_error().message))?;
-            self.set_secret(&name, Some(&secret))?;
-        }
-        Ok(())
     }
 }

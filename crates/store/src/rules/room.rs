@@ -73,7 +73,8 @@ impl Edit<'_> {
             return Err(Problem::refused(ErrorCode::LimitExceeded, message));
         }
         self.header.is_in_use = true;
-        if !self.is_full()? {
+        // A restore may shrink the space, and must not stop half-way.
+        if self.header.restoring.is_some() || !self.is_full()? {
             return Ok(());
         }
         let limit = self.setting.space_bytes >> 20;

@@ -13,13 +13,14 @@ mod pending;
 mod pins;
 mod rows;
 
+use tidewell_model::backup::being_restored;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{ReadError, View};
 use tidewell_model::{Message, Millis, NodeId, Now, mark};
 
 pub(crate) use self::clients::involves_derived_values;
-pub use self::pins::{Pins, SharedView};
+pub use self::pins::Pins;
 use crate::format::{Header, Reader, SpacePrefix};
 use crate::problem::{Problem, Result};
 use crate::rules::being_deleted;
@@ -96,6 +97,7 @@ fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result
         Request::Load(batch) => snapshot.load_batch(batch, notes),
         // It began after the leader let this read pass.
         _ if snapshot.header.is_erasing() => Err(being_deleted(&job.space)),
+        _ if snapshot.header.restoring.is_some() => Err(Problem::Refused(being_restored(&job.space))),
         Request::Read(selection) => snapshot.read(selection),
         Request::Event { id, only_for, .. } => snapshot.event(id, only_for.as_ref()).map(Some),
         Request::Program(name) => snapshot.program(name).map(Some),

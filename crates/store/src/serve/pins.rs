@@ -2,25 +2,30 @@
 //!
 //! A snapshot keeps memory and old files from being freed, so they are few, and end once they lie unread.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 
-use tidewell_model::backup::{Pin, PinnedRead};
+use tidewell_model::backup::{Pin, PinnedRead, snapshot_has_ended};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Response, Selection};
-use tidewell_model::storage::{HashRange, View};
+use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
 use tidewell_model::{ErrorCode, Message, Millis, Name, NodeId, Now};
 
 use super::{Notes, Served, Snapshot, rows};
-use crate::format::{Reader, SpacePrefix};
+use crate::format::rows::DOCS;
+use crate::format::{Reader, SpacePrefix, successor};
 use crate::problem::{Problem, Result};
+use crate::rules::being_deleted;
 
 const IDLE: Millis = 120_000;
 /// Any reader of a space can begin an export, and must not keep it for ever.
 const LONGEST_EXPORT: Millis = 3_600_000;
 const EXPORTS: usize = 32;
 const EXPORTS_OF_A_SPACE: usize = 4;
-
-pub type SharedView = Arc<dyn View + Send + Sync>;
+/// An export copies its space's documents out of the write buffers, if they have no more than this of them...
+const COPIED_BYTES: usize = 2 << 20;
+/// ...and otherwise keeps a whole buffer, as only so many may.
+const HEAVY_EXPORTS: usize = 3;
+const HEAVY_EXPORTS_OF_A_SPACE: usize = 2;
 
 #[derive(PartialEq)]
 enum Subject {
@@ -32,6 +37,9 @@ struct Kept {
     pin: Pin,
     subject: Subject,
     view: SharedView,
+    /// It keeps a write buffer in memory.
+    is_heavy: bool,
+    has_been_read: bool,
     read_at: Millis,
     ends_at: Millis,
 }
@@ -64,11 +72,18 @@ impl Pins {
 
     fn answer(&self, job: &ReadJob, read: &PinnedRead, view: SharedView, now: Now) -> Result<Response> {
         let space = || Subject::Space(job.space.clone());
+        let kept = |pin, subject, view| Kept {
+            pin,
+            subject,
+            view,
+            is_heavy: true,
+            has_been_read: false,
+            read_at: now.mono,
+            ends_at: Millis::MAX,
+        };
         match read {
             &PinnedRead::KeepShard(pin, range) => {
-                // A repeat may come after the cut has ended. The first one is the one that is found.
-                let subject = Subject::Shard(range);
-                self.lock().push(Kept { pin, subject, view, read_at: now.mono, ends_at: Millis::MAX });
+                self.keep_for_backup(kept(pin, Subject::Shard(range), view));
                 Ok(Response::Pinned(pin))
             }
             PinnedRead::Rows(cursor) => {
@@ -80,8 +95,13 @@ impl Pins {
                 let pin = Pin { node: self.node, id };
                 let (response, has_more) = documents(&*view, &job.space, selection, pin, now)?;
                 if has_more {
-                    let ends_at = now.mono + LONGEST_EXPORT;
-                    self.keep_for_export(Kept { pin, subject: space(), view, read_at: now.mono, ends_at })?;
+                    let copy = narrowed_to_documents(&*view, &job.space);
+                    let (is_heavy, ends_at) = (copy.is_none(), now.mono + LONGEST_EXPORT);
+                    self.keep_for_export(Kept {
+                        is_heavy,
+                        ends_at,
+                        ..kept(pin, space(), copy.unwrap_or(view))
+                    })?;
                 }
                 Ok(response)
             }
@@ -94,17 +114,36 @@ impl Pins {
         }
     }
 
+    /// A cut that fails is tried again and again, and nobody reads its snapshots. So only the last two stay.
+    fn keep_for_backup(&self, new: Kept) {
+        let mut all = self.lock();
+        let is_unread = |kept: &Kept| matches!(kept.subject, Subject::Shard(_)) && !kept.has_been_read;
+        let other = all.iter().rfind(|kept| is_unread(kept) && kept.pin != new.pin).map(|kept| kept.pin);
+        all.retain(|kept| !is_unread(kept) || kept.pin == new.pin || Some(kept.pin) == other);
+        // A repeat may come after the cut has ended. The first one is the one that is found.
+        all.push(new);
+    }
+
     fn keep_for_export(&self, new: Kept) -> Result<()> {
         let mut all = self.lock();
-        if all.iter().filter(|kept| kept.subject == new.subject).count() >= EXPORTS_OF_A_SPACE {
-            let oldest = all.iter().position(|kept| kept.subject == new.subject);
-            all.remove(oldest.expect("some were counted"));
-        }
-        if all.iter().filter(|kept| matches!(kept.subject, Subject::Space(_))).count() >= EXPORTS {
+        let of_space = || all.iter().enumerate().filter(|(_, kept)| kept.subject == new.subject);
+        let ended = of_space().next().filter(|_| of_space().count() >= EXPORTS_OF_A_SPACE).map(|(at, _)| at);
+        let others = || {
+            let staying = all.iter().enumerate().filter(|(at, _)| Some(*at) != ended).map(|(_, kept)| kept);
+            staying.filter(|kept| matches!(kept.subject, Subject::Space(_)))
+        };
+        let heavy = || others().filter(|kept| kept.is_heavy && new.is_heavy);
+        if others().count() >= EXPORTS
+            || heavy().count() >= HEAVY_EXPORTS
+            || heavy().filter(|kept| kept.subject == new.subject).count() >= HEAVY_EXPORTS_OF_A_SPACE
+        {
             return Err(Problem::refused(
                 ErrorCode::Overloaded,
                 "the store keeps too many snapshots already",
             ));
+        }
+        if let Some(oldest) = ended {
+            all.remove(oldest);
         }
         all.push(new);
         Ok(())
@@ -113,18 +152,27 @@ impl Pins {
     /// Reading one shard of a backup keeps the others too.
     fn find(&self, pin: Pin, subject: &Subject, now: Millis) -> Result<SharedView> {
         let mut all = self.lock();
-        all.iter_mut().filter(|kept| kept.pin == pin).for_each(|kept| kept.read_at = now);
+        all.iter_mut()
+            .filter(|kept| kept.pin == pin)
+            .for_each(|kept| (kept.read_at, kept.has_been_read) = (now, true));
         let found = all.iter().find(|kept| kept.pin == pin && kept.subject == *subject);
-        found.map(|kept| kept.view.clone()).ok_or_else(|| {
-            Problem::not_found(
-                "the snapshot has ended: it lay unread for too long, or its store was restarted",
-            )
-        })
+        found.map(|kept| kept.view.clone()).ok_or_else(|| Problem::Refused(snapshot_has_ended()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Vec<Kept>> {
         self.kept.lock().expect("no holder of the lock panics")
     }
+}
+
+fn narrowed_to_documents(view: &dyn View, space: &Name) -> Option<SharedView> {
+    let prefix = SpacePrefix::of(space);
+    let [header, documents] =
+        [prefix.bytes().to_vec(), prefix.key(DOCS.tag, &())].map(|start| (successor(start.clone()), start));
+    let scans = [(Table::Spaces, &header), (DOCS.table, &documents)];
+    view.narrowed(
+        &scans.map(|(table, (end, start))| Scan { table, start, end: Some(end), reverse: false }),
+        COPIED_BYTES,
+    )
 }
 
 /// A page, and whether more follow.
@@ -136,7 +184,13 @@ fn documents(
     now: Now,
 ) -> Result<(Response, bool)> {
     let rows = Reader { view, space, prefix: &SpacePrefix::of(space) };
-    match (Snapshot { rows, header: rows.header()?, now, is_last_copy: true }).read(selection)? {
+    let header = rows.header()?;
+    // Either may have begun after the leader let the first page pass.
+    header.check_is_open(space)?;
+    if header.is_erasing() {
+        return Err(being_deleted(space));
+    }
+    match (Snapshot { rows, header, now, is_last_copy: true }).read(selection)? {
         Some(Response::Docs(docs)) => {
             let has_more = docs.more;
             Ok((Response::PinnedDocs(docs, pin), has_more))

@@ -30,7 +30,10 @@ impl Holds {
 
 impl Shard {
     pub(super) fn cut(&mut self, context: &mut Context<'_>, asker: Asker, step: CutStep) {
-        if let CutStep::Pin(id) = step {
+        // A late copy must not pin a later state.
+        if let CutStep::Pin(id) = step
+            && self.holds.is_on()
+        {
             let read = PinnedRead::KeepShard(Pin { node: self.config.node, id }, self.range);
             return context.out.held.push(Action::Read(ReadJob::pinned(asker.node, asker.id, None, read)));
         }
@@ -52,6 +55,7 @@ impl Shard {
             leadership: self.leadership,
             lanes: hashes.filter(|&hash| met.insert(LaneId::of(hash, count).index)).collect(),
             spaces: self.totals.spaces,
+            restoring: self.restores.furthest(),
             hold: self.holds.is_on().then_some(self.holds.count),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewell_model::backup::RestoreStep;
 use tidewell_model::request::Request;
 use tidewell_model::{ErrorCode, Name, Seq, Text, UnixMs};
 
@@ -44,6 +45,8 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
             Deliver { .. }
                 | Trim { .. }
                 | Delete { .. }
+                // A repeat of the step that brought the deletion from a backup.
+                | Restore(_, RestoreStep::Seal | RestoreStep::Open(_))
                 | Status
                 | Backlog
                 | Figures
@@ -53,7 +56,7 @@ fn goes_on_during_a_deletion(request: &Request) -> bool {
 }
 
 impl Shard {
-    /// Refuses a call that a deletion has shut out. A space that is not being deleted costs the admin no look-up.
+    /// Refuses a call that a deletion or a restore has shut out. A space that is not being deleted costs the admin no look-up.
     pub(super) fn check_tenancy(
         &mut self,
         context: &mut Context<'_>,
@@ -64,13 +67,14 @@ impl Shard {
         if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
             return Err(being_deleted(space));
         }
+        self.restores.check(space, request)?;
         let Some(issued) = issued else { return Ok(()) };
         let header = self.header(context, space)?;
         // A reader does not bring a space into being.
         let is_absent = header.seq == 0 && !matches!(request, Request::Commit(_) | Request::Guarded(..));
         if is_absent
             || !token_needs_a_look(&header, issued, context.now.wall)
-            || self.edit(context, space, |edit| edit.admits_token(issued))?
+            || self.edit_in_any_state(context, space, |edit| edit.admits_token(issued))?
         {
             return Ok(());
         }
@@ -88,7 +92,7 @@ impl Shard {
         key: Option<Text>,
     ) -> Result<bool> {
         let was_under_way = self.deletions.under_way.contains_key(space);
-        let is_complete = self.edit(context, space, |edit| {
+        let is_complete = self.edit_in_any_state(context, space, |edit| {
             let seq = edit.ask_for_deletion(seen, key.as_ref())?;
             Ok(!edit.header.is_being_deleted() || edit.header.deletion.is_some_and(|last| last.seq > seq))
         })?;

@@ -110,7 +110,7 @@ impl Shard {
     pub(super) fn track(&mut self, space: &Name, old: &Header, new: &Header, handled: u64, now: Millis) {
         let adjust = |total: &mut u64, part: fn(&Header) -> u64| *total = *total + part(new) - part(old);
         adjust(&mut self.totals.spaces, |header| {
-            u64::from(*header != Header::default() && header.restoring.is_none())
+            u64::from(*header != Header::default() && !header.is_stand_in())
         });
         adjust(&mut self.totals.leases, |header| u64::from(header.lease.is_some()));
         adjust(&mut self.totals.pending_events, |header| header.pending_events);
@@ -121,6 +121,9 @@ impl Shard {
         self.roster.track(space, old, new);
         if old.is_being_deleted() != new.is_being_deleted() {
             self.deletions.track(space, new.is_being_deleted());
+        }
+        if old.restoring != new.restoring {
+            self.restores.track(space, new.restoring);
         }
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);

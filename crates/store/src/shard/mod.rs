@@ -17,6 +17,7 @@ mod meter;
 mod outbound;
 mod reencryption;
 mod residents;
+mod restores;
 mod roster;
 mod turns;
 mod unreadable;
@@ -37,6 +38,7 @@ use self::leases::Leases;
 use self::meter::Meter;
 use self::outbound::Outbound;
 use self::residents::Residents;
+use self::restores::Restores;
 use self::roster::Roster;
 use self::turns::Turns;
 use self::unreadable::Unreadable;
@@ -79,6 +81,7 @@ pub struct Shard {
     /// Until then, some copy's disk counts as nearly full.
     lacks_disk_until: Millis,
     deletions: Deletions,
+    restores: Restores,
     roster: Roster,
     outbound: Outbound,
     /// By the monotonic clock.
@@ -147,6 +150,7 @@ impl Shard {
             counts: Counts::default(),
             lacks_disk_until: 0,
             deletions: Deletions::default(),
+            restores: Restores::default(),
             roster: Roster::default(),
             outbound: Outbound::default(),
             reencryptions: Agenda::default(),
@@ -245,7 +249,7 @@ impl Shard {
     fn header(&mut self, context: &Context<'_>, space: &Name) -> Result<Header> {
         let header = self.residents.load(context.txn, space)?.header;
         self.residents.evict();
-        header.check_is_open(space).map(|()| header)
+        Ok(header)
     }
 }
 

@@ -1,15 +1,13 @@
-use std::sync::Arc;
-
-use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, RestoreStep, StoredRow};
-use tidewell_model::message::ReadJob;
+use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow};
 use tidewell_model::request::{Refusal, Request, Response};
-use tidewell_model::storage::HashRange;
+use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::{ErrorCode, Message};
-use tidewell_store::Pins;
+use tidewell_store::{Contents, Pins};
 
-use crate::expect;
+use crate::secrets::restart_with;
 use crate::shorthand::*;
 use crate::world::*;
+use crate::{expect, keys, pins, tokens};
 
 /// The hold that the lane tells of.
 fn cut(world: &mut World, step: CutStep) -> Option<u64> {
@@ -55,13 +53,14 @@ fn a_hold_delays_only_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbr
 /// Those of the world's only space.
 fn rows_of(world: &mut World) -> Vec<StoredRow> {
     let (pins, pin, range) = (Pins::new(STORE), Pin { node: STORE, id: 1 }, HashRange::ALL);
-    let [_, page] = [PinnedRead::KeepShard(pin, range), PinnedRead::Rows(Cursor { pin, range, after: None })]
-        .map(|read| {
-            let job = ReadJob::pinned(CLIENT, world.call_id(), None, read.clone());
-            pins.serve(&job, &read, Arc::new(world.disk.tables.clone()), world.now).message
-        });
-    let Message::Reply { result, .. } = page else { panic!("{page:?}") };
-    expect!(Response::Rows, result.unwrap()).pieces.remove(0).rows
+    pins::ask(world, &pins, None, PinnedRead::KeepShard(pin, range)).unwrap();
+    let page = pins::ask(world, &pins, None, PinnedRead::Rows(Cursor { pin, range, after: None }));
+    expect!(Response::Rows, page.unwrap()).pieces.remove(0).rows
+}
+
+fn steps_for(rows: Vec<StoredRow>) -> [RestoreStep; 4] {
+    let open = RestoreStep::Open(rows[0].value.clone());
+    [RestoreStep::Begin, RestoreStep::Write(rows), RestoreStep::Seal, open]
 }
 
 #[test]
@@ -71,11 +70,9 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
     old.put("a", "doc", "1");
     old.post("a");
     let rows = rows_of(old);
-    let steps =
-        [RestoreStep::Begin, RestoreStep::Write(rows.clone()), RestoreStep::Open(rows[0].value.clone())];
-    let [begin, write, open] = steps.map(|step| Request::Restore(7, step));
+    let [begin, write, seal, open] = steps_for(rows).map(|step| Request::Restore(7, step));
     in_every_mode(|new| {
-        for step in [&begin, &write, &begin, &write] {
+        for step in [&begin, &write, &begin, &write, &seal, &begin] {
             new.ok("a", step.clone());
             new.change_leader();
             let delivery =
@@ -89,9 +86,134 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
         assert_eq!((new.get("a", "doc"), new.pending("a").len()), (Some("1".into()), 1));
 
         let seq = new.put("a", "doc", "2");
-        for step in [&begin, &write, &open] {
+        for step in [&begin, &write, &seal, &open] {
             drop(new.call("a", step.clone()));
         }
         assert_eq!((new.get("a", "doc"), new.status("a").seq), (Some("2".into()), seq));
     });
+}
+
+#[test]
+fn a_secret_that_cannot_be_opened_is_found_whatever_its_header_says() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.ok("a", keys::secret("hunter2"));
+    // The header then says only that the secrets' state is unknown.
+    restart_with(old, "second", None);
+    old.pass(10);
+    let check = Request::Restore(7, RestoreStep::Check(rows_of(old)));
+    restart_with(new, "second", None);
+    assert_eq!(code_of(new.call("a", check.clone())), ErrorCode::BadRequest);
+    restart_with(new, "second", Some("first"));
+    new.ok("a", check);
+}
+
+#[test]
+fn a_key_of_format_1_begins_its_retention_anew_in_an_older_cluster() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    let mut rows = rows_of(old);
+    // The header of `format-1.txt`, which says that the space has stamps.
+    rows[0].value = b"\x01\"\x01\x01\xa6\xfa\x7fO\xb4\xc6>\xa4d\x00\x00\x00\x00\x00\x00\x00\x01\x0b\x1e\x00\x05\x14\x85\x06\x1e\"\x01\x02\x02\x04\x02\x01\xbc\xe6\xf1\xc2\xb14\x01\x94\xa0\xf1\xc2\xb14\x02\x08\x04\x1e\x01\n\x01"[..].into();
+    // Stamped at the age of 5 ms.
+    let value = [&[1, 5][..], &[0; 8], &[0, 1]].concat().into();
+    rows.push(StoredRow { table: Table::History, key: "k\0\x03annkey".into(), value });
+    new.jump(10 * RETENTION);
+    steps_for(rows).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    for (wait, keys_left) in [(RETENTION * 3 / 2, 1), (RETENTION, 0)] {
+        new.jump(wait);
+        new.pass(100);
+        assert_eq!(new.keys(Table::History, "a", 'k').len(), keys_left);
+    }
+}
+
+fn put_back(run: u64, step: PutBack) -> Request {
+    Request::Restore(run, RestoreStep::PutBack(step))
+}
+
+#[test]
+fn a_space_that_is_being_put_back_runs_nothing_and_keeps_its_work_whoever_leads() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 500, None)]);
+        world.post("a");
+        let extras = Vec::from_iter((0..4_500).map(|n| format!("extra/{n}")));
+        world.ok("a", Request::Commit(commit(&Vec::from_iter(extras.iter().map(|id| (&**id, Some("2")))))));
+        let (kept, wave) = (world.put("a", "kept", "1"), world.wave("a"));
+        let documents = |after: Option<&str>| {
+            let rest = ["a", "kept", "z"].into_iter().filter(|&doc| Some(doc) > after);
+            let documents = rest.map(|doc| (id(doc), json("1"))).collect();
+            PutBack::Documents { after: after.map(id), documents, is_last: true }
+        };
+
+        world.ok("a", put_back(1, PutBack::Close));
+        assert_eq!(world.ok("a", Request::Wave(wave.into())), Response::Superseded);
+        world.ok("a", put_back(1, documents(None)));
+        world.change_leader();
+        world.pass(2_000);
+        let watch = Request::Watch { targets: Vec::new(), stamp: 1, seen: 0 };
+        let delivery = Request::Deliver { source: name("b"), after: Default::default(), rows: Vec::new() };
+        for request in [read(&["a"]), post("1", None, 0), Request::Commit(commit(&[])), watch, delivery] {
+            assert_eq!(code_of(world.call("a", request)), ErrorCode::Unavailable);
+        }
+        let status = world.status("a");
+        assert_eq!((status.executor, status.pending_events, status.is_being_restored), (None, 1, true));
+
+        world.ok("a", put_back(2, PutBack::Close));
+        assert_eq!(code_of(world.call("a", put_back(1, PutBack::Open))), ErrorCode::BadRequest);
+        let mut after = None;
+        while let Response::Restored(Some(last)) = world.ok("a", put_back(2, documents(after.as_deref()))) {
+            after = Some(last);
+        }
+        world.ok("a", put_back(2, PutBack::Open));
+        for late in [1, 2] {
+            world.ok("a", put_back(late, PutBack::Close));
+        }
+        assert_eq!(world.keys(Table::Data, "a", 'd').len(), 3);
+        let docs = expect!(Response::Docs, world.ok("a", read(&["a", "kept", "z"]))).docs;
+        let versions = Vec::from_iter(docs.iter().map(|(_, doc)| doc.as_ref().unwrap().version));
+        assert!(versions[0] > kept && versions[1] == kept && versions[2] > kept, "{versions:?}");
+        world.pass(2_000);
+        assert_eq!(world.pending("a").len(), 2, "the post, and the timer that fell due");
+    });
+}
+
+#[test]
+fn a_space_that_is_put_back_into_another_cluster_keeps_its_former_tenant_out() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    let former = [0, 60_000].map(|lead| old.now.wall + lead);
+    tokens::admits(old, former[1]);
+    keys::delete(old, "a", "deletion");
+    old.pass(2_000);
+    old.put("a", "doc", "2");
+    let rows = PutBack::Rows(Contents::of(rows_of(old)).unwrap().of_former_tenants);
+    [PutBack::Close, rows, PutBack::Open].into_iter().for_each(|step| _ = new.ok("a", put_back(1, step)));
+    new.jump(120_000);
+    assert_eq!(former.map(|token| tokens::admits(new, token)), [false; 2]);
+    assert!(keys::delete(new, "a", "deletion") && !new.status("a").is_being_deleted);
+}
+
+#[test]
+fn a_restore_waits_while_a_disk_is_nearly_full() {
+    let world = &mut World::new(Mode::Uncached);
+    let steps =
+        [("a", Request::Restore(7, RestoreStep::Write(Vec::new()))), ("b", put_back(1, PutBack::Close))];
+    world.ok("a", Request::Restore(7, RestoreStep::Begin));
+    world.drive(|shard, context| shard.on_nearly_full_disk(context.now.mono));
+    for (space, step) in steps.clone() {
+        assert_eq!(code_of(world.call(space, step)), ErrorCode::Overloaded);
+    }
+    world.pass(3_100);
+    steps.into_iter().for_each(|(space, step)| _ = world.ok(space, step));
+}
+
+#[test]
+fn the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    keys::delete(old, "a", "deletion");
+    let steps = steps_for(rows_of(old));
+    steps.iter().chain(&steps[2..]).for_each(|step| _ = new.ok("a", Request::Restore(7, step.clone())));
+    new.pass(2_000);
+    assert!(keys::delete(new, "a", "deletion") && new.get("a", "doc").is_none());
 }

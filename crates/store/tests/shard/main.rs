@@ -13,6 +13,7 @@ mod keys;
 mod leases;
 mod loads;
 mod periods;
+mod pins;
 mod programs;
 mod random;
 mod room;

@@ -1,7 +1,7 @@
 //! `tidewell backup`.
 
 use std::collections::VecDeque;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -16,7 +16,9 @@ use crate::commands::connection::Connection;
 use crate::output;
 
 const FILE_BYTES: usize = 8 << 20;
+/// A backup that loses its snapshots is given up only after both.
 const ATTEMPTS: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(3_600);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
@@ -46,7 +48,7 @@ impl Backup {
 }
 
 fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
-    let mut attempts = 1;
+    let (mut attempts, began) = (1, Instant::now());
     loop {
         let cursors = fetch(client, post("/v1/backup", &())?)?;
         let taken_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
@@ -58,7 +60,7 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
         };
         let discarded = archive.discard(&manifest);
         let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
-        if !has_lost_a_snapshot || attempts == ATTEMPTS {
+        if !has_lost_a_snapshot || (attempts >= ATTEMPTS && began.elapsed() >= PATIENCE) {
             return Err(error);
         }
         discarded?;

@@ -6,15 +6,21 @@ mod one_space;
 mod restore;
 
 use anyhow::{Context, Result};
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_model::Name;
-use tidewell_model::backup::{RestoreBatch, RestoreStep};
+use tidewell_model::backup::{Piece, RestoreBatch, RestoreStep, StoredRow};
 use ureq::http::Method;
 
 pub use self::backup::Backup;
 pub use self::restore::Restore;
 use crate::client::{Client, Request};
+
+const STEPS_IN_A_BATCH: usize = 1_000;
+const BYTES_IN_A_BATCH: usize = 8 << 20;
+const BYTES_IN_A_STEP: usize = 1 << 20;
+const NOTHING: &str = "nothing was restored";
 
 fn post(path: &str, body: &impl Serialize) -> Result<Request> {
     Ok(Request::new(Method::POST, path).body(postcard::to_stdvec(body)?).repeatable())
@@ -25,6 +31,48 @@ fn fetch<T: DeserializeOwned>(client: &Client, request: Request) -> Result<T> {
         .context("the answer is not as this version of `tidewell` expects it")
 }
 
-fn take_steps(client: &Client, backup: u64, steps: Vec<(Name, RestoreStep)>) -> Result<()> {
-    client.call(&post("/v1/restore", &RestoreBatch { backup, steps })?).map(drop)
+/// Returns where the store has stopped, in a single step that was too much at once.
+fn take_steps(client: &Client, backup: u64, steps: Vec<(Name, RestoreStep)>) -> Result<Option<String>> {
+    client.call(&post("/v1/restore", &RestoreBatch { backup, steps })?)?.parse()
+}
+
+/// Takes steps that do not depend on each other.
+fn take_all(
+    client: &Client,
+    backup: u64,
+    steps: impl IntoIterator<Item = (Name, RestoreStep)>,
+) -> Result<()> {
+    let mut batches = batches(steps, STEPS_IN_A_BATCH, BYTES_IN_A_BATCH);
+    batches.try_for_each(|steps| take_steps(client, backup, steps).map(drop))
+}
+
+/// Gathers the rows of each space into steps.
+fn steps_of(
+    pieces: Vec<Piece>,
+    step: fn(Vec<StoredRow>) -> RestoreStep,
+) -> impl Iterator<Item = (Name, RestoreStep)> {
+    pieces.into_iter().flat_map(move |Piece { space, rows }| {
+        batches(rows, usize::MAX, BYTES_IN_A_STEP).map(move |rows| (space.clone(), step(rows)))
+    })
+}
+
+/// An item that is larger than `most_bytes` goes alone.
+fn batches<T: Serialize>(
+    items: impl IntoIterator<Item = T>,
+    most_items: usize,
+    most_bytes: usize,
+) -> impl Iterator<Item = Vec<T>> {
+    let size = |item: &T| postcard::serialize_with_flavor(item, Size::default()).expect("steps encode");
+    let mut items = items.into_iter().map(move |item| (size(&item), item)).peekable();
+    std::iter::from_fn(move || {
+        let (mut bytes, first) = items.next()?;
+        let mut batch = vec![first];
+        while batch.len() < most_items
+            && let Some((size, item)) = items.next_if(|(size, _)| bytes + size <= most_bytes)
+        {
+            bytes += size;
+            batch.push(item);
+        }
+        Some(batch)
+    })
 }

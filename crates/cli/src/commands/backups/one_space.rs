@@ -1,107 +1,97 @@
-//! `tidewell restore --space`: ordinary writes that make a space in use what it was in a backup.
+//! `tidewell restore --space`: closes a space in use, makes it what it was in a backup, and opens it again.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_model::backup::{RestoreStep, StoredRow};
-use tidewell_model::{DocId, Json, Name, limits};
-use tidewell_store::{Contents, SavedProgram};
-use ureq::http::Method;
+use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow};
+use tidewell_model::{DocId, Json, Name};
+use tidewell_store::Contents;
 
-use super::take_steps;
-use crate::client::{Client, fresh_key};
+use super::{BYTES_IN_A_STEP, NOTHING, batches, steps_of, take_all, take_steps};
+use crate::client::{Client, NoAnswer};
 use crate::commands::connection::InSpace;
-use crate::commands::docs::each_page;
 use crate::output;
 
-pub fn restore(place: &InSpace, rows: Vec<StoredRow>) -> Result<()> {
-    let Contents { documents, programs, secrets, pending } = Contents::of(rows)?;
-    let (client, space) = (place.connection.open()?, &place.space);
-    let counts = (documents.len(), programs.len(), secrets.len());
-    // First, since the cluster may lack their key.
-    take_steps(&client, 0, vec![(space.clone(), RestoreStep::ReplaceSecrets(secrets))])?;
-    (replace_documents(&client, place, documents).and_then(|()| replace_programs(&client, place, &programs)))
-        .context("the space is restored only in part; it is safe to run this again")?;
-    let (documents, programs, secrets) = counts;
+const DOCUMENTS_IN_A_STEP: usize = 1_000;
+const UNFINISHED: &str = "the restore is unfinished, and the space may stay closed until it is run again";
+
+struct Run<'a> {
+    client: Client,
+    space: &'a Name,
+    id: u64,
+}
+
+pub fn restore(place: &InSpace, contents: Contents, accepts_lost_secrets: bool) -> Result<()> {
+    let run = Run { client: place.connection.open()?, space: &place.space, id: rand::random() };
+    if !accepts_lost_secrets {
+        run.send_rows(contents.secrets.values(), RestoreStep::Check).context(NOTHING)?;
+    }
+    run.step(PutBack::Close).map_err(|error| {
+        let outcome = if error.is::<NoAnswer>() { UNFINISHED } else { NOTHING };
+        error.context(outcome)
+    })?;
+    run.replace(&contents).and_then(|()| run.step(PutBack::Open)).context(UNFINISHED)?;
+    let Contents { documents, programs, secrets, pending, .. } = contents;
+    let (documents, programs, secrets) = (documents.len(), programs.len(), secrets.len());
     if place.connection.json {
         return output::line(
             json!({ "documents": documents, "programs": programs, "secrets": secrets, "notRun": pending }),
         );
     }
     output::line(format!(
-        "Restored {documents} documents, {programs} programs and {secrets} secrets into {space}"
+        "Restored {documents} documents, {programs} programs and {secrets} secrets into {}",
+        place.space
     ))?;
     pending.iter().try_for_each(|work| output::line(format!("Not run: {}", output::one_line(work))))
 }
 
-/// Writes only what differs, so that one commit holds it as a rule.
-fn replace_documents(client: &Client, place: &InSpace, documents: BTreeMap<DocId, Json>) -> Result<()> {
-    #[derive(Serialize)]
-    struct Commit {
-        set: BTreeMap<DocId, Json>,
-        delete: Vec<DocId>,
-        triggers: &'static str,
+impl Run<'_> {
+    /// Returns where the store has stopped, if it has not taken the whole step.
+    fn step(&self, step: PutBack) -> Result<Option<String>> {
+        take_steps(&self.client, self.id, vec![(self.space.clone(), RestoreStep::PutBack(step))])
     }
-    let mut changes: BTreeMap<_, _> = documents.into_iter().map(|(id, value)| (id, Some(value))).collect();
-    each_page(place, "", None, usize::MAX, None, |page| {
-        for doc in &page.docs {
-            let (id, now) = (DocId::new(&doc.id)?, doc.value.as_ref().map(|value| value.get().as_bytes()));
-            if changes
-                .entry(id.clone())
-                .or_default()
-                .as_ref()
-                .is_some_and(|saved| Some(saved.as_bytes()) == now)
-            {
-                changes.remove(&id);
-            }
-        }
-        Ok(())
-    })?;
-    let mut changes = changes.into_iter().peekable();
-    while changes.peek().is_some() {
-        let (mut commit, mut bytes) =
-            (Commit { set: BTreeMap::new(), delete: Vec::new(), triggers: "skip" }, 0);
-        // The last document may be large.
-        while bytes < limits::COMMIT_BYTES / 2
-            && commit.set.len() + commit.delete.len() < limits::COMMIT_DOCS
-            && let Some((id, value)) = changes.next()
-        {
-            bytes += Json::of(&id).byte_len() + value.as_ref().map_or(0, Json::byte_len);
-            match value {
-                Some(value) => drop(commit.set.insert(id, value)),
-                None => commit.delete.push(id),
-            }
-        }
-        client.call(
-            &place.request(Method::POST, "commit").body(Json::of(&commit).as_bytes()).key(fresh_key()),
-        )?;
-    }
-    Ok(())
-}
 
-fn replace_programs(client: &Client, place: &InSpace, saved: &BTreeMap<Name, SavedProgram>) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Page {
-        programs: Vec<Listed>,
-        next: Option<String>,
+    fn send_rows<'a>(
+        &self,
+        rows: impl Iterator<Item = &'a StoredRow>,
+        step: fn(Vec<StoredRow>) -> RestoreStep,
+    ) -> Result<()> {
+        let piece = Piece { space: self.space.clone(), rows: rows.cloned().collect() };
+        take_all(&self.client, self.id, steps_of(vec![piece], step))
     }
-    #[derive(Deserialize)]
-    struct Listed {
-        name: Name,
+
+    fn replace(
+        &self,
+        Contents { documents, programs, secrets, of_former_tenants, .. }: &Contents,
+    ) -> Result<()> {
+        let removal = PutBack::KeepOnly {
+            programs: programs.iter().map(|program| program.name.clone()).collect(),
+            secrets: secrets.keys().cloned().collect(),
+        };
+        while self.step(removal.clone())?.is_some() {}
+        let rows = secrets.values().chain(of_former_tenants);
+        self.send_rows(rows, |rows| RestoreStep::PutBack(PutBack::Rows(rows)))?;
+        self.replace_documents(documents)?;
+        let deploys = programs.iter().map(|program| RestoreStep::PutBack(PutBack::Program(program.clone())));
+        take_all(&self.client, self.id, deploys.map(|step| (self.space.clone(), step)))
     }
-    let request =
-        |method, name: &Name| place.request(method, format_args!("programs/{name}")).key(fresh_key());
-    let mut next = Some("programs".to_owned());
-    while let Some(path) = next {
-        let page: Page = client.call(&place.request(Method::GET, path))?.parse()?;
-        for Listed { name } in page.programs.iter().filter(|listed| !saved.contains_key(&listed.name)) {
-            client.call(&request(Method::DELETE, name))?;
+
+    fn replace_documents(&self, saved: &BTreeMap<DocId, Json>) -> Result<()> {
+        let mut after = None;
+        loop {
+            let rest =
+                saved.range((after.clone().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+            let rest = rest.map(|(id, value)| (id.clone(), value.clone()));
+            let documents = batches(rest, DOCUMENTS_IN_A_STEP, BYTES_IN_A_STEP).next().unwrap_or_default();
+            let last = documents.last().map(|(id, _)| id.clone());
+            let is_last = last.is_none() || last.as_ref() == saved.keys().next_back();
+            after = match self.step(PutBack::Documents { after, documents, is_last })? {
+                Some(stopped_at) => Some(DocId::new(&stopped_at)?),
+                None if is_last => return Ok(()),
+                None => last,
+            };
         }
-        next = page.next.map(|last| format!("programs?after={last}"));
     }
-    saved.iter().try_for_each(|(name, program)| {
-        client.call(&request(Method::PUT, name).body(Json::of(program).as_bytes())).map(drop)
-    })
 }

@@ -1,24 +1,18 @@
 //! `tidewell restore`.
 
-use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewell_model::Name;
-use tidewell_model::backup::{Piece, RestoreStep, StoredRow};
+use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow};
 use tidewell_model::storage::Table;
-use tidewell_store::Kind;
+use tidewell_store::{Contents, Kind};
 use ureq::http::Method;
 
 use super::archive::{Archive, Manifest};
-use super::{one_space, take_steps};
+use super::{NOTHING, one_space, steps_of, take_all};
 use crate::client::{Client, Request};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
-
-const SPACES_IN_A_BATCH: usize = 1_000;
-/// A row that is larger goes alone.
-const BYTES_IN_A_BATCH: usize = 8 << 20;
-const NOTHING: &str = "nothing was restored";
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole backup is checked before anything is written.")]
@@ -29,6 +23,9 @@ pub struct Restore {
     /// Only this space's documents, programs and secrets, into a cluster that is in use
     #[arg(long)]
     space: Option<Name>,
+    /// Go on although the cluster cannot open some of the programs' secrets, which must then be set again
+    #[arg(long)]
+    accept_lost_secrets: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -38,19 +35,13 @@ impl Restore {
         let archive = Archive::open(&self.from).context(NOTHING)?;
         let manifest = archive.manifest().context(NOTHING)?;
         if let Some(space) = self.space {
-            let rows = check(&archive, &manifest, |of, _| *of == space).context(NOTHING)?;
-            // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
-            let has_it = rows.iter().any(|(_, row)| Kind::of(row) == Kind::Space);
-            ensure!(has_it, "{NOTHING}: the backup has no space {space:?}");
-            let rows = rows.into_iter().map(|(_, row)| row).collect();
-            return one_space::restore(&InSpace { space, connection: self.connection }, rows);
+            let contents = contents_of(&archive, &manifest, &space).context(NOTHING)?;
+            let place = InSpace { space, connection: self.connection };
+            return one_space::restore(&place, contents, self.accept_lost_secrets);
         }
-        let client = self.connection.open()?;
-        let headers = prepare(&client, &archive, &manifest).context(NOTHING)?;
-        write(&client, &archive, &manifest, &headers)
-            .context("the restore is unfinished; run it again, to go on from the start")?;
-        for_all(&client, &manifest, &headers, |header| RestoreStep::Open(header.value.clone()))
-            .context("only some spaces were opened; restore into another empty cluster")?;
+        let run = Run { client: self.connection.open()?, archive: &archive, manifest: &manifest };
+        let (headers, is_written) = run.prepare(self.accept_lost_secrets).context(NOTHING)?;
+        run.finish(&headers, is_written).context("the restore is unfinished; run it again")?;
         let Manifest { taken_at, spaces, documents, .. } = manifest;
         output::line(match self.connection.json {
             true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents }).to_string(),
@@ -59,80 +50,82 @@ impl Restore {
     }
 }
 
-type Rows = Vec<(Name, StoredRow)>;
-
 /// Reads every file, and returns the rows that are wanted.
 fn check(
     archive: &Archive,
     manifest: &Manifest,
     is_wanted: impl Fn(&Name, &StoredRow) -> bool,
-) -> Result<Rows> {
+) -> Result<Vec<Piece>> {
     let (progress, mut wanted) = (output::progress("Checking", Some(manifest.files.len())), Vec::new());
     for file in progress.wrap_iter(manifest.files.iter()) {
         for Piece { space, rows } in archive.read(file)? {
-            wanted.extend(
-                rows.into_iter().filter(|row| is_wanted(&space, row)).map(|row| (space.clone(), row)),
-            );
+            let rows = Vec::from_iter(rows.iter().filter(|row| is_wanted(&space, row)).cloned());
+            wanted.extend((!rows.is_empty()).then_some(Piece { space, rows }));
         }
     }
     Ok(wanted)
 }
 
-/// Checks the backup and the cluster, and returns the spaces' headers.
-fn prepare(client: &Client, archive: &Archive, manifest: &Manifest) -> Result<Rows> {
-    #[derive(Deserialize)]
-    struct Occupancy {
-        spaces: u64,
-    }
-    let Occupancy { spaces } = client.call(&Request::new(Method::GET, "/v1/restore"))?.parse()?;
-    ensure!(
-        spaces == 0,
-        "the cluster is not empty: it has {spaces} spaces. With --space, one can be put back"
-    );
-    let headers = check(archive, manifest, |_, row| row.table == Table::Spaces)?;
-    for_all(client, manifest, &headers, |header| RestoreStep::Check(header.value.clone()))?;
-    Ok(headers)
+fn contents_of(archive: &Archive, manifest: &Manifest, space: &Name) -> Result<Contents> {
+    let pieces = check(archive, manifest, |of, _| of == space)?;
+    let rows = Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.rows));
+    // What a deletion has left, or has yet to erase, must not replace the name's next tenant.
+    ensure!(rows.iter().any(|row| Kind::of(row) == Kind::Space), "the backup has no space {space:?}");
+    Ok(Contents::of(rows)?)
 }
 
-fn write(client: &Client, archive: &Archive, manifest: &Manifest, headers: &Rows) -> Result<()> {
-    for_all(client, manifest, headers, |_| RestoreStep::Begin)?;
-    let progress = output::progress("Restoring", Some(manifest.files.len()));
-    progress.wrap_iter(manifest.files.iter()).try_for_each(|file| {
-        let mut batches = batches_of(archive.read(file)?).into_iter();
-        batches.try_for_each(|steps| take_steps(client, manifest.id, steps))
-    })
+/// The restore of a whole cluster.
+struct Run<'a> {
+    client: Client,
+    archive: &'a Archive,
+    manifest: &'a Manifest,
 }
 
-fn batches_of(pieces: Vec<Piece>) -> Vec<Vec<(Name, RestoreStep)>> {
-    let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for Piece { space, rows } in pieces {
-        for row in rows {
-            bytes += row.bytes();
-            if bytes > BYTES_IN_A_BATCH || batches.last().is_none_or(|it| it.len() > SPACES_IN_A_BATCH) {
-                bytes = row.bytes();
-                batches.push(Vec::new());
+impl Run<'_> {
+    /// Checks the backup and the cluster. Returns the spaces' headers, and whether an earlier run has written all rows.
+    fn prepare(&self, accepts_lost_secrets: bool) -> Result<(Vec<(Name, StoredRow)>, bool)> {
+        let Occupancy { spaces, restoring } =
+            self.client.call(&Request::new(Method::GET, "/v1/restore"))?.parse()?;
+        match restoring {
+            // Clients may have begun other spaces since.
+            Some(Restoring::Begun(id) | Restoring::Sealed(id)) if id == self.manifest.id => {}
+            Some(Restoring::Begun(_) | Restoring::Sealed(_)) => {
+                bail!("the cluster holds an unfinished restore of another backup")
             }
-            let batch = batches.last_mut().expect("one has been begun");
-            match batch.last_mut() {
-                Some((of, RestoreStep::Write(rows))) if *of == space => rows.push(row),
-                _ => batch.push((space.clone(), RestoreStep::Write(vec![row]))),
+            _ => ensure!(
+                spaces == 0,
+                "the cluster is not empty: it has {spaces} spaces. With --space, one can be put back"
+            ),
+        }
+        let is_header = |row: &StoredRow| row.table == Table::Spaces;
+        let pieces = check(self.archive, self.manifest, |_, row| {
+            is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
+        })?;
+        let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
+        let headers = firsts.filter(|(_, row)| is_header(row)).collect();
+        let is_written = matches!(restoring, Some(Restoring::Sealed(_)));
+        if !is_written {
+            self.take(steps_of(pieces, RestoreStep::Check))?;
+        }
+        Ok((headers, is_written))
+    }
+
+    fn finish(&self, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
+        let for_all = |step: fn(&StoredRow) -> RestoreStep| {
+            self.take(headers.iter().map(|(space, header)| (space.clone(), step(header))))
+        };
+        if !is_written {
+            for_all(|_| RestoreStep::Begin)?;
+            let files = &self.manifest.files;
+            for file in output::progress("Restoring", Some(files.len())).wrap_iter(files.iter()) {
+                self.take(steps_of(self.archive.read(file)?, RestoreStep::Write))?;
             }
         }
+        for_all(|_| RestoreStep::Seal)?;
+        for_all(|header| RestoreStep::Open(header.value.clone()))
     }
-    batches
-}
 
-fn for_all(
-    client: &Client,
-    manifest: &Manifest,
-    headers: &Rows,
-    step: impl Fn(&StoredRow) -> RestoreStep,
-) -> Result<()> {
-    headers.chunks(SPACES_IN_A_BATCH).try_for_each(|some| {
-        take_steps(
-            client,
-            manifest.id,
-            some.iter().map(|(space, header)| (space.clone(), step(header))).collect(),
-        )
-    })
+    fn take(&self, steps: impl Iterator<Item = (Name, RestoreStep)>) -> Result<()> {
+        take_all(&self.client, self.manifest.id, steps)
+    }
 }

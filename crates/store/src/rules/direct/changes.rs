@@ -77,7 +77,8 @@ fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
 
 impl Edit<'_> {
     pub(super) fn check_change_backlog(&self) -> Result<()> {
-        if self.header.change_weight < MAX_WEIGHT {
+        // A space that is being restored has no executor to wait for.
+        if self.header.change_weight < MAX_WEIGHT || self.header.restoring.is_some() {
             return Ok(());
         }
         let message =

@@ -7,5 +7,6 @@ pub mod deploy;
 mod faults;
 mod fingerprints;
 mod guarded;
+mod put_back;
 mod skipping;
 pub mod triggers;

@@ -13,7 +13,7 @@ impl Edit<'_> {
     /// Watchers keep a space warm, but do not bring one into being.
     pub(in crate::rules) fn needs_holder(&self) -> bool {
         self.header.has_work()
-            || (self.setting.is_watched && self.header.seq > 0 && !self.header.is_erasing())
+            || (self.setting.is_watched && self.header.seq > 0 && !self.header.is_off_limits())
     }
 
     /// Grants the lease if nobody holds it and an executor can take it.
@@ -80,7 +80,7 @@ impl Edit<'_> {
         self.counters.leases_granted += 1;
     }
 
-    fn end_lease(&mut self, reason: &str) -> Result<()> {
+    pub(in crate::rules) fn end_lease(&mut self, reason: &str) -> Result<()> {
         tracing::debug!(space = %self.space(), reason, "ending a lease");
         self.header.lease = None;
         self.header.last_wave = None;

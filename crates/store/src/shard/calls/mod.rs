@@ -59,6 +59,9 @@ impl Shard {
             return self.turn_away_former_holder(call, seen);
         }
         match request {
+            _ if self.restores.has_closed(call.space) && request.lease().is_some() => {
+                Ok(Some(Response::Superseded))
+            }
             _ if can_outdate_a_wave(&request) && self.turns.is_taken(call.space) => {
                 mark!("a direct write waits for a turn");
                 self.turns.enqueue(call.space, call.asker, request).map(|()| None)
@@ -95,17 +98,19 @@ impl Shard {
             | Request::Pending { .. }
             | Request::Backlog => self.pass_to_reader(call, request),
             Request::Restore(backup, step) => {
-                self.edit_in_any_state(call.context, call.space, |edit| edit.restore(backup, step))?;
-                Ok(Some(Response::Done))
+                self.restore(call.context, call.space, backup, step).map(|it| Some(Response::Restored(it)))
             }
             Request::Figures => {
-                self.edit(call.context, call.space, |edit| edit.refresh_figures())?;
+                self.edit_in_any_state(call.context, call.space, |edit| edit.refresh_figures())?;
                 self.pass_to_reader(call, request)
             }
             Request::Delete { seen, key } => self
                 .delete(call.context, call.space, seen, key)
                 .map(|is_done| Some(Response::Deleted(is_done))),
-            Request::CheckIssued => Ok(Some(Response::Done)),
+            Request::CheckIssued => {
+                let deletion = self.header(call.context, call.space)?.deletion;
+                Ok(Some(Response::Committed(deletion.map_or(0, |it| it.seq))))
+            }
             Request::Status => self.status(call),
             Request::InjectFault(InjectedFault::Load { prefix, mode }) => {
                 self.run(call, |edit| edit.inject_fault(prefix, mode).map(|()| Response::Done))
@@ -240,11 +245,11 @@ impl Shard {
         let stuck = self.leases.is_stuck(call.space);
         let overloaded = call.context.admission.room_of(call.space).is_some();
         let unreadable = self.unreadable.records_of(call.space);
-        self.run(call, |edit| {
+        self.edit_in_any_state(call.context, call.space, |edit| {
             // The oldest event may be just what cannot be read.
             let oldest_pending_ms =
                 edit.oldest_pending_ms().or_else(|problem| unreadable.as_ref().map(|_| 0).ok_or(problem))?;
-            Ok(Response::Status(SpaceStatus {
+            Ok(Some(Response::Status(SpaceStatus {
                 seq: edit.header.seq,
                 executor: edit.header.lease.map(|lessee| lessee.node),
                 epoch: edit.header.epoch,
@@ -258,7 +263,8 @@ impl Shard {
                 overloaded,
                 rollback_noticed_at: edit.header.rollback.map(|(at, _)| at),
                 is_being_deleted: edit.header.is_being_deleted(),
-            }))
+                is_being_restored: edit.header.restoring.is_some(),
+            })))
         })
     }
 

@@ -1,0 +1,172 @@
+//! `tidewell restore --space`, and restores that are interrupted.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewell_lab::local::LocalCluster;
+use tidewell_model::Name;
+use tidewell_model::backup::{Piece, PutBack, RestoreBatch, RestoreStep};
+
+use crate::backups::{PROGRAM, back_up, new_space, run, small};
+use crate::support::{Space, assert_contains, each, stderr, stdout};
+
+/// The first and the last document are far apart in any restore, and equal in every whole state.
+const PAIR: &str =
+    "on: { look(ctx) { if (ctx.get('d/00000') !== ctx.get('d/29999')) throw new Error('half') } },
+    derive: { last: (ctx) => ctx.get('d/29999') },
+    onChange: { 'd/00000': (ctx) => ctx.set('fired', true), '@p/last': (ctx) => ctx.set('fired', true) }";
+
+fn fill(space: &Space, value: u32) {
+    for part in 0..3 {
+        let docs = (part * 10_000..(part + 1) * 10_000).map(|n| (format!("d/{n:05}"), value));
+        space.send("POST commit", json!({ "set": Value::from_iter(docs), "triggers": "skip" })).is(200);
+    }
+}
+
+/// Its backup has 1 in each document, and it now has 2.
+fn space_to_put_back() -> (Space, TempDir) {
+    let space = new_space();
+    fill(&space, 1);
+    space.deploy("p", PAIR);
+    assert_eq!(space.doc("@p/last"), 1);
+    let backup = back_up(&space);
+    fill(&space, 2);
+    assert_eq!(space.doc("@p/last"), 2);
+    (space, backup)
+}
+
+/// Takes a step as the command would have, before it was interrupted.
+fn take_step(space: &Space, backup: u64, name: &str, step: RestoreStep) {
+    let batch = RestoreBatch { backup, steps: vec![(Name::new(name).unwrap(), step)] };
+    space.send_with("POST /v1/restore", &[], postcard::to_stdvec(&batch).unwrap()).is(200);
+}
+
+#[test]
+fn no_reader_watcher_or_handler_sees_a_space_half_put_back() {
+    let (space, backup) = space_to_put_back();
+    let watch = || {
+        let lines =
+            BufReader::new(space.stream(0, "watch?id=d/00000&id=d/29999")).lines().map(Result::unwrap);
+        lines.filter(|line| line.starts_with("data:"))
+    };
+    let mut updates = watch();
+    assert_contains(updates.next().unwrap(), r#""value":2"#);
+    std::thread::scope(|scope| {
+        let restore = scope.spawn(|| run(&space, "restore --space team --from", backup.path()));
+        while !restore.is_finished() {
+            space.post("look", "null");
+            let read = space.send("POST read", json!({ "ids": ["d/00000", "d/29999", "@p/last"] }));
+            let values = each(&read.is(200)["docs"], "value");
+            assert!(values == json!([1, 1, 1]) || values == json!([2, 2, 2]), "{values}");
+        }
+        stdout(&restore.join().unwrap());
+    });
+    // A watch ends if the space is closed for 10 s.
+    let update = updates.find(|line| line.contains("value")).or_else(|| watch().next());
+    assert_eq!(update.unwrap().matches(r#""value":1"#).count(), 2);
+    space.wait_until_drained();
+    assert_eq!(space.get("failures").is(200)["failures"], json!([]));
+}
+
+#[test]
+fn programs_that_are_put_back_fire_no_trigger() {
+    let space = new_space();
+    let program = |factor: u32| {
+        format!(
+            "derive: {{ total: (ctx) => {factor} * ctx.get('n') }},
+             onChange: {{ '@p/total': (ctx) => ctx.set('fired', (ctx.get('fired') ?? 0) + 1) }}"
+        )
+    };
+    let settled_total = || (space.doc("@p/total"), space.wait_until_drained()).0;
+    space.put("n", 1);
+    space.deploy("p", &program(1));
+    assert_eq!(settled_total(), 1);
+    let backup = back_up(&space);
+    space.deploy("p", &program(10));
+    assert_eq!(settled_total(), 10);
+    stdout(&run(&space, "restore --space team --from", backup.path()));
+    assert_eq!(settled_total(), 1);
+    space.get("docs/fired").is(404);
+    space.put("n", 2);
+    assert_eq!((settled_total(), space.doc("fired")), (json!(2), json!(1)));
+}
+
+#[test]
+fn a_full_space_is_put_back_however_much_differs() {
+    let space = Space::once_ready(LocalCluster::start(small("--space-size 100MiB")).unwrap(), "team");
+    let put = |n: u32, letter: &str| space.send(&format!("PUT docs/{n}"), json!(letter.repeat(1_000_000)));
+    // More than an executor may be behind with.
+    (0..70).for_each(|n| _ = put(n, "a").is(200));
+    space.deploy("p", "derive: { letter: (ctx) => ctx.get('0')[0] }");
+    let backup = back_up(&space);
+    (0..5).for_each(|n| _ = space.deploy(&format!("extra-{n}"), PROGRAM));
+    (0..).map(|n| put(n % 150, "b")).find(|reply| reply.status == 413);
+    stdout(&run(&space, "restore --space team --from", backup.path()));
+    assert_eq!(each(&space.get("docs?prefix=@").is(200)["docs"], "value"), json!(["a"]));
+    space.get("docs/70").is(404);
+}
+
+#[test]
+fn a_space_whose_restore_was_interrupted_stays_closed_until_it_is_run_again_or_deleted() {
+    let (space, backup) = space_to_put_back();
+    let close = |space: &Space, run| take_step(space, run, "team", RestoreStep::PutBack(PutBack::Close));
+    close(&space, 1);
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().and_then(|()| cluster.restart_killed()).unwrap();
+    let space = Space::once_ready(cluster, "team");
+    assert_eq!(space.send("GET", "").is(200)["restoring"], true);
+    assert_eq!(each(&space.get("/v1/spaces").is(200)["spaces"], "name"), json!(["team"]));
+    let cut = ureq::post(format!("{}/v1/backup", space.cluster.nodes[0].url));
+    let cut = cut.header("authorization", format!("Bearer {}", space.cluster.token)).send_empty();
+    assert!(matches!(cut, Err(ureq::Error::StatusCode(503))), "a backup would hold half a space: {cut:?}");
+
+    stdout(&run(&space, "restore --space team --from", backup.path()));
+    assert_eq!([space.doc("d/00000"), space.doc("d/29999"), space.doc("@p/last")], [1, 1, 1]);
+    space.wait_until_drained();
+    space.get("docs/fired").is(404);
+
+    close(&space, 2);
+    stdout(&space.command(&["spaces", "delete", "team", "--yes"]).output().unwrap());
+    space.get("docs/d/00000").is(404);
+}
+
+/// The id and the pieces of a backup that has one file of rows.
+fn opened(backup: &Path) -> (u64, Vec<Piece>) {
+    let read = |name: &str| fs::read(backup.join(name)).unwrap();
+    let manifest = serde_json::from_slice::<Value>(&read("manifest.json")).unwrap()["backup"].take();
+    let pieces = postcard::from_bytes(&read(manifest["files"][0]["name"].as_str().unwrap()));
+    (manifest["id"].as_u64().unwrap(), pieces.unwrap())
+}
+
+#[test]
+fn a_whole_restore_can_be_run_again_wherever_it_was_interrupted() {
+    let old = new_space();
+    let in_space = |cluster: &Space, name: &str| Space::on(cluster.cluster.clone(), name);
+    ["a", "b"].into_iter().for_each(|name| _ = in_space(&old, name).put("doc", 1));
+    let (backup, other) = (back_up(&old), back_up(&old));
+    let (id, pieces) = opened(backup.path());
+    let phases: [fn(&Piece) -> RestoreStep; 4] = [
+        |_| RestoreStep::Begin,
+        |piece| RestoreStep::Write(piece.rows.clone()),
+        |_| RestoreStep::Seal,
+        |piece| RestoreStep::Open(piece.rows[0].value.clone()),
+    ];
+    // Half-way through each phase.
+    for steps_taken in [1, 3, 5, 7] {
+        let new = new_space();
+        let steps = phases.iter().flat_map(|phase| pieces.iter().map(move |it| (&it.space, phase(it))));
+        steps.take(steps_taken).for_each(|(space, step)| take_step(&new, id, space, step));
+        let written = [in_space(&new, "newcomer")].into_iter();
+        let written =
+            Vec::from_iter(written.chain((steps_taken == 7).then(|| in_space(&new, &pieces[0].space))));
+        written.iter().for_each(|space| _ = space.put("doc", 2));
+
+        assert_contains(stderr(&run(&new, "restore --from", other.path())), "of another backup");
+        stdout(&run(&new, "restore --from", backup.path()));
+        assert_eq!(in_space(&new, &pieces[1].space).doc("doc"), 1);
+        written.iter().for_each(|space| assert_eq!(space.doc("doc"), 2));
+    }
+}

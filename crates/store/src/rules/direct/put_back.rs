@@ -1,0 +1,162 @@
+//! Making a space that is in use what it was in a backup.
+//!
+//! That takes many commits, so the space is closed around them: it has no holder, and refuses clients. Its queue,
+//! outbox and marks stay as they are, since its neighbours have gone on. Each step can be repeated, and another
+//! run can take over from one that was interrupted. No limit refuses a step for good once the space is closed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::backup::{PutBack, Restoring, SavedProgram, StoredRow};
+use tidewell_model::request::{CodeRef, Commit};
+use tidewell_model::storage::Table;
+use tidewell_model::{DocId, Json, Name, Text};
+
+use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, PROGRAMS, SECRETS};
+use crate::format::{Deletion, Family, Span, name_in};
+use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::rules::events::idempotency::Claim;
+use crate::rules::restore::refusal;
+use crate::rules::{Cache, Edit};
+
+const ROWS_PER_STEP: usize = 2_000;
+const BYTES_PER_STEP: usize = 2 << 20;
+
+impl Edit<'_> {
+    /// Returns the last document or name that it has dealt with, if the step has more.
+    pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
+        let is_ours = self.header.restoring == Some(Restoring::PutBack(run));
+        let taken_over =
+            |space| refusal(space, "has been deleted meanwhile, or another restore has taken it over");
+        if step != PutBack::Open {
+            self.check_disk()?;
+        }
+        match step {
+            PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
+            PutBack::Open => self.once(run, "open", |edit| {
+                if !is_ours {
+                    return Err(taken_over(edit.space()));
+                }
+                edit.header.restoring = None;
+                edit.next_seq();
+                Ok(())
+            })?,
+            _ if !is_ours => return Err(taken_over(self.space())),
+            PutBack::KeepOnly { programs, secrets } => {
+                return match self.remove_all_but(&PROGRAMS, &programs, Self::remove_program)? {
+                    None => {
+                        self.remove_all_but(&SECRETS, &secrets, |edit, name| edit.set_secret(&name, None))
+                    }
+                    stopped_at => Ok(stopped_at),
+                };
+            }
+            PutBack::Rows(rows) => rows.iter().try_for_each(|row| self.put_row_back(row))?,
+            PutBack::Documents { after, documents, is_last } => {
+                return self.replace_documents(after, documents, is_last);
+            }
+            PutBack::Program(SavedProgram { name, code, config, accept_from, annotation }) => {
+                self.deploy(
+                    name,
+                    Some(CodeRef::New(code)),
+                    Some(config),
+                    Some(accept_from),
+                    Some(annotation),
+                )?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// A late copy must not close a space that has been opened since.
+    fn once(&mut self, run: u64, what: &str, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let claim = Claim::new(&Text::default(), &format!("restore {run} {what}").into(), &());
+        if self.earlier_answer(Some(&claim))?.is_none() {
+            step(self)?;
+            self.remember_answer(Some(claim), Ok(self.header.seq));
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, run: u64) -> Result<()> {
+        if self.header.is_stand_in() {
+            return Err(refusal(self.space(), "is part of a whole restore that is unfinished"));
+        }
+        if self.header.restoring.is_none() {
+            // The triggers that earlier writes still owe must not be skipped with the restore's.
+            self.check_followed_values(true)?;
+        }
+        (self.header.restoring, self.header.is_in_use) = (Some(Restoring::PutBack(run)), true);
+        self.next_seq();
+        self.end_lease("its space is being restored")?;
+        *self.cache = Cache::default();
+        Ok(())
+    }
+
+    fn remove_all_but<R, T>(
+        &mut self,
+        family: &Family<Name, R>,
+        kept: &BTreeSet<Name>,
+        remove: impl Fn(&mut Self, Name) -> Result<T>,
+    ) -> Result<Option<Text>> {
+        let (stored, mut stopped_at) = (self.stored, None);
+        stored.scan(family, &Span::all(), |key, _| {
+            if let Some(name) = name_in(key).filter(|name| !kept.contains(name)) {
+                remove(self, name.clone())?;
+                stopped_at = (self.writes.bytes() >= BYTES_PER_STEP).then(|| name.as_str().into());
+            }
+            Ok(stopped_at.is_none())
+        })?;
+        Ok(stopped_at)
+    }
+
+    fn put_row_back(&mut self, StoredRow { table, key, value }: &StoredRow) -> Result<()> {
+        if let Some(name) = SECRETS.own_key(*table, key).and_then(name_in) {
+            // The operator has accepted that one which cannot be opened stays as it is.
+            if let Ok(secret) = SECRETS.decode(value).and_then(|stored| self.decrypt(&stored)) {
+                self.set_secret(&name, Some(&secret))?;
+            }
+        } else if let Some(key) = DELETION_KEYS.own_key(*table, key) {
+            self.put_scanned(&DELETION_KEYS, key, &0u64);
+        } else if let Some(key) = EARLY_TOKENS.own_key(*table, key) {
+            self.put_scanned(&EARLY_TOKENS, key, &0u64);
+        } else if *table == Table::Spaces
+            && let Some(saved) = self.saved_header(value)?.deletion
+        {
+            // In another cluster, the name may never have been deleted.
+            let own = self.header.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
+            self.header.deletion =
+                Some(Deletion { tokens_from: own.tokens_from.max(saved.tokens_from), ..own });
+        }
+        Ok(())
+    }
+
+    /// Writes only what differs, so the other documents keep their versions.
+    fn replace_documents(
+        &mut self,
+        after: Option<DocId>,
+        saved: Vec<(DocId, Json)>,
+        is_last: bool,
+    ) -> Result<Option<Text>> {
+        let through = saved.last().filter(|_| !is_last).map(|(id, _)| id.clone());
+        let mut writes = BTreeMap::from_iter(saved.into_iter().map(|(id, value)| (id, Some(value))));
+        let (mut rows, mut bytes, mut stopped_at) = (0, 0, None);
+        self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
+            let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())?;
+            if through.as_ref().is_some_and(|through| id > *through) {
+                return Ok(false);
+            }
+            let now = absent_if_malformed(DOCS.decode(row).map(Some))?.and_then(|doc| doc.value.ok());
+            let saved = writes.entry(id.clone()).or_default();
+            if saved.is_some() && *saved == now {
+                writes.remove(&id);
+            }
+            (rows, bytes) = (rows + 1, bytes + row.len());
+            stopped_at = (rows >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP).then_some(id);
+            Ok(stopped_at.is_none())
+        })?;
+        writes.retain(|id, _| stopped_at.as_ref().is_none_or(|last| id <= last));
+        let (writes, user) = (Vec::from_iter(writes), Text::default());
+        let commit = Commit { expect: Vec::new(), writes, user, key: None, skips_triggers: true };
+        self.commit(commit)?.map_err(Problem::Refused)?;
+        Ok(stopped_at.map(|id| id.as_str().into()))
+    }
+}

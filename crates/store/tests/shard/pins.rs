@@ -1,0 +1,48 @@
+//! How many snapshots a store keeps.
+
+use std::sync::Arc;
+
+use tidewell_model::backup::{Cursor, Pin, PinnedRead};
+use tidewell_model::message::ReadJob;
+use tidewell_model::request::Selection;
+use tidewell_model::storage::HashRange;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{ErrorCode, Message};
+use tidewell_store::Pins;
+
+use crate::shorthand::*;
+use crate::world::*;
+
+/// These tables cannot be narrowed, so each snapshot counts as keeping a write buffer.
+pub fn ask(world: &mut World, pins: &Pins, space: Option<&str>, read: PinnedRead) -> Answer {
+    let job = ReadJob::pinned(CLIENT, world.call_id(), space.map(name), read.clone());
+    match pins.serve(&job, &read, Arc::new(world.disk.tables.clone()), world.now).message {
+        Message::Reply { result, .. } => result,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn few_exports_keep_a_write_buffer_and_no_space_has_all_of_them() {
+    let (world, pins) = (&mut World::new(Mode::Warm), &Pins::new(STORE));
+    let refusals = ["a", "a", "a", "b", "c"].map(|space| {
+        ["1", "2"].iter().for_each(|doc| _ = world.put(space, doc, "0"));
+        let first = PinnedRead::FirstDocs(Selection::List { range: IdRange::under(""), limit: 1 });
+        Some(ask(world, pins, Some(space), first)).filter(Result::is_err).map(code_of)
+    });
+    assert_eq!(refusals, [None, None, Some(ErrorCode::Overloaded), None, Some(ErrorCode::Overloaded)]);
+}
+
+#[test]
+fn cuts_that_fail_leave_two_snapshots_and_spare_a_backup_that_is_being_read() {
+    let (world, pins, range) = (&mut World::new(Mode::Warm), &Pins::new(STORE), HashRange::ALL);
+    let pin = |id| Pin { node: STORE, id };
+    let reads = |world: &mut World, id| {
+        ask(world, pins, None, PinnedRead::Rows(Cursor { pin: pin(id), range, after: None })).is_ok()
+    };
+    for id in 0..5 {
+        ask(world, pins, None, PinnedRead::KeepShard(pin(id), range)).unwrap();
+        assert!(reads(world, 0));
+    }
+    assert_eq!([1, 2, 3, 4].map(|id| reads(world, id)), [false, false, true, true]);
+}
