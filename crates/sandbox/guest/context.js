@@ -41,6 +41,8 @@ const request = host(Call.Request);
 const LIST_OPTIONS = ["after", "limit", "reverse"];
 const SEND_OPTIONS = ["delayMs", "key", "replyTo", "context"];
 const REQUEST_OPTIONS = ["method", "headers", "body", "replyTo", "context"];
+/** The host bounds one call. More ids may still be few documents, since they can repeat. */
+const IDS_IN_A_CALL = 50_000;
 let event;
 
 // A derived value gets the same object. The host refuses it what only handlers may do.
@@ -54,7 +56,13 @@ const ctx = {
   },
   // As callbacks these also get an index and a whole array, which must not be copied to the host.
   get: (id) => get(id),
-  getMany: (ids) => getMany(ids),
+  getMany(ids) {
+    if (!Array.isArray(ids) || ids.length <= IDS_IN_A_CALL) return getMany(ids);
+    let values = [];
+    for (let at = 0; at < ids.length; at += IDS_IN_A_CALL)
+      values = values.concat(getMany(ids.slice(at, at + IDS_IN_A_CALL)));
+    return values;
+  },
   list(prefix, given = {}) {
     const { after, limit, reverse } = options(given, "ctx.list", LIST_OPTIONS);
     return list(prefix, after, limit, !!reverse);

@@ -3,7 +3,7 @@
 const askIndex = host(Call.Index);
 const INDEX_PARTS = ["prefix", "key", "sum"];
 
-/** A function for each index, which gives the entries of some documents. It has the index's `prefix`. */
+/** A function for each index, which gives a document's entry. It has the index's `prefix`. */
 function adoptIndexes(definitions) {
   const functions = { __proto__: null };
   for (const [name, definition] of Object.entries(definitions)) {
@@ -12,8 +12,7 @@ function adoptIndexes(definitions) {
       throw new TypeError(
         `the index "${name}" needs a string "prefix" and a function "key", and may have a function "sum"`,
       );
-    const entries = (_, ids) => getMany(ids).map((value, at) => entryOf(definition, value, ids[at]));
-    functions[name] = Object.assign(entries, { prefix });
+    functions[name] = Object.assign((_, id) => entryOf(definition, get(id), id), { prefix });
   }
   return functions;
 }
@@ -26,7 +25,7 @@ function entryOf(index, value, id) {
     if (!Number.isFinite(amount)) throw new TypeError(`sum gave ${show(amount)}, which is no finite number`);
     return [checkedKey(key), amount];
   } catch (error) {
-    // These say nothing about the document, unless it is alone in its run.
+    // The host tells these as limits.
     if (error instanceof InternalError) throw error;
     return messageOf(error).slice(0, 500).toWellFormed();
   }

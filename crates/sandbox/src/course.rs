@@ -8,10 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tidewell_model::limits::DOC_BYTES;
 use tidewell_model::program::Code;
-use tidewell_model::{CodeHash, EventError};
+use tidewell_model::{CodeHash, DocId, EventError, Json, Name};
 
-use crate::calls::{Ending, Job, Task};
+use crate::Shared;
+use crate::calls::{Ending, Job, Task, exceeded};
 use crate::machine::{Export, Image, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
 
@@ -75,8 +77,38 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
+    match &job.task {
+        Task::IndexAll(name, ids) => Box::pin(index_each(&pool, &job, name, ids, mailbox)).await,
+        _ => run_one(&pool, job, mailbox).await,
+    }
+}
+
+/// Each document has a fresh module, so that its entry cannot depend on which others share its batch.
+async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox: Arc<Mailbox>) -> Ending {
+    let mut entries = Vec::from(b"[");
+    for (at, id) in ids.iter().enumerate() {
+        let (entry, _) =
+            run_one(pool, job.with(Task::Index(name.clone(), id.clone())), mailbox.clone()).await?;
+        // Nothing shows an index's logs.
+        mailbox.lock().logs.clear();
+        entries.extend((at > 0).then_some(b','));
+        entries.extend(entry.as_bytes());
+        if entries.len() > DOC_BYTES {
+            return Err(exceeded(format!("{DOC_BYTES} bytes for the index's keys")));
+        }
+    }
+    entries.push(b']');
+    Ok((Json::from_compact(entries), Vec::new()))
+}
+
+async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>) -> Ending {
     let modules = &pool.shared().modules;
-    let prepared = modules.cache.get(&job.code.hash).map(|module| module.prepared);
+    let (code, prepared) = modules.cache.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
+    // A stack must be read with the map of the code that ran.
+    job.code = match code {
+        Some(code) => code,
+        None => Box::pin(renew(pool.shared(), job.code, &mailbox)).await?,
+    };
     let mut machine =
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
     machine.begin(job, mailbox);
@@ -88,6 +120,11 @@ pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
     }
     machine.call(Export::Run).await?;
     machine.run().take_ending()
+}
+
+async fn renew(shared: &Shared, code: Arc<Code>, mailbox: &Mailbox) -> Result<Arc<Code>, Box<EventError>> {
+    mailbox.lock().is_compiling = true;
+    shared.renewals.renew(&shared.workers, code).await
 }
 
 async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<EventError>> {

@@ -15,6 +15,7 @@ mod calls;
 mod compile;
 mod course;
 mod fiber;
+mod growth;
 mod machine;
 mod mailbox;
 mod runner;
@@ -69,7 +70,8 @@ struct Shared {
     blueprint: machine::Blueprint,
     modules: course::Modules,
     ticker: ticker::Ticker,
-    workers: compile::Workers,
+    workers: Arc<compile::Workers>,
+    renewals: Arc<compile::Renewals>,
     pools: Mutex<Vec<Weak<machine::Pool>>>,
 }
 
@@ -78,8 +80,8 @@ impl Sandbox {
         let blueprint = machine::Blueprint::new(config.secret)?;
         let ticker = ticker::Ticker::start(blueprint.engine())?;
         let modules = course::Modules::new(config.code_cache_bytes);
-        let (workers, pools) = Default::default();
-        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers, pools })))
+        let (workers, renewals, pools) = Default::default();
+        Ok(Self(Arc::new(Shared { config, blueprint, modules, ticker, workers, renewals, pools })))
     }
 
     /// Strips the source's types, and evaluates it under a run's limits to find what it exports.

@@ -2,8 +2,8 @@
 
 use std::mem;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -16,12 +16,12 @@ use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
 use crate::calls::{Ending, Job, exceeded};
 use crate::machine::Pool;
 use crate::mailbox::{Mailbox, Size};
-use crate::{Shared, abi, course, ticker};
+use crate::{Shared, abi, course, growth, ticker};
 
 /// A run gives way at the first tick after this long.
 const SLICE: Duration = Duration::from_millis(2);
-/// A thread's CPU clock may run on while its whole virtual machine is stopped.
-const MAX_CHARGE_PER_SLICE: Duration = Duration::from_millis(100);
+/// A thread's CPU clock may run on while its whole virtual machine is stopped. So of one slice in a run, only this counts.
+const FORGIVEN_BEYOND: Duration = Duration::from_millis(100);
 /// A blocked run that is kept makes the next run use another machine, which the processor's caches do not
 /// hold. That costs about as much as this.
 pub(crate) const CHEAP_RUN: Duration = Duration::from_micros(100);
@@ -32,21 +32,18 @@ pub(crate) const PAUSED_RUN_BYTES: usize = 640 << 10;
 
 /// Compiling has a limit of its own, since only the run that finds the cache cold does it.
 const COMPILE_CPU: Duration = Duration::from_secs(20);
-/// The large run loses its turn if the executor leaves it paused for this long.
-const LARGE_RUN_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct SandboxRunner {
     shared: Arc<Shared>,
     pool: Arc<Pool>,
     flag: Arc<ticker::Flag>,
     time_spent: Duration,
+    last_run_cpu: Duration,
     cpu_limit: Duration,
     /// When the thread's CPU clock was last read, and what it showed.
     cpu_reading: Option<(Instant, Duration)>,
     paused_bytes: Arc<AtomicUsize>,
-    /// The run whose turn it is to be large, and when it last ran. Its memory is not in `paused_bytes`,
-    /// so that it keeps no small run from starting. It gives up its turn when it blocks.
-    large: Option<(Weak<Mailbox>, Instant)>,
+    turns: growth::Turns,
 }
 
 /// A run that has not ended. Dropping it ends it, and none of its code runs again.
@@ -56,6 +53,7 @@ pub struct Paused {
     cpu_used: Duration,
     /// The part of that which went into compiling.
     compile_cpu: Duration,
+    was_forgiven: bool,
     /// What deep calls have added to its stacks.
     stack_bytes: usize,
     claim: Option<Claim>,
@@ -93,10 +91,11 @@ impl SandboxRunner {
             shared,
             flag,
             time_spent: Duration::ZERO,
+            last_run_cpu: Duration::ZERO,
             cpu_limit: Duration::from_millis(RUN_CPU_MS),
             cpu_reading: None,
             paused_bytes: Arc::default(),
-            large: None,
+            turns: growth::Turns::default(),
         }
     }
 
@@ -114,30 +113,12 @@ impl SandboxRunner {
                 mailbox,
                 cpu_used: Duration::ZERO,
                 compile_cpu: Duration::ZERO,
+                was_forgiven: false,
                 stack_bytes: 0,
                 claim: None,
             },
             host,
         )
-    }
-
-    /// Returns false while the run has to wait for its turn to be large.
-    fn may_go_on(&mut self, run: &Paused) -> bool {
-        let mut letters = run.mailbox.lock();
-        if letters.size == Size::Small {
-            return true;
-        }
-        let is_taken = self.large.as_ref().is_some_and(|(other, last_ran)| {
-            let is_large = |other: Arc<Mailbox>| {
-                !Arc::ptr_eq(&other, &run.mailbox) && other.lock().size == Size::MayGrow
-            };
-            other.upgrade().is_some_and(is_large) && last_ran.elapsed() < LARGE_RUN_PATIENCE
-        });
-        letters.size = if is_taken { Size::WaitingToGrow } else { Size::MayGrow };
-        if !is_taken {
-            self.large = Some((Arc::downgrade(&run.mailbox), Instant::now()));
-        }
-        !is_taken
     }
 
     /// The thread's CPU time, now or a little earlier.
@@ -166,6 +147,10 @@ impl Runner for SandboxRunner {
         self.time_spent
     }
 
+    fn last_run_cpu(&self) -> Duration {
+        self.last_run_cpu
+    }
+
     fn is_cheap_to_repeat(&self, run: &Paused) -> bool {
         run.cpu_used < CHEAP_RUN
     }
@@ -179,22 +164,22 @@ impl Runner for SandboxRunner {
     }
 
     fn resume(&mut self, mut run: Paused, host: &mut dyn Host) -> Step<Paused> {
-        if !self.may_go_on(&run) {
+        let began = Instant::now();
+        if !self.turns.may_go_on(&run.mailbox, began) {
             run.claim = Some(self.claim_for(&run));
             return Step::Preempted(run);
         }
-        let began = Instant::now();
-        // Nearly all runs end while they are cheap, and never need the clock.
-        let cpu_before = (!self.is_cheap_to_repeat(&run)).then(|| self.recent_cpu_time(began));
+        let cpu_before = self.recent_cpu_time(began);
+        let was_compiling = run.mailbox.lock().is_compiling;
         let halt = self.shared.ticker.during(&self.flag, || run.advance(host, began + SLICE));
         let took = began.elapsed();
         self.time_spent += took;
-        // Its own slice is no pause, however long the thread was off its core.
-        if let Some((large, last_ran)) = &mut self.large
-            && large.as_ptr() == Arc::as_ptr(&run.mailbox)
-        {
-            *last_ran = began + took;
-        }
+        self.turns.note_slice(&run.mailbox, began + took);
+        // Wall time is close unless the thread was off its core, which must not count.
+        let cpu_took =
+            if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
+        run.charge(cpu_took, was_compiling);
+        self.last_run_cpu = run.cpu_used - run.compile_cpu;
         let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
             Halt::Blocked => {
@@ -203,17 +188,7 @@ impl Runner for SandboxRunner {
             }
             Halt::Preempted => Step::Preempted,
         };
-        // Wall time is close unless the thread was off its core, which must not count.
-        let cpu_took = match cpu_before {
-            Some(before) if took >= CHEAP_RUN => took.min(thread_cpu_time().saturating_sub(before)),
-            _ => took.min(2 * SLICE),
-        };
-        let charge = cpu_took.min(MAX_CHARGE_PER_SLICE);
-        run.cpu_used += charge;
-        if run.mailbox.lock().is_compiling {
-            run.compile_cpu += charge;
-        }
-        if run.cpu_used - run.compile_cpu > self.cpu_limit {
+        if self.last_run_cpu > self.cpu_limit {
             return run.finish(Err(exceeded(format!("{RUN_CPU_MS} ms of CPU time"))));
         } else if run.compile_cpu > COMPILE_CPU {
             return run.finish(Err(exceeded(format!("{} s of CPU time to compile", COMPILE_CPU.as_secs()))));
@@ -221,8 +196,8 @@ impl Runner for SandboxRunner {
         // A cheap run has had no time to touch many new pages.
         if !self.is_cheap_to_repeat(&run) {
             let native = run.mailbox.lock().fiber_stack.grown_bytes();
-            // The guest's own stack grows with it, and seldom faster.
-            run.stack_bytes = native + native.min(abi::STACK_BYTES);
+            // The guest's own stack grows with it, and so does what the calls hold.
+            run.stack_bytes = native + (2 * native).min(abi::STACK_BYTES);
         }
         run.claim = Some(self.claim_for(&run));
         pause(run)
@@ -230,6 +205,16 @@ impl Runner for SandboxRunner {
 }
 
 impl Paused {
+    fn charge(&mut self, mut cpu: Duration, was_compiling: bool) {
+        if cpu > FORGIVEN_BEYOND && !mem::replace(&mut self.was_forgiven, true) {
+            cpu = FORGIVEN_BEYOND;
+        }
+        self.cpu_used += cpu;
+        if was_compiling || self.mailbox.lock().is_compiling {
+            self.compile_cpu += cpu;
+        }
+    }
+
     fn advance(&mut self, host: &mut dyn Host, slice_end: Instant) -> Halt {
         let mut letters = self.mailbox.lock();
         letters.slice_end = Some(slice_end);

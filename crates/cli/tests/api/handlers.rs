@@ -118,3 +118,14 @@ fn logs_are_kept_for_runs_that_commit() {
     let rest = space.get(&format!("logs?after={}", first["next"])).is(200);
     assert_eq!((each(&rest["logs"], "level"), &rest["next"]), (json!(["warn"]), &Value::Null));
 }
+
+#[test]
+fn a_loop_that_has_a_derived_value_evaluated_again_and_again_runs_out_of_time() {
+    let space = Space::running(
+        "on: { go(ctx) { for (let n = 0; ; n++) try { ctx.set('n', n); ctx.get('@p/slow'); } catch {} } },
+        derive: { slow(ctx) { for (let i = 0; i < 1e6; i++); return ctx.get('n'); } }",
+    );
+    let error = &space.post("go", "null").is(422)["error"];
+    assert_eq!(error["code"], "limit_exceeded");
+    assert_contains(&error["message"], "over its own writes");
+}

@@ -99,3 +99,16 @@ fn a_wrong_definition_is_refused_at_the_deploy() {
         assert_contains(space.send("PUT programs/p", body).is(400), why);
     }
 }
+
+#[test]
+fn each_document_is_indexed_by_a_fresh_module() {
+    let space = Space::new();
+    let set = serde_json::Map::from_iter((0..100).map(|n| (format!("d/{n}"), json!(n))));
+    space.send("POST commit", json!({ "set": set })).is(200);
+    let program = "let seen = 0; export default {
+        indexes: { by: { prefix: 'd/', key: () => [seen++], sum: () => seen } },
+        on: { totals: (ctx) => [ctx.index('by').count([0]), ctx.index('by').sum()] },
+    }";
+    space.send("PUT programs/p", json!({ "source": program })).is(200);
+    assert_eq!(space.run("totals", "null"), json!([100, 100]));
+}

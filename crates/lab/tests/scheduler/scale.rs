@@ -133,6 +133,26 @@ fn a_run_that_reads_more_than_an_executor_can_hold_fails_visibly() {
 }
 
 #[test]
+fn a_document_counts_once_against_a_runs_bytes_however_it_is_read() {
+    let times = limits::RUN_READ_BYTES / 1_000_000 + 20;
+    let from = |n| ListQuery {
+        prefix: "docs/".into(),
+        after: Some(format!("docs/{n}").into()),
+        limit: None,
+        reverse: false,
+    };
+    let listings = Vec::from_iter((0..times).map(|n| Op::List(from(n))));
+    for reads in [listings, vec![Op::Many(vec![id("docs/large"); times])]] {
+        let mut world = World::new(fast());
+        world.deploy_plain(&["p"]);
+        world.put_all([("docs/large".to_owned(), padded(0, 1_000_000))].into_iter());
+        world.evict();
+        world.run("p", reads);
+        world.finish();
+    }
+}
+
+#[test]
 fn four_thousand_cold_programs_drain_within_the_cap_on_loads() {
     let mut world = World::new(Setup { room: 1_000, ..fast() });
     let docs_of = |program: u32, level: u32| (0..10).map(move |n| format!("d/{program}/{level}/{n}"));

@@ -88,6 +88,10 @@ pub trait Runner {
     fn time_spent(&self) -> Duration {
         Duration::ZERO
     }
+    /// The CPU time of the run that took the last step, from its start and without compiling, if it can tell.
+    fn last_run_cpu(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Whether a blocked run has done so little that starting it again costs less than keeping it.
     fn is_cheap_to_repeat(&self, _run: &Self::Paused) -> bool {
         false

@@ -22,7 +22,9 @@ pub struct Job {
 pub enum Task {
     Handle(Event),
     Derive(Name),
-    Index(Name, Vec<DocId>),
+    Index(Name, DocId),
+    /// Never given to the guest: each document becomes an `Index` of its own.
+    IndexAll(Name, Vec<DocId>),
     Query(QueryCall),
     /// The result is the keys of the module's sections, and its indexes' prefixes.
     Describe,
@@ -33,9 +35,20 @@ impl Job {
         let task = match entry {
             Entry::Handler(event) => Task::Handle(event.clone()),
             Entry::Derived(name) => Task::Derive(name.clone()),
-            Entry::Index(name, ids) => Task::Index(name.clone(), ids.to_vec()),
+            Entry::Index(name, ids) => Task::IndexAll(name.clone(), ids.to_vec()),
             Entry::Query(call) => Task::Query(call.clone()),
         };
+        Self {
+            code: code.clone(),
+            space: space.clone(),
+            program: program.clone(),
+            config: config.clone(),
+            task,
+        }
+    }
+
+    pub fn with(&self, task: Task) -> Self {
+        let Self { code, space, program, config, .. } = self;
         Self {
             code: code.clone(),
             space: space.clone(),

@@ -212,11 +212,10 @@ impl Run {
                 reply.undefined();
                 reply.array(3);
             }
-            Task::Index(name, ids) => {
+            Task::Index(name, id) => {
                 reply.int(3);
                 reply.string(name);
-                ids.iter().for_each(|id| reply.string(id));
-                reply.array(ids.len());
+                reply.string(id);
                 reply.array(3);
             }
             Task::Query(call) => {
@@ -225,7 +224,7 @@ impl Run {
                 put_json(reply, &call.args, &mut self.views)?;
                 reply.array(3);
             }
-            Task::Describe => {}
+            Task::IndexAll(..) | Task::Describe => {}
         }
         Ok(())
     }
@@ -239,7 +238,7 @@ impl Run {
         let bound = match self.job.task {
             Task::Handle(_) => Bound { what: &"the result", max_bytes: PAYLOAD_BYTES },
             Task::Derive(_) => Bound { what: &"the derived value", max_bytes: DOC_BYTES },
-            Task::Index(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
+            Task::Index(..) | Task::IndexAll(..) => Bound { what: &"the index's keys", max_bytes: DOC_BYTES },
             Task::Query(_) => Bound { what: &"the result", max_bytes: DOC_BYTES },
             Task::Describe => Bound { what: &"the list of the program's names", max_bytes: PAYLOAD_BYTES },
         };
@@ -268,7 +267,7 @@ impl Run {
             }
             Task::Handle(event) => ("stream", event.stream.as_str()),
             Task::Derive(name) => ("derived value", name.as_str()),
-            Task::Index(name, _) => ("index", name.as_str()),
+            Task::Index(name, _) | Task::IndexAll(name, _) => ("index", name.as_str()),
             Task::Query(call) => ("query", call.name.as_str()),
             Task::Describe => ("entry", ""),
         };

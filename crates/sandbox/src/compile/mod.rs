@@ -7,6 +7,7 @@ mod nameless;
 mod namespaces;
 mod origin;
 mod print;
+mod renewal;
 mod strip;
 mod worker;
 
@@ -20,6 +21,7 @@ use tidewell_model::run::{Blocked, Host, ListQuery, Runner, Step};
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{CodeHash, DocId, Json, Name, Text};
 
+pub use renewal::Renewals;
 pub use worker::Workers;
 
 use crate::calls::{Job, Task};

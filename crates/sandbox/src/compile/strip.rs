@@ -18,7 +18,7 @@ use tidewell_model::limits::SOURCE_NESTING;
 use super::namespaces::MemberUses;
 use super::origin::Origin;
 use super::print::print;
-use super::{CompileError, clock_reads, enums, language, nameless};
+use super::{CompileError, clock_reads, enums, language, nameless, renewal};
 use crate::stack::SOURCE_NAME;
 
 /// A chain such as `a + b + c` or `else if` nests in the syntax tree, though not to its author's eye.
@@ -72,7 +72,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
 
     let output = print(&arena, &mut program)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));
-    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code })
+    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + &renewal::stamp() })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

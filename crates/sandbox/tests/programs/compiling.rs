@@ -1,8 +1,12 @@
 //! What a deploy accepts and refuses.
 
+use std::sync::Arc;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use tidewell_model::CodeHash;
 use tidewell_model::limits::SOURCE_BYTES;
+use tidewell_model::program::{Code, Manifest};
 
 use crate::support::*;
 
@@ -86,6 +90,29 @@ fn typescript_that_leaves_code_behind_works() {
         export default program({ on: { go: (_: Context) => new Box<Shared>(Size.Two).total } } satisfies object);",
     );
     assert_eq!(Space::new().handle(&code).outcome, Ok(json("24")));
+}
+
+/// As an earlier release left it, with other JavaScript than this one makes of the source.
+fn compiled_earlier(source: &str) -> Arc<Code> {
+    let javascript = "export default { on: { go: () => 'old' } };\n".to_owned();
+    let (hash, source) = (CodeHash::of(source), source.to_owned());
+    Arc::new(Code { hash, source, javascript, source_map: String::new(), manifest: Manifest::default() })
+}
+
+#[test]
+fn what_an_earlier_release_compiled_is_compiled_again() {
+    let source = "namespace Sum { export let total = 0; export const add = (n: number) => total += n }
+        export default { on: { go(_, fails) { Sum.add(5); if (fails) throw new Error('no'); return Sum.total } } }";
+    let (mut space, code) = (Space::new(), compiled_earlier(source));
+    assert_eq!(space.handle(&code).outcome, Ok(json("5")));
+    space.event.payload = json("true");
+    assert!(space.handle(&code).outcome.unwrap_err().stack.unwrap().contains("program.ts:2:"));
+
+    let refused = compiled_earlier("\nnamespace N { export let { a } = { a: 1 } } export default {}");
+    for _ in 0..2 {
+        let message = space.handle(&refused).outcome.unwrap_err().message;
+        assert!(message.contains("must be deployed again: line 2"), "{message}");
+    }
 }
 
 #[test]

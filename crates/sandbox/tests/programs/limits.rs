@@ -39,6 +39,33 @@ fn loops_in_the_program_and_in_the_engine_run_out_of_time() {
     }
 }
 
+/// These pairs took about a second each, and were charged a tenth of that.
+#[test]
+fn long_texts_that_start_alike_are_compared_within_a_runs_time() {
+    for piece in [r"e\u0301", r"\u0e40\u0e40", "11"] {
+        let body = format!(
+            "const start = '{piece}'.repeat(30_000), {{ compare }} = new Intl.Collator('th', {{ numeric: true }});
+            const [a, b] = [start + '{piece}1', start + '\\u0301{piece}2'], short = (it) => it.slice(-40);
+            return [0, 1, 2].every(() => [compare, (x, y) => x.localeCompare(y)].every((f) =>
+                f(a, a) === 0 && f(b, a) === -f(a, b) && ('{piece}' === '11' || f(a, b) === f(short(a), a.slice(-40, -3) + b.slice(-4)))))"
+        );
+        assert_eq!(Space::new().result(&body), "true", "{piece}");
+    }
+}
+
+#[test]
+fn a_long_call_to_the_host_is_charged_in_full() {
+    let (mut space, mut calls) = (Space::new(), 0);
+    let mut step = space.start(&program("for (;;) ctx.get('a')"), None);
+    space.docs.cpu_per_read = Duration::from_millis(400);
+    while let Step::Preempted(run) = step {
+        calls += 1;
+        step = space.runner.resume(run, &mut space.docs);
+    }
+    // One slice is put down to a stop of the machine, and counts as 100 ms.
+    assert!(space.docs.slow_reads <= 5, "{} reads in {calls} slices", space.docs.slow_reads);
+}
+
 #[test]
 fn memory_bombs_are_stopped() {
     for body in [
@@ -132,6 +159,8 @@ fn one_document_counts_once_however_often_it_is_used() {
     let body = "const text = 'x'.repeat(1000); for (let i = 0; i < 11_000; i++) ctx.set('a', text);
         for (let i = 0; i < 11; i++) ctx.getMany(Array(10_000).fill('b'))";
     assert_eq!(Space::new().result(body), "null");
+    let repeats = "ctx.set('a', 1); const all = ctx.getMany([...Array(120_000).fill('b'), 'a']); return [all.length, all.at(-1)]";
+    assert_eq!(Space::unhurried().result(repeats), "[120001,1]");
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::index::IndexQuery;
@@ -38,10 +40,18 @@ pub struct Documents {
     pub values: BTreeMap<DocId, DerivedValue>,
     /// Reading one of these blocks.
     pub loading: BTreeSet<&'static str>,
+    pub cpu_per_read: Duration,
+    pub slow_reads: u32,
 }
 
 impl Host for Documents {
     fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked> {
+        if !self.cpu_per_read.is_zero() {
+            let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+            let end = cpu() + self.cpu_per_read;
+            while cpu() < end {}
+            self.slow_reads += 1;
+        }
         if self.loading.contains(id.as_str()) { Err(Blocked) } else { Ok(self.values.get(id).cloned()) }
     }
 

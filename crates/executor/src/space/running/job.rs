@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::event::Event;
 use tidewell_model::ids::INDEX_ROWS;
@@ -59,6 +60,8 @@ pub struct Attempt {
     pub programs: Vec<Name>,
     pub value_bytes: usize,
     pub id_bytes: usize,
+    /// The cells that are in `value_bytes`, from the first listing on. Until then they are those of `reads`.
+    pub counted: Option<HashSet<CellIx>>,
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
     pub overlay: Option<Box<Overlay>>,
@@ -89,6 +92,9 @@ pub struct Overlay {
     /// By the number of writes that they follow.
     pub values: HashMap<(u32, CellIx), DerivedValue>,
     pub jobs: BTreeMap<CellIx, JobId>,
+    /// How many of those jobs' runs have ended, and their CPU time.
+    pub runs: u64,
+    pub cpu: Duration,
     /// The nodes downstream of the writes, and the write count and graph version that this is for.
     pub affected: HashSet<CellIx>,
     pub affected_at: Option<(u32, u64)>,

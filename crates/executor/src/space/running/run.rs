@@ -1,6 +1,7 @@
 //! One step of a job: from its start or its last pause to its next pause or its end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_model::event::{Event, Source};
 use tidewell_model::prefetch::prefetch;
@@ -20,6 +21,8 @@ use crate::space::Space;
 
 /// A time slice counts as this many reads when paused runs compete for room.
 const SLICE_WORTH: u64 = 100;
+/// The least that an evaluation over a handler's own writes counts for, since its job is work too.
+const LEAST_PRIVATE_CPU: Duration = Duration::from_micros(10);
 
 enum Target {
     Handler(Arc<Event>),
@@ -299,6 +302,11 @@ impl Space {
             Step::Finished(output) => {
                 let is_handler = matches!(self.jobs[&id].task, Task::Handle(_));
                 *(if is_handler { &mut cx.stats.runs } else { &mut cx.stats.recomputes }) += 1;
+                if let Task::Private { owner, .. } = self.jobs[&id].task {
+                    let overlay = self.job(owner).attempt.overlay.get_or_insert_default();
+                    overlay.runs += 1;
+                    overlay.cpu += engine.runner.last_run_cpu().max(LEAST_PRIVATE_CPU);
+                }
                 self.finish(cx, id, output);
             }
             Step::Preempted(paused) => {
@@ -310,7 +318,8 @@ impl Space {
                 return Progress::Preempted;
             }
             Step::Blocked(paused) => {
-                let reads = self.jobs[&self.jobs[&id].owner(id)].attempt.reads.len() as u64;
+                let attempt = &self.jobs[&self.jobs[&id].owner(id)].attempt;
+                let reads = attempt.reads.len() as u64 + attempt.overlay.as_ref().map_or(0, |it| it.runs);
                 let job = self.job(id);
                 let work_done = reads + job.slices * SLICE_WORTH;
                 job.paused = engine.keep_blocked(paused, work_done);

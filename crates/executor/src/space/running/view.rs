@@ -81,6 +81,14 @@ impl View<'_> {
 
     /// The limit that the attempt has gone over, if any.
     pub fn exceeded(&self) -> Option<EventError> {
+        let private_cpu = self.attempt.overlay.as_ref().map_or(0, |overlay| overlay.cpu.as_millis());
+        if private_cpu > limits::RUN_CPU_MS.into() {
+            let message = format!(
+                "the run exceeded its limit of {} ms of CPU time for derived values and indexes over its own writes",
+                limits::RUN_CPU_MS
+            );
+            return Some(EventError::new(EventErrorCode::LimitExceeded, message));
+        }
         let limit = if self.attempt.value_bytes > limits::RUN_READ_BYTES {
             format!("{} bytes of values", limits::RUN_READ_BYTES)
         } else if self.stores_inputs && self.attempt.id_bytes > limits::DERIVED_INPUT_BYTES {
@@ -105,7 +113,9 @@ impl View<'_> {
                 self.cache.pin(*ix);
                 let cell = &mut self.cache[*ix];
                 cell.recent = true;
-                self.attempt.value_bytes += cell.visible().map_or(0, Value::size);
+                if self.attempt.counted.as_mut().is_none_or(|counted| counted.insert(*ix)) {
+                    self.attempt.value_bytes += cell.visible().map_or(0, Value::size);
+                }
                 self.attempt.id_bytes += cell.id.size();
             }
             Edge::Range(range) => self.attempt.id_bytes += range.size(),
@@ -222,12 +232,14 @@ impl View<'_> {
         let span = Span::of(&range);
         let known = self.cache.listable_part(&range.prefix, &span, reverse);
         self.held_spans.insert(span.clone());
-        let listing = self.merge_own_writes(&range.prefix, &known, limit, reverse);
+        let (listing, cells) = self.merge_own_writes(&range.prefix, &known, limit, reverse);
         let bytes = listing.size();
         if listing.len() == limit || known == span || bytes > limits::RUN_READ_BYTES {
             if self.record(range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse)) {
-                self.attempt.value_bytes += bytes;
+                self.count_once(cells);
             }
+            // A listing that is cut short for its size must fail the run.
+            self.attempt.value_bytes = self.attempt.value_bytes.max(bytes);
             return Ok(listing);
         }
         let rest = match (known.is_empty(), reverse) {
@@ -240,13 +252,28 @@ impl View<'_> {
         Err(Blocked)
     }
 
-    fn merge_own_writes(&mut self, prefix: &str, span: &Span, limit: usize, reverse: bool) -> Listing {
+    fn count_once(&mut self, cells: Vec<CellIx>) {
+        let Attempt { counted, reads, value_bytes, .. } = &mut *self.attempt;
+        let read = reads.iter().filter_map(|edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None });
+        let counted = counted.get_or_insert_with(|| read.collect());
+        let new = cells.into_iter().filter(|ix| counted.insert(*ix));
+        *value_bytes += new.map(|ix| self.cache[ix].visible().map_or(0, Value::size)).sum::<usize>();
+    }
+
+    /// Also gives the cells that it has read.
+    fn merge_own_writes(
+        &mut self,
+        prefix: &str,
+        span: &Span,
+        limit: usize,
+        reverse: bool,
+    ) -> (Listing, Vec<CellIx>) {
         let writes = self.attempt.own(prefix);
         let cells = in_direction(self.cache.list(prefix, span), reverse);
-        let cells: Vec<_> =
+        let mut cells: Vec<_> =
             cells.filter(|ix| !writes.contains_key(&self.cache[*ix].id)).take(limit).collect();
         let mut listing = Vec::with_capacity(cells.len());
-        for ix in cells {
+        for &ix in &cells {
             let cell = &mut self.cache[ix];
             cell.recent = true;
             listing.extend(cell.visible().cloned().flatten().map(|value| (cell.id.clone(), value)));
@@ -254,8 +281,11 @@ impl View<'_> {
         let own = in_direction(writes.range::<str, _>(span.bounds()), reverse);
         listing.extend(own.filter_map(|(id, value)| Some((id.clone(), Ok(value.clone()?)))).take(limit));
         listing.sort_by(|(a, _), (b, _)| if reverse { b.cmp(a) } else { a.cmp(b) });
-        listing.truncate(limit);
-        listing
+        if listing.len() > limit {
+            let beyond = listing.split_off(limit);
+            cells.truncate(cells.len() - beyond.iter().filter(|(id, _)| !writes.contains_key(id)).count());
+        }
+        (listing, cells)
     }
 }
 

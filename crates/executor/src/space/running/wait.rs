@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidewell_model::wave::IdRange;
-use tidewell_model::{DocId, EventError, EventErrorCode, Name, mark};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Name, mark};
 
 use super::job::{Losses, Task, Wait};
 use super::run::failed;
@@ -22,11 +22,15 @@ use crate::space::deriving::graph::CYCLE;
 const FEW_TO_GUESS_FROM: usize = 4;
 
 impl Space {
-    pub(in crate::space) fn wait_for_loads(&mut self, id: JobId, wants: Vec<Want>) {
+    pub(in crate::space) fn wait_for_loads(&mut self, id: JobId, mut wants: Vec<Want>) {
+        // Each answer counts against the run's limits.
+        if wants.len() > 1 {
+            let mut seen = HashSet::default();
+            wants.retain(|want| seen.insert(want.clone()));
+        }
         let job = self.job(id);
         let (waiter, priority) = (Waiter { job: id, ticket: job.ticket }, job.priority(id));
         let is_first_wait = !std::mem::replace(&mut job.has_waited, true);
-        // A document that is asked for twice is counted twice, and wakes its waiter twice.
         wants.iter().for_each(|want| self.load(want.clone(), priority, Some(waiter)));
         if wants.len() <= FEW_TO_GUESS_FROM && matches!(self.jobs[&id].task, Task::Handle(_)) {
             wants.iter().for_each(|want| self.load_entries_with(want, priority));

@@ -11,6 +11,8 @@ use icu_locale::extensions::unicode::key;
 
 use super::{Answer, Arguments, Options, Refusal, Reply, Service, bounded, locale, no_data, unsupported};
 
+const SHORT_BYTES: usize = 512;
+
 pub struct Collator(CollatorBorrowed<'static>);
 
 impl Collator {
@@ -69,5 +71,10 @@ pub fn compare_plainly(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Resul
 
 fn compare(collator: &CollatorBorrowed<'_>, args: &mut Arguments<'_>) -> Result<Ordering, Refusal> {
     let (left, right) = (bounded(args.string("a string")?)?, bounded(args.string("a string")?)?);
-    Ok(collator.compare(&left, &right))
+    if left.len().min(right.len()) <= SHORT_BYTES {
+        return Ok(collator.compare(&left, &right));
+    }
+    // ICU4X skips a common start, and can take time as its square to step back through it. Every strength ignores
+    // these two characters, and with them nothing is in common.
+    Ok(collator.compare(&format!("\u{0}{left}"), &format!("\u{1}{right}")))
 }
