@@ -6,7 +6,7 @@ Options marked *reasoned* were not built.
 
 ## One state across spaces
 
-Spaces touch each other only through deliveries. So a set of snapshots is consistent if, for each source and target, the target's mark
+Within the cluster, spaces touch each other only through deliveries; [clients](bugs/a-backup-was-no-state.md) were met later. So a set of snapshots is consistent if, for each source and target, the target's mark
 lies between the last row that the source has deleted and the last that it has made.
 
 | Option | Verdict |

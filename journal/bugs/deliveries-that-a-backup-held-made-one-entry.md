@@ -8,4 +8,4 @@
 
 **Cost.** A held delivery is sent twice.
 
-**Test.** `a_hold_delays_only_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbroken`.
+**Test.** `a_hold_delays_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbroken`.

@@ -12,11 +12,11 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_model::caller::{Call, Caller};
-use tidewell_model::message::CallId;
+use tidewell_model::message::{CallId, Issued};
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
 use tidewell_model::time::TICK;
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text, UnixMs};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId, Text};
 use tokio::sync::{Notify, oneshot};
 
 use crate::roll_call::RollCall;
@@ -86,13 +86,13 @@ impl Calls {
         &self,
         space: &Name,
         request: Request,
-        issued: Option<UnixMs>,
+        issued: Option<Issued>,
     ) -> impl Future<Output = Result<Response, ApiError>> + use<> {
         self.call(Call::to_space(space, request, issued), self.deadline())
     }
 
     /// Watchers share what they are shown, so a user's token is checked apart, once the first update is in hand.
-    pub async fn check_issued(&self, space: &Name, issued: Option<UnixMs>) -> Result<(), ApiError> {
+    pub async fn check_issued(&self, space: &Name, issued: Option<Issued>) -> Result<(), ApiError> {
         match issued {
             Some(_) => self.ask_as(space, Request::CheckIssued, issued).await.map(drop),
             None => Ok(()),
@@ -106,7 +106,7 @@ impl Calls {
         &self,
         space: &Name,
         selection: Selection,
-        issued: Option<UnixMs>,
+        issued: Option<Issued>,
     ) -> Result<Docs, ApiError> {
         let (deadline, mut holder_took) = (self.deadline() + selection.wait(), 0);
         loop {

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -12,7 +13,9 @@ use tidewell_lab::local::{LocalCluster, Node, Options};
 use tidewell_model::backup::{Cursor, Pin, RestoreBatch, RestoreStep, RowPage, StoredRow};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::{Name, NodeId};
+use tidewell_store::Contents;
 
+use crate::put_back::opened;
 use crate::requests::{Server, caller_on, cluster_that_may_reach, response};
 use crate::support::{BINARY, Space, assert_contains, each, eventually, options, stderr, stdout};
 
@@ -87,6 +90,38 @@ fn a_cluster_whose_stores_each_lack_some_shards_is_backed_up() {
     let (backup, new) = (back_up(&old), new_space());
     assert_contains(stdout(&run(&new, "restore --from", backup.path())), "20 spaces");
     in_each(&new, |space, n| assert_eq!(space.doc("doc"), n));
+}
+
+#[test]
+fn a_backup_never_has_a_write_without_those_that_its_client_made_before() {
+    let cluster = Arc::new(LocalCluster::start(options("")).unwrap());
+    let spaces = Vec::from_iter((0..6).map(|n| Space::on(cluster.clone(), &format!("s{n}"))));
+    let write =
+        |client: u32, round: u32| spaces.iter().for_each(|space| _ = space.put(&client.to_string(), round));
+    (0..8).for_each(|client| write(client, 0));
+    let backups = std::thread::scope(|scope| {
+        let (backups, write) = (Arc::new(scope.spawn(|| [(); 25].map(|()| back_up(&spaces[0])))), &write);
+        let clients = (0..8).map(|client| {
+            let backups = backups.clone();
+            scope.spawn(move || {
+                (1..).take_while(|_| !backups.is_finished()).for_each(|round| write(client, round))
+            })
+        });
+        Vec::from_iter(clients).into_iter().for_each(|client| client.join().unwrap());
+        Arc::into_inner(backups).unwrap().join().unwrap()
+    });
+    for backup in backups {
+        let pieces = opened(backup.path()).1;
+        let documents = Vec::from_iter(spaces.iter().map(|space| {
+            let own = pieces.iter().filter(|piece| piece.space.as_str() == space.name);
+            Contents::of(own.flat_map(|piece| piece.rows.clone()).collect()).unwrap().documents
+        }));
+        for client in documents[0].keys() {
+            let rounds =
+                Vec::from_iter(documents.iter().map(|it| it[client].to_string().parse::<u32>().unwrap()));
+            assert!(rounds.is_sorted_by(|a, b| a >= b) && rounds[0] - rounds[5] <= 1, "{rounds:?}");
+        }
+    }
 }
 
 #[test]
@@ -275,6 +310,7 @@ fn a_backup_starts_again_however_many_stores_fail() {
     let node = Server::answering(move |requests| {
         let (status, body) = match requests.len() {
             odd if odd % 2 == 1 => ("200 OK", postcard::to_stdvec(&vec![Cursor { pin, range, after: None }])),
+            2 => ("500 Bad", Ok(br#"{"error":{"code":"load_failed","message":"a bad block"}}"#.into())),
             ..20 => ("404 Not Found", Ok(br#"{"error":{"code":"not_found","message":"gone"}}"#.into())),
             _ => ("200 OK", postcard::to_stdvec(&RowPage::default())),
         };

@@ -134,7 +134,7 @@ fn a_space_whose_restore_was_interrupted_stays_closed_until_it_is_run_again_or_d
 }
 
 /// The id and the pieces of a backup that has one file of rows.
-fn opened(backup: &Path) -> (u64, Vec<Piece>) {
+pub fn opened(backup: &Path) -> (u64, Vec<Piece>) {
     let read = |name: &str| fs::read(backup.join(name)).unwrap();
     let manifest = serde_json::from_slice::<Value>(&read("manifest.json")).unwrap()["backup"].take();
     let pieces = postcard::from_bytes(&read(manifest["files"][0]["name"].as_str().unwrap()));

@@ -7,6 +7,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
+use tidewell_model::message::Issued;
 use tidewell_model::{ApiError, ErrorCode, Name, Text, UnixMs, limits};
 
 use super::{Right, Rights};
@@ -103,9 +104,9 @@ impl Claims {
     }
 
     /// `None` for the admin, whose rights outlast a deletion. A token that does not say in seconds counts as old.
-    pub(crate) fn issued(&self) -> Option<UnixMs> {
+    pub(crate) fn issued(&self) -> Option<Issued> {
         let seconds = || self.iat.as_ref()?.as_f64().filter(|&iat| iat < LAST_SECOND);
-        (!self.admin).then(|| (seconds().unwrap_or_default() * 1000.0) as UnixMs)
+        (!self.admin).then(|| Issued::At((seconds().unwrap_or_default() * 1000.0) as UnixMs))
     }
 
     fn check_form(&self) -> Result<(), String> {

@@ -63,6 +63,7 @@ impl Verifier {
 mod tests {
     use jsonwebtoken::{Algorithm, EncodingKey, Header};
     use serde_json::{Value, json};
+    use tidewell_model::message::Issued;
 
     use super::*;
 
@@ -87,7 +88,7 @@ mod tests {
     fn a_token_whose_issue_is_not_in_seconds_counts_as_old() {
         let user = Claims::user("s".parse().unwrap(), "ada", Default::default(), 0).unwrap();
         let issued = [1_800_000_000, 1_800_000_000_000].map(|iat| user.clone().issued_at(iat).issued());
-        assert_eq!(issued, [Some(1_800_000_000_000), Some(0)]);
+        assert_eq!(issued, [1_800_000_000_000, 0].map(|at| Some(Issued::At(at))));
     }
 
     #[test]

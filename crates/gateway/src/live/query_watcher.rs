@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_model::message::Issued;
 use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{ApiError, Name, UnixMs};
+use tidewell_model::{ApiError, Name};
 use tokio::time::{Instant, sleep_until};
 
 use super::topic::{Entry, Update};
@@ -24,12 +25,12 @@ pub struct QueryWatcher {
     gateway: Arc<Gateway>,
     space: Name,
     call: QueryCall,
-    issued: Option<UnixMs>,
+    issued: Option<Issued>,
     next_poll: Instant,
 }
 
 impl QueryWatcher {
-    pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall, issued: Option<UnixMs>) -> Self {
+    pub fn new(gateway: &Arc<Gateway>, space: Name, call: QueryCall, issued: Option<Issued>) -> Self {
         Self { gateway: gateway.clone(), space, call, issued, next_poll: Instant::now() }
     }
 

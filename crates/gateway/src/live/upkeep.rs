@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tidewell_model::caller::Call;
+use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response, Selection};
 use tidewell_model::watch::ChannelId;
-use tidewell_model::{ApiError, ErrorCode, Millis, Seq, UnixMs, mark};
+use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hub::{Chore, Errand};
@@ -85,7 +86,7 @@ fn next_step(gateway: &Gateway, errand: &Errand, overdue: Seq) -> Step {
 async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
     let (mut overdue, mut give_up_at) = (0, None);
     // A topic ends with a deletion of its space, so that none of its watchers sees the next tenant's documents.
-    let began = Some(gateway.backend.now().wall);
+    let mut began = None;
     loop {
         let subscribes = match next_step(gateway, &errand, overdue) {
             Step::Remove => return Box::pin(remove(gateway, &errand)).await,
@@ -106,7 +107,12 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
         // Boxed, so that a topic at rest stays small.
         let called = Box::pin(timeout_at(limit, call(gateway, &errand, subscribes, began))).await;
         match called.map_err(out_of_touch) {
-            Ok(Ok(true)) => give_up_at = None,
+            Ok(Ok(true)) => {
+                give_up_at = None;
+                began.get_or_insert_with(|| {
+                    Issued::AtSeq(gateway.watches.0.lock().slot(errand.id).topic.seen())
+                });
+            }
             Ok(Ok(false)) => {}
             // A leader that has no room for the targets will have none in a moment either.
             Ok(Err(error))
@@ -134,7 +140,7 @@ async fn call(
     gateway: &Gateway,
     errand: &Errand,
     subscribes: bool,
-    began: Option<UnixMs>,
+    began: Option<Issued>,
 ) -> Result<bool, ApiError> {
     let _turn = errand.calls.acquire().await;
     if subscribes {
@@ -144,7 +150,7 @@ async fn call(
     }
 }
 
-async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<UnixMs>) -> Result<(), ApiError> {
+async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<Issued>) -> Result<(), ApiError> {
     let (stamp, seen) = {
         let mut hub = gateway.watches.0.lock();
         (hub.next_number(), hub.slot(errand.id).topic.seen())
@@ -157,7 +163,7 @@ async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<UnixMs>) ->
     Ok(())
 }
 
-async fn read(gateway: &Gateway, errand: &Errand, began: Option<UnixMs>) -> Result<bool, ApiError> {
+async fn read(gateway: &Gateway, errand: &Errand, began: Option<Issued>) -> Result<bool, ApiError> {
     let (last_reader, seen) = {
         let mut hub = gateway.watches.0.lock();
         hub.counts.reads += 1;

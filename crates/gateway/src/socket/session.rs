@@ -11,9 +11,10 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use hyper::StatusCode;
 use hyper::header::HeaderValue;
+use tidewell_model::message::Issued;
 use tidewell_model::request::QueryCall;
 use tidewell_model::watch::Target;
-use tidewell_model::{ApiError, ErrorCode, Name, UnixMs};
+use tidewell_model::{ApiError, ErrorCode, Name};
 
 use super::wire::{self, OwnedHead, Parsed, Wish};
 use crate::api::queries::require_query;
@@ -220,7 +221,7 @@ impl<'a> Session<'a> {
         id: u64,
         watched: Watched,
         mut watcher: Source,
-        unchecked: Option<(Name, Option<UnixMs>)>,
+        unchecked: Option<(Name, Option<Issued>)>,
     ) {
         let calls = &self.gateway.calls;
         self.watches.start(id, watched, async move {

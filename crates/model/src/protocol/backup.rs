@@ -1,7 +1,7 @@
 //! Backups: cutting one state across all shards, reading it, and writing it into another cluster.
 //!
-//! Spaces touch each other only through deliveries. While every lane of every leader holds those back, no mark
-//! moves, so snapshots taken in that time agree on each effect, however far apart they are.
+//! Spaces touch each other through deliveries, clients and the servers that programs call. While every lane of every
+//! leader holds all of those back, snapshots taken in that time are of one state, however far apart they are.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -21,11 +21,11 @@ use crate::{ApiError, DocId, ErrorCode, Json, Leadership, Name, NodeId, SpaceHas
 pub enum CutStep {
     /// `Part`.
     Survey,
-    /// `Part`, once all that it has taken has committed. Deliveries then wait, for a short time at most.
+    /// `Part`, once all that it has taken has committed. Deliveries and writes then wait, for a short time at most.
     Hold,
     /// `Pinned`. The node keeps a snapshot of the whole shard under this id.
     Pin(u64),
-    /// `Part`, as it was before its deliveries went on.
+    /// `Part`, as it was before those went on.
     Release,
 }
 

@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::backup::{CutStep, PinnedRead};
 use crate::feed::Holder;
-use crate::message::CallId;
+use crate::message::{CallId, Issued};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::routing::{Route, Router};
-use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash, UnixMs};
+use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash};
 
 /// How long a first attempt may go unanswered. Later ones get longer, so that retries cannot bury a
 /// leader that is only slow.
@@ -46,8 +46,8 @@ pub const FOREVER: Millis = Millis::MAX;
 #[derive(Debug)]
 pub enum Call {
     Space(Name, Request),
-    /// With when the right to ask was given: see [`Message::Call`].
-    Issued(Name, Request, UnixMs),
+    /// With when the right to ask was given: see [`Issued`].
+    Issued(Name, Request, Issued),
     Survey(SpaceHash, Filter),
     ClearFaults(SpaceHash),
     Cut(SpaceHash, CutStep),
@@ -61,7 +61,7 @@ pub enum Call {
 }
 
 impl Call {
-    pub fn to_space(space: &Name, request: Request, issued: Option<UnixMs>) -> Self {
+    pub fn to_space(space: &Name, request: Request, issued: Option<Issued>) -> Self {
         match issued {
             Some(at) => Self::Issued(space.clone(), request, at),
             None => Self::Space(space.clone(), request),

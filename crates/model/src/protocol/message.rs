@@ -18,8 +18,7 @@ pub enum Message {
         id: CallId,
         space: Name,
         request: Request,
-        /// When the right to ask was given, as to a user's token. A deletion of the space since then ends it.
-        issued: Option<UnixMs>,
+        issued: Option<Issued>,
     },
     /// To the leader of the shard that holds `hash`, which answers with the `Spaces` of that hash's lane.
     Survey {
@@ -83,6 +82,15 @@ pub enum Message {
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),
     Cluster(ClusterMessage),
+}
+
+/// When the right to ask was given. A deletion of the space since then ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Issued {
+    /// To a user's token, by its signer's clock.
+    At(UnixMs),
+    /// To a watch, when the space had this seq.
+    AtSeq(Seq),
 }
 
 /// Matches a reply to its request.

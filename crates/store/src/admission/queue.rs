@@ -14,7 +14,7 @@ pub struct Arrival {
     pub id: CallId,
     pub space: Name,
     pub request: Request,
-    pub issued: Option<tidewell_model::UnixMs>,
+    pub issued: Option<tidewell_model::message::Issued>,
 }
 
 #[derive(Debug)]

@@ -154,7 +154,9 @@ impl Edit<'_> {
 
     /// Bounces that were made later are not waited for, since a sender may never stop.
     pub fn complete_deletion_if_drained(&mut self) -> Result<()> {
-        if self.header.deletion.is_some_and(|it| self.setting.now.wall < it.tokens_from) {
+        // A time that is further off is another leader's, and no wait would make the two clocks agree.
+        let wait = self.header.deletion.map_or(0, |it| it.tokens_from.saturating_sub(self.setting.now.wall));
+        if (1..=TOKEN_RESOLUTION).contains(&wait) {
             return Ok(());
         }
         let mut is_drained = true;

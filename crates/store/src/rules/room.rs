@@ -59,6 +59,14 @@ impl Edit<'_> {
         Ok(self.is_full()? && (outbox <= limit || counted - outbox > limit))
     }
 
+    /// After a restore, the last count says nothing. Events that waited must not fail by it.
+    pub(super) fn forget_count(&mut self) -> Result<()> {
+        let Size { counted, written, .. } = self.size()?;
+        self.set_size(Size { written: counted + written, ..Size::default() });
+        self.needs_count = true;
+        Ok(())
+    }
+
     /// For a list of spaces, which shows a large one's last count.
     pub(super) fn recount_if_outdated(&mut self) -> Result<()> {
         let Size { counted, written, .. } = self.size()?;

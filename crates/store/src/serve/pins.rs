@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use tidewell_model::backup::{Pin, PinnedRead, snapshot_has_ended};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{Response, Selection};
+use tidewell_model::request::{Refusal, Response, Selection};
 use tidewell_model::storage::{HashRange, Scan, SharedView, Table, View};
 use tidewell_model::{ErrorCode, Message, Millis, Name, NodeId, Now};
 
@@ -60,7 +60,14 @@ impl Pins {
         let mut notes = Notes::default();
         let result = self.answer(job, read, latest, now).map_err(|problem| {
             notes.note(&problem);
-            problem.into_error().into()
+            match (problem, read) {
+                // Its copy is about to be replaced, and another leads the next attempt.
+                (Problem::Disk(_), PinnedRead::Docs(..)) => snapshot_has_ended().into(),
+                (Problem::Disk(_), PinnedRead::FirstDocs(_)) if !job.other_copies.is_empty() => {
+                    Refusal::Unsure
+                }
+                (problem, _) => problem.into_error().into(),
+            }
         });
         let message = Message::Reply { id: job.id, result };
         Served { to: job.asker, message, delay: 0, read_error: notes.read_error }

@@ -1,30 +1,61 @@
-//! A leader's share in the cut of a backup: it holds deliveries back while the snapshots are taken.
+//! A leader's share in the cut of a backup: while the snapshots are taken, it takes nothing from outside a space.
 //!
 //! A hold lapses by the clock, but nothing rests on that: a cut counts only if each of its holds was still the same
 //! one when it was released.
 
 use tidewell_model::backup::{CutStep, Part, Pin, PinnedRead};
 use tidewell_model::message::ReadJob;
-use tidewell_model::request::{Refusal, Response};
-use tidewell_model::{HashSet, Millis, wire::LaneId};
+use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
 
 use super::Shard;
+use super::turns::{REQUEST_BYTES, too_many_writes};
 use crate::context::Asker;
-use crate::{Action, Context};
+use crate::format::encoded_size;
+use crate::problem::Result;
+use crate::{Action, Context, HttpResult, HttpTicket};
 
 const LONGEST_HOLD: Millis = 3_000;
+const HELD_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Holds {
     count: u64,
     lapses_at: Option<Millis>,
     /// Their rows are not kept, and are sent again: all at once they could outgrow a log entry.
-    pub deliveries: Vec<Asker>,
+    deliveries: Vec<Asker>,
+    writes: Vec<(Asker, Name, Request)>,
+    write_bytes: usize,
+    /// To programs' requests.
+    pub answers: Vec<(HttpTicket, HttpResult)>,
 }
 
 impl Holds {
     pub fn is_on(&self) -> bool {
         self.lapses_at.is_some()
+    }
+
+    /// A client may write because of what it has seen in another space, so its writes wait as deliveries do.
+    pub fn holds_back(&self, request: &Request) -> bool {
+        use Request::*;
+        self.is_on()
+            && matches!(request, Deliver { .. } | Post { .. } | Commit(_) | Guarded(..) | Delete { .. })
+    }
+
+    pub fn enqueue(&mut self, asker: Asker, space: &Name, request: Request) -> Result<()> {
+        if let Request::Deliver { .. } = request {
+            self.deliveries.push(asker);
+        } else if self.write_bytes < HELD_BYTES {
+            self.write_bytes += REQUEST_BYTES + encoded_size(&request);
+            self.writes.push((asker, space.clone(), request));
+        } else {
+            return Err(too_many_writes());
+        }
+        Ok(())
+    }
+
+    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
+        self.deliveries.into_iter().chain(self.writes.into_iter().map(|(asker, ..)| asker))
     }
 }
 
@@ -70,5 +101,11 @@ impl Shard {
         self.holds.lapses_at = None;
         let askers = self.holds.deliveries.drain(..);
         context.out.immediate.extend(askers.map(|asker| asker.reply(Err(Refusal::Unsure))));
+        self.holds.write_bytes = 0;
+        let writes = std::mem::take(&mut self.holds.writes);
+        self.let_through(context, writes);
+        for (ticket, result) in std::mem::take(&mut self.holds.answers) {
+            self.on_http(context, ticket, result);
+        }
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use tidewell_model::backup::RestoreStep;
+use tidewell_model::message::Issued;
 use tidewell_model::request::Request;
-use tidewell_model::{ErrorCode, Name, Seq, Text, UnixMs};
+use tidewell_model::{ErrorCode, Name, Seq, Text};
 
 use super::Shard;
 use super::agenda::Agenda;
@@ -62,7 +63,7 @@ impl Shard {
         context: &mut Context<'_>,
         space: &Name,
         request: &Request,
-        issued: Option<UnixMs>,
+        issued: Option<Issued>,
     ) -> Result<()> {
         if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
             return Err(being_deleted(space));
@@ -72,15 +73,14 @@ impl Shard {
         let header = self.header(context, space)?;
         // A reader does not bring a space into being.
         let is_absent = header.seq == 0 && !matches!(request, Request::Commit(_) | Request::Guarded(..));
-        if is_absent
-            || !token_needs_a_look(&header, issued, context.now.wall)
-            || self.edit_in_any_state(context, space, |edit| edit.admits_token(issued))?
-        {
-            return Ok(());
-        }
+        let holds = match issued {
+            Issued::AtSeq(seq) => header.deletion.is_none_or(|it| it.seq <= seq),
+            Issued::At(at) if is_absent || !token_needs_a_look(&header, at, context.now.wall) => true,
+            Issued::At(at) => self.edit_in_any_state(context, space, |edit| edit.admits_token(at))?,
+        };
         let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in \
                        seconds, or from a clock that is ahead";
-        Err(Problem::refused(ErrorCode::Unauthorized, message))
+        if holds { Ok(()) } else { Err(Problem::refused(ErrorCode::Unauthorized, message)) }
     }
 
     /// Returns whether the deletion has completed.

@@ -205,7 +205,7 @@ impl Shard {
         let queued = self
             .turns
             .into_askers()
-            .chain(self.holds.deliveries)
+            .chain(self.holds.into_askers())
             .map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));
         let reply = |(Asker { node, id }, refusal)| (node, Message::Reply { id, result: Err(refusal) });

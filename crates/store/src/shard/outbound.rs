@@ -165,6 +165,9 @@ impl Shard {
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
     pub fn on_http(&mut self, context: &mut Context<'_>, ticket: HttpTicket, result: HttpResult) {
+        if self.holds.is_on() {
+            return self.holds.answers.push((ticket, result));
+        }
         let HttpTicket { space, host, key } = ticket;
         self.outbound.with_lane(&space, host, |lane, known, places| {
             if lane.in_flight.remove(&key) {

@@ -20,7 +20,7 @@ const MEMORY: Millis = 30_000;
 /// For one space, and for all of a shard's.
 const SPACE_QUEUE_BYTES: usize = 16 << 20;
 const SHARD_QUEUE_BYTES: usize = 64 << 20;
-const REQUEST_BYTES: usize = 1_024;
+pub const REQUEST_BYTES: usize = 1_024;
 
 #[derive(Debug)]
 struct Turn {
@@ -49,7 +49,10 @@ pub struct Turns {
 }
 
 pub fn too_many_writes() -> Problem {
-    Problem::refused(ErrorCode::Overloaded, "too many direct writes are waiting for the space's handlers")
+    Problem::refused(
+        ErrorCode::Overloaded,
+        "too many writes are waiting for the space's handlers, or for a backup to begin",
+    )
 }
 
 impl Turns {

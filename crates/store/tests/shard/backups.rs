@@ -7,7 +7,7 @@ use tidewell_store::{Contents, Pins};
 use crate::secrets::restart_with;
 use crate::shorthand::*;
 use crate::world::*;
-use crate::{expect, keys, pins, tokens};
+use crate::{expect, http, keys, pins, tokens};
 
 /// The hold that the lane tells of.
 fn cut(world: &mut World, step: CutStep) -> Option<u64> {
@@ -17,7 +17,7 @@ fn cut(world: &mut World, step: CutStep) -> Option<u64> {
 }
 
 #[test]
-fn a_hold_delays_only_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbroken() {
+fn a_hold_delays_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbroken() {
     let world = &mut World::new(Mode::Uncached);
     world.install("a");
     world.install("b");
@@ -31,23 +31,37 @@ fn a_hold_delays_only_deliveries_and_one_that_has_lapsed_is_never_taken_for_unbr
 
     let hold = cut(world, CutStep::Hold);
     let call = world.send("b", delivery(0));
-    world.post("b");
-    assert_eq!((world.replies.contains_key(&call), world.pending("b").len()), (false, 1));
+    assert_eq!((world.replies.contains_key(&call), world.pending("b").len()), (false, 0));
     assert_eq!(cut(world, CutStep::Release), hold);
     // However many waited, the release writes nothing. Their callers send them again.
-    assert_eq!((world.replies[&call].clone(), world.pending("b").len()), (Err(Refusal::Unsure), 1));
+    assert_eq!((world.replies[&call].clone(), world.pending("b").len()), (Err(Refusal::Unsure), 0));
     world.ok("b", delivery(0));
-    assert_eq!(world.pending("b").len(), 2);
+    assert_eq!(world.pending("b").len(), 1);
 
     let hold = cut(world, CutStep::Hold);
     let call = world.send("b", delivery(1));
     world.pass(3_100);
     assert_eq!(world.replies[&call], Err(Refusal::Unsure));
     world.ok("b", delivery(1));
-    assert_eq!(world.pending("b").len(), 3);
+    assert_eq!(world.pending("b").len(), 2);
     // A late copy of the first request.
     cut(world, CutStep::Hold);
     assert_ne!(cut(world, CutStep::Release), hold);
+}
+
+#[test]
+fn nothing_enters_a_space_during_a_hold_and_all_that_waited_does_after_it() {
+    let world = &mut http::requesting(1);
+    let seq = world.status("a").seq;
+    cut(world, CutStep::Hold);
+    let writes = [post("1", None, 0), Request::Commit(commit(&[("doc", Some("1"))])), keys::secret("new")];
+    let calls = writes.map(|write| world.send("a", write));
+    let job = world.http.pop().unwrap();
+    http::answer(world, job, 200);
+    assert_eq!((world.status("a").seq, world.get("a", "doc")), (seq, None));
+    cut(world, CutStep::Release);
+    assert!(calls.iter().all(|call| world.replies[call].is_ok()));
+    assert_eq!((world.pending("a").len(), world.get("a", "doc")), (2, Some("1".into())));
 }
 
 /// Those of the world's only space.

@@ -1,5 +1,6 @@
-//! Tokens of a deleted tenant, from a signer whose clock is ahead.
+//! Tokens of a deleted tenant, and its watches, when a clock is ahead.
 
+use tidewell_model::message::Issued;
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Message, UnixMs};
@@ -11,6 +12,10 @@ use crate::world::*;
 const HOUR: u64 = 3_600_000;
 
 pub fn admits(world: &mut World, issued: UnixMs) -> bool {
+    holds_for(world, Issued::At(issued))
+}
+
+fn holds_for(world: &mut World, issued: Issued) -> bool {
     let id = world.call_id();
     let call = Message::Call { id, space: name("a"), request: Request::CheckIssued, issued: Some(issued) };
     world.drive(|shard, context| shard.handle(context, CLIENT, call));
@@ -69,4 +74,32 @@ fn known_issue_an_unused_token_from_a_clock_that_is_ahead() {
         !admits(world, token),
         "known issue: a token that is first shown after its time opens the next tenant"
     );
+}
+
+/// The leader that begins it is an hour ahead, and its successor is right.
+fn delete_under_a_fast_clock(world: &mut World) {
+    world.now.wall += HOUR;
+    delete(world, "a", "key");
+    world.now.wall -= HOUR;
+    world.change_leader();
+    world.pass(2_000);
+}
+
+#[test]
+fn no_clock_holds_up_a_deletion_or_decides_which_watches_it_ends() {
+    let world = &mut World::new(Mode::Warm);
+    let before = world.put("a", "doc", "1");
+    delete_under_a_fast_clock(world);
+    assert!(delete(world, "a", "key"));
+    let after = world.status("a").seq;
+    assert_eq!([before, after].map(|seq| holds_for(world, Issued::AtSeq(seq))), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deletion under a fast clock bars fresh tokens")]
+fn known_issue_fresh_tokens_after_a_deletion_under_a_fast_clock() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    delete_under_a_fast_clock(world);
+    assert!(admits(world, world.now.wall), "known issue: a deletion under a fast clock bars fresh tokens");
 }

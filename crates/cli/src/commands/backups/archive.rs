@@ -9,7 +9,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
@@ -57,6 +57,10 @@ fn make_folder(folder: &Folder, sync: impl FnMut(&Folder) -> io::Result<()>) -> 
     folder.ancestors().skip(1).take(missing).try_for_each(sync)
 }
 
+fn taken(place: &str) -> anyhow::Error {
+    anyhow::anyhow!("{place} holds a backup already; give each its own place")
+}
+
 pub struct Archive {
     place: String,
     store: Box<dyn ObjectStore>,
@@ -73,7 +77,7 @@ impl Archive {
             made.with_context(|| format!("cannot make the folder {place}"))?;
         }
         let archive = Self::open(place)?;
-        ensure!(archive.get(MANIFEST)?.is_none(), "{place} holds a backup already; give each its own place");
+        ensure!(archive.get(MANIFEST)?.is_none(), taken(place));
         Ok(archive)
     }
 
@@ -101,14 +105,21 @@ impl Archive {
         let bytes = postcard::to_stdvec(pieces)?;
         let name = format!("{:013x}-{:06}.rows", manifest.id, manifest.files.len());
         let file = RowFile { name, bytes: bytes.len() as u64, blake3: hash(&bytes) };
-        self.put(&file.name, bytes)?;
+        self.put(&file.name, bytes, PutMode::Overwrite)?;
         manifest.files.push(file);
         Ok(())
     }
 
     pub fn finish(&self, backup: &Manifest) -> Result<()> {
         let sealed = Sealed { format: FORMAT, blake3: hash(Json::of(backup).as_bytes()), backup };
-        self.put(MANIFEST, serde_json::to_vec_pretty(&sealed)?)
+        let bytes = serde_json::to_vec_pretty(&sealed)?;
+        let Err(error) = self.put(MANIFEST, bytes.clone(), PutMode::Create) else { return Ok(()) };
+        match self.get(MANIFEST) {
+            // Only the answer was lost.
+            Ok(Some(found)) if found == bytes => Ok(()),
+            Ok(Some(_)) => self.discard(backup).and(Err(taken(&self.place))),
+            _ => Err(error),
+        }
     }
 
     /// Deletes the files of an attempt that has failed.
@@ -149,8 +160,8 @@ impl Archive {
         format!("{}/{name}", self.place.trim_end_matches('/'))
     }
 
-    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written = self.runtime.block_on(self.store.put(&name.into(), bytes.into()));
+    fn put(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
+        let written = self.runtime.block_on(self.store.put_opts(&name.into(), bytes.into(), mode.into()));
         written.map(drop).with_context(|| format!("cannot write {}", self.path(name)))
     }
 
@@ -166,6 +177,16 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn of_two_backups_that_share_a_place_the_second_to_finish_fails() {
+        let place = tempfile::tempdir().unwrap();
+        let archive = Archive::open(place.path().to_str().unwrap()).unwrap();
+        let backup =
+            |id| Manifest { id, taken_at: String::new(), spaces: 0, documents: 0, files: Vec::new() };
+        assert_eq!([1, 2, 1].map(|id| archive.finish(&backup(id)).is_ok()), [true, false, true]);
+        assert_eq!(archive.manifest().unwrap().id, 1);
+    }
 
     #[test]
     fn each_folder_that_gains_an_entry_is_synced() {

@@ -17,8 +17,9 @@ use crate::output;
 
 const FILE_BYTES: usize = 8 << 20;
 /// A backup that loses its snapshots is given up only after both.
-const ATTEMPTS: usize = 5;
+const ATTEMPTS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(3_600);
+const DAMAGE_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
@@ -60,12 +61,20 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
         };
         let discarded = archive.discard(&manifest);
         let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
-        if !has_lost_a_snapshot || (attempts >= ATTEMPTS && began.elapsed() >= PATIENCE) {
+        let may_go_on = match attempts < ATTEMPTS {
+            // A damaged copy gives up its leadership, and another may be sound.
+            true => has_lost_a_snapshot || is_refusal(&error, "load_failed"),
+            false => has_lost_a_snapshot && began.elapsed() < PATIENCE,
+        };
+        if !may_go_on {
             return Err(error);
         }
         discarded?;
+        eprintln!("The backup starts again: {error:#}");
+        if !has_lost_a_snapshot {
+            std::thread::sleep(DAMAGE_PAUSE * attempts);
+        }
         attempts += 1;
-        eprintln!("A store's snapshot is out of reach, so the backup starts again");
     }
 }
 

@@ -38,7 +38,7 @@ impl Edit<'_> {
                 }
                 edit.header.restoring = None;
                 edit.next_seq();
-                Ok(())
+                edit.forget_count()
             })?,
             _ if !is_ours => return Err(taken_over(self.space())),
             PutBack::KeepOnly { programs, secrets } => {

@@ -3,9 +3,9 @@
 mod holder;
 
 use tidewell_model::event::{EventId, EventStatus};
-use tidewell_model::message::ReadJob;
+use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
-use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, UnixMs, mark};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, SpaceHash, Text, mark};
 
 use super::turns::too_many_writes;
 use super::{Shard, report};
@@ -37,7 +37,7 @@ impl Shard {
         asker: Asker,
         space: &Name,
         request: Request,
-        issued: Option<UnixMs>,
+        issued: Option<Issued>,
     ) {
         let is_for_running_ahead =
             request.lease().is_some_and(|(epoch, _)| epoch.leadership == self.leadership)
@@ -61,6 +61,9 @@ impl Shard {
         match request {
             _ if self.restores.has_closed(call.space) && request.lease().is_some() => {
                 Ok(Some(Response::Superseded))
+            }
+            _ if self.holds.holds_back(&request) => {
+                self.holds.enqueue(call.asker, call.space, request).map(|()| None)
             }
             _ if can_outdate_a_wave(&request) && self.turns.is_taken(call.space) => {
                 mark!("a direct write waits for a turn");
@@ -150,10 +153,6 @@ impl Shard {
             }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
-            Request::Deliver { .. } if self.holds.is_on() => {
-                self.holds.deliveries.push(call.asker);
-                Ok(None)
-            }
             Request::Deliver { source, after, rows } => {
                 self.run(call, |edit| edit.deliver(&source, after, rows).map(Response::Delivered))
             }
@@ -274,13 +273,19 @@ impl Shard {
         Ok(())
     }
 
-    /// Lets the direct writes through that have waited for the space's turn to end. Their triggers can make them
-    /// far larger than they were in the queue, and no back-pressure reaches them here.
     pub(super) fn end_turn(&mut self, context: &mut Context<'_>, space: &Name) {
+        let writes =
+            self.turns.end(space).into_iter().map(|(asker, request)| (asker, space.clone(), request));
+        self.let_through(context, writes.collect());
+    }
+
+    /// Takes writes that have waited. Their triggers can make them far larger than they were in the queue, and no
+    /// back-pressure reaches them here.
+    pub(super) fn let_through(&mut self, context: &mut Context<'_>, writes: Vec<(Asker, Name, Request)>) {
         let full_at = self.written_bytes + MAX_WRITTEN_BYTES as u64;
-        for (asker, request) in self.turns.end(space) {
+        for (asker, space, request) in writes {
             if self.written_bytes < full_at {
-                self.call(context, asker, space, request, None);
+                self.call(context, asker, &space, request, None);
             } else {
                 self.totals.counters.overload_refusals += 1;
                 context.out.held.push(asker.reply(Err(too_many_writes().into_error().into())));

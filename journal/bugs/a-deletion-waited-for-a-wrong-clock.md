@@ -1,0 +1,13 @@
+# A deletion waited for a clock that had been ahead
+
+**Found by** a tester of the clients.
+
+**How it showed.** A leader that was an hour ahead began a deletion and was killed. The deletion then stood still.
+
+**Cause.** A deletion completes only once the second has come from which tokens are the next tenant's, and that was read from the first leader's clock.
+
+**Fix.** It waits only for a time that is at most a second off.
+
+**What stays open.** Users' tokens are refused until that time, or until the space is deleted again. The tester proposed lowering it when it lies in the future. But a leader cannot tell that its predecessor was ahead from being behind itself, and in that case the former tenant's tokens would open the next. So it refuses.
+
+**Tests.** `no_clock_holds_up_a_deletion_or_decides_which_watches_it_ends`; `known_issue_fresh_tokens_after_a_deletion_under_a_fast_clock`.
