@@ -28,6 +28,15 @@ pub struct Badge {
     pub(crate) fences: Vec<Fence>,
 }
 
+/// What a store keeps with its data as well as in its map, which it may lose.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allegiance {
+    /// `None` until the control group has published a map.
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) fences: Vec<Fence>,
+    pub(crate) is_fenced: bool,
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Objection {
     #[error("that node is of the cluster {theirs}, and this one of {ours}; check --seed and --data")]

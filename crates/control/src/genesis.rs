@@ -38,6 +38,16 @@ pub(crate) fn lay_out(founders: &[NodeInfo], id: Option<ClusterId>) -> Atlas {
     atlas
 }
 
+/// Says only whom to ask for the real map. Without an id, it founds no group.
+pub(crate) fn redraw(seeds: &[NodeInfo]) -> Atlas {
+    let mut atlas = Atlas::default();
+    atlas.insert(GENESIS_VERSION, Entry::Control(seeds.iter().map(NodeInfo::id).collect()));
+    for info in seeds {
+        atlas.insert(GENESIS_VERSION, Entry::Node { info: info.clone(), draining: false });
+    }
+    atlas
+}
+
 /// Up to three stores, going round from `start`: never two on a machine, and in new zones first.
 fn copies_from(stores: &[NodeInfo], start: usize, backwards: bool) -> Vec<NodeId> {
     let count = stores.len();

@@ -19,7 +19,7 @@ mod salvage;
 mod tree;
 
 pub use atlas::{Atlas, AtlasError};
-pub use badge::{Badge, Objection};
+pub use badge::{Allegiance, Badge, Objection};
 pub use controller::{Controller, redirect};
 pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};

@@ -20,6 +20,10 @@ pub(crate) enum ToMember {
     Later(usize),
     /// The seed's map is too large to send to every newcomer. This node has it too.
     Referral(NodeInfo),
+    /// To a seed, from a node that cannot reach the controller.
+    Seeking(NodeInfo),
+    /// The seed's answer: the stores that are not where its map has them.
+    Moved(Vec<NodeInfo>),
     Fetch {
         since: u64,
     },

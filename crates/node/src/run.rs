@@ -10,7 +10,7 @@ use tidewell_gateway::{Gateway, TokenKey};
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, limits, wire};
 use tidewell_net::Transport;
-use tidewell_replica::disk::{DataFolder, Disk};
+use tidewell_replica::disk::{DataFolder, Disk, OpenError};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +23,7 @@ use crate::cores::{leaders, store_host};
 use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
 use crate::membership::MembershipTask;
+use crate::membership::saved::Saved;
 use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
@@ -37,7 +38,6 @@ const MIN_CONNECTIONS: u64 = 4_096;
 const HTTP_BACKLOG: u32 = 8_192;
 /// Half a megabyte of the kernel's memory.
 const FILES_IN_ADVANCE: u64 = 65_536;
-const MAP_FILE: &str = "map";
 
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
@@ -90,14 +90,13 @@ impl Node {
         let tls =
             certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
         let sandbox = self.start_sandbox()?;
-        let duty = self.start_duty(&stop, &sandbox)?;
+        let saved = options.role.stores().then(|| self.lock_folder()).transpose()?;
+        let duty = self.start_duty(&stop, &sandbox, saved.as_ref())?;
         let listener =
             self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
-        let map_file =
-            options.data.as_ref().filter(|_| options.role.stores()).map(|data| data.join(MAP_FILE));
         let holds_copies = duty.store.as_ref().is_some_and(|inbox| inbox.held_copies);
         let (membership, membership_task) =
-            MembershipTask::new(self.info.clone(), self.boot, &options.seeds, map_file, holds_copies)?;
+            MembershipTask::new(self.info.clone(), self.boot, &options.seeds, saved, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes())?;
         switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty });
@@ -155,7 +154,24 @@ impl Node {
         })
     }
 
-    fn start_duty(&self, stop: &Stop, sandbox: &Sandbox) -> anyhow::Result<Duty> {
+    fn lock_folder(&self) -> anyhow::Result<Saved> {
+        let data = self.options.data.as_deref().context("a store needs --data")?;
+        Ok(Saved(DataFolder::lock(data, &self.info.name).with_context(|| data.display().to_string())?.into()))
+    }
+
+    fn open_disk(&self, saved: &Saved, memory_bytes: usize) -> anyhow::Result<Disk> {
+        if !saved.has_an_only_copy(self.info.id())? {
+            return Ok(Disk::open_or_reset(&saved.0, memory_bytes)?);
+        }
+        Disk::open(&saved.0, memory_bytes).map_err(|error| match error {
+            OpenError::Corrupt(_) => anyhow::anyhow!(
+                "{error}; no other store has its data, so it is left as it is: mend it, or restore a backup into a new cluster"
+            ),
+            _ => error.into(),
+        })
+    }
+
+    fn start_duty(&self, stop: &Stop, sandbox: &Sandbox, saved: Option<&Saved>) -> anyhow::Result<Duty> {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
         let lanes = Lanes::new(self.boot, self.clock, self.lane_count());
         let executor = tidewell_executor::Config {
@@ -165,12 +181,10 @@ impl Node {
         let mut jobs =
             lanes::Jobs { leading: None, executing: role.executes().then(|| (executor, sandbox.clone())) };
         let (mut store, mut drop_spare_buffers) = (None, None);
-        if role.stores() {
-            let data = self.options.data.as_deref().context("a store needs --data")?;
-            let open = || {
-                Disk::open_or_reset(&Arc::new(DataFolder::lock(data, &self.info.name)?), for_store / 4 * 3)
-            };
-            let disk = open().with_context(|| data.display().to_string())?;
+        if let Some(saved) = saved {
+            let data = saved.0.path();
+            let disk =
+                self.open_disk(saved, for_store / 4 * 3).with_context(|| data.display().to_string())?;
             drop_spare_buffers = Some(disk.engine.spares_dropper());
             let replica =
                 tidewell_replica::Config::new(self.info.id(), self.boot, rand::random()).within(for_store);

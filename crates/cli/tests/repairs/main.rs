@@ -1,6 +1,8 @@
 //! Real stores lose files, move to other addresses and meet their doubles, and come back whole.
 
 mod doubles;
+mod lost_files;
+mod moves;
 
 use std::fs;
 
@@ -25,9 +27,20 @@ fn client_of(cluster: &LocalCluster, node: &str) -> Result<Client> {
     Client::new(&[&cluster.node(node).url], &cluster.token)
 }
 
+fn node_mut<'a>(cluster: &'a mut LocalCluster, name: &str) -> Result<&'a mut Node> {
+    cluster.nodes.iter_mut().find(|node| node.name == name).with_context(|| format!("no {name}"))
+}
+
 fn flag<'a>(node: &'a mut Node, name: &str) -> Result<&'a mut String> {
     let at = node.command.iter().position(|word| word == name).with_context(|| format!("no {name}"))?;
     Ok(&mut node.command[at + 1])
+}
+
+fn set_seed(node: &mut Node, address: &str) {
+    while let Some(at) = node.command.iter().position(|word| word == "--seed") {
+        node.command.drain(at..at + 2);
+    }
+    node.command.extend(["--seed".into(), address.into()]);
 }
 
 /// Takes effect at its next start, with two ports from `port` on.

@@ -6,11 +6,12 @@
 //! serve each other without such a handshake, so the recovered cluster keeps dialling them.
 
 use rand::Rng;
+use tidewell_model::cluster::ClusterId;
 use tidewell_model::{Millis, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::GENESIS_VERSION;
-use crate::badge::{Badge, Fence};
+use crate::badge::{Allegiance, Badge, Fence};
 use crate::protocol::{ToForeman, ToMember};
 
 const SEEK_EVERY: Millis = 250;
@@ -20,13 +21,41 @@ const SEEK_RETIRED_EVERY: Millis = 2_000;
 impl Member {
     /// What this node shows in a handshake.
     pub fn badge(&self) -> Badge {
-        let is_first = self.atlas.version() == GENESIS_VERSION;
+        let settled = self.settled_cluster();
+        let is_first = self.atlas.version() == GENESIS_VERSION && settled.is_none();
         Badge {
-            cluster: self.atlas.cluster().or((self.atlas.version() > GENESIS_VERSION).then(Default::default)),
+            cluster: settled.or(self.atlas.cluster()),
             founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),
             is_empty: !self.has_map() && !self.holds_copies,
             fences: self.atlas.fences.clone(),
         }
+    }
+
+    pub(super) fn settled_cluster(&self) -> Option<ClusterId> {
+        let mapped = self.atlas.cluster().unwrap_or_default();
+        (self.atlas.version() > GENESIS_VERSION).then_some(mapped).or(self.cluster_of_copies)
+    }
+
+    /// To be saved with the data, whenever the map is saved and before it.
+    pub fn allegiance(&self) -> Allegiance {
+        let (fences, is_fenced) = (self.atlas.fences.clone(), self.atlas.is_fenced);
+        Allegiance { cluster: self.settled_cluster(), fences, is_fenced }
+    }
+
+    /// Takes back what was saved with the data, right after the start. It binds only a store that holds copies.
+    pub fn recall(&mut self, Allegiance { cluster, fences, is_fenced }: Allegiance) {
+        if !self.holds_copies {
+            return;
+        }
+        if self.settled_cluster().zip(cluster).is_some_and(|(mapped, held)| !mapped.agrees_with(held)) {
+            tracing::warn!("ignoring the saved map, which is of another cluster than the data");
+            (self.atlas, self.saved_version, self.actions) = Default::default();
+        }
+        self.cluster_of_copies = cluster;
+        self.atlas.is_fenced |= is_fenced;
+        self.atlas.fences.retain(|known| !fences.contains(known));
+        self.atlas.fences.splice(..0, fences);
+        self.shown_badge = self.badge();
     }
 
     /// Then it must not be started.

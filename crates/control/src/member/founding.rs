@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use tidewell_model::cluster::{Answer, ClusterId};
+use tidewell_model::cluster::{Answer, ClusterId, NodeInfo};
 use tidewell_model::{ApiError, ErrorCode, Millis, NodeId};
 
 use super::{Member, MemberAction};
@@ -79,15 +79,15 @@ impl Member {
         }
         let id = ClusterId::of_a_new_cluster(self.rng.random());
         tracing::info!(%id, "founding a cluster");
-        self.lay_out(seeds, Some(id));
+        self.learn(genesis::lay_out(&stores_among(seeds), Some(id)).news_for(0));
         for seed in seeds {
             self.send(seed.info.id(), ToMember::News(self.atlas.news_for(0)));
         }
         Ok(Answer::Founded)
     }
 
-    /// Seeds that have all lost their maps and kept their copies found nothing new. The first map lets them start
-    /// their groups, and the control group has the rest.
+    /// Seeds that have all lost their maps and kept their copies found nothing new. A map of the seeds alone lets
+    /// them start their groups, and the control group has the rest. It may also be on other nodes.
     pub(super) fn redraw_lost_map(&mut self) {
         let is_whole = |seed: &Unmapped| seed.holds_copies || !seed.info.role.stores();
         let is_seed = self.seeds.values().any(|&seed| seed == self.info.id());
@@ -96,13 +96,8 @@ impl Member {
             && self.holds_copies
             && !self.has_map()
         {
-            self.lay_out(&seeds, None);
+            self.learn(genesis::redraw(&stores_among(&seeds)).news_for(0));
         }
-    }
-
-    fn lay_out(&mut self, seeds: &[Unmapped], id: Option<ClusterId>) {
-        let stores = seeds.iter().map(|seed| &seed.info).filter(|info| info.role.stores());
-        self.learn(genesis::lay_out(&Vec::from_iter(stores.cloned()), id).news_for(0));
     }
 
     /// Why a node without a map cannot answer for the cluster.
@@ -125,4 +120,8 @@ impl Member {
     fn unmapped_seeds(&self) -> Option<Vec<Unmapped>> {
         self.all_seeds()?.iter().map(|seed| self.seeds_without_map.get(seed).cloned()).collect()
     }
+}
+
+fn stores_among(seeds: &[Unmapped]) -> Vec<NodeInfo> {
+    seeds.iter().map(|seed| seed.info.clone()).filter(|info| info.role.stores()).collect()
 }

@@ -91,13 +91,14 @@ impl Member {
         let next = turn.map_or_else(|| self.rng.random_range(0..self.seed_addresses), |last| last + 1);
         let index = *turn.insert(next % self.seed_addresses);
         match self.seeds.get(&index) {
-            Some(&seed) => self.send(seed, ToMember::Hello),
+            Some(&seed) => self.greet(seed),
             None => self.find_seed(index),
         }
     }
 
     pub(super) fn reset_greetings(&mut self) {
         (self.greetings.backoff, self.greetings.is_open) = (0, false);
+        self.end_detours();
     }
 
     /// The next greeting goes at a random time within `backoff`.
@@ -113,8 +114,13 @@ impl Member {
     pub(super) fn greet_seeds(&mut self) {
         self.find_seeds();
         for seed in self.seeds.values().copied().collect::<Vec<_>>() {
-            self.send(seed, ToMember::Hello);
+            self.greet(seed);
         }
+    }
+
+    fn greet(&mut self, seed: NodeId) {
+        self.send(seed, ToMember::Hello);
+        self.ask_whereabouts(seed);
     }
 
     fn find_seeds(&mut self) {

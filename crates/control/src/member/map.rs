@@ -29,7 +29,7 @@ impl Member {
     pub(super) fn learn(&mut self, news: Option<Delta>) {
         let known = self.atlas.version();
         // A node that had no map may have asked nodes of two clusters for one.
-        let settled = self.shown_badge.cluster.filter(|_| known > GENESIS_VERSION);
+        let settled = self.settled_cluster();
         let is_ours =
             |news: &Delta| settled.zip(news.cluster()).is_none_or(|(ours, it)| ours.agrees_with(it));
         if !news.filter(is_ours).is_some_and(|news| self.atlas.apply(news)) {

@@ -9,18 +9,20 @@ mod joining;
 mod map;
 mod relaying;
 mod reporting;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
+use tidewell_model::cluster::{Answer, ClusterId, MapChange, NodeInfo, Question};
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId};
 
 use self::founding::Canvass;
 use self::joining::Greetings;
 use self::relaying::Watch;
 use self::reporting::Uplink;
+use self::whereabouts::Whereabouts;
 use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
@@ -31,7 +33,7 @@ use crate::tree;
 #[derive(Debug)]
 pub enum MemberAction {
     Send(NodeId, Message),
-    /// Messages are about to go to this node, which the map may lack.
+    /// Messages are about to go to this node, which the map may lack, or have at another address.
     Meet(NodeInfo),
     /// The driver dials the seed address with this index once, and calls `seed_found` or `seed_missed`.
     FindSeed(usize),
@@ -67,6 +69,7 @@ pub struct Member {
     seeds_without_map: BTreeMap<NodeId, Unmapped>,
     /// Its disk had copies of groups at the start.
     holds_copies: bool,
+    cluster_of_copies: Option<ClusterId>,
     canvass: Option<Canvass>,
     shown_badge: Badge,
     /// The fences, by store and stamp, whose stores have since started empty.
@@ -74,6 +77,7 @@ pub struct Member {
     seek_at: Millis,
     controller: Option<NodeId>,
     greetings: Greetings,
+    whereabouts: Whereabouts,
     uplink: Uplink,
     /// The nodes that beat to this one, and those that the controller has asked about.
     watched: BTreeMap<NodeId, Watch>,
@@ -110,12 +114,14 @@ impl Member {
             seeds: BTreeMap::new(),
             seeds_without_map: BTreeMap::new(),
             holds_copies,
+            cluster_of_copies: None,
             canvass: None,
             shown_badge: Badge::default(),
             harmless: BTreeSet::new(),
             seek_at: 0,
             controller: None,
             greetings: Greetings::default(),
+            whereabouts: Whereabouts::default(),
             uplink: Uplink::default(),
             watched: BTreeMap::new(),
             fetch_at: 0,
@@ -219,6 +225,8 @@ impl Member {
                 self.redraw_lost_map();
                 self.told_to_wait(now, from, crowd);
             }
+            ToMember::Seeking(info) => self.tell_whereabouts(now, info),
+            ToMember::Moved(stores) => self.hear_of_moves(stores),
             ToMember::Later(crowd) => self.told_to_wait(now, from, crowd),
             ToMember::Referral(other) => self.referred(now, from, other),
             ToMember::Fetch { since } => self.send(from, ToMember::News(self.atlas.news_for(since))),

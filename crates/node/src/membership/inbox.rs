@@ -54,6 +54,10 @@ impl Membership {
         self.has_map.store(true, Ordering::Relaxed);
     }
 
+    pub(super) fn on_move(&self, info: NodeInfo) {
+        self.directory.write().entry(info.id()).and_modify(|known| *known = info);
+    }
+
     pub(super) fn has_map(&self) -> bool {
         self.has_map.load(Ordering::Relaxed)
     }

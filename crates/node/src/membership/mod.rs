@@ -1,22 +1,20 @@
 //! Drives this node's [`Member`]: finds the seeds, saves the map and hands it to the other parts.
 
 pub mod inbox;
+pub mod saved;
 mod seeds;
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
-use atomic_write_file::AtomicWriteFile;
-use tidewell_control::{Activity, Atlas, Member, MemberAction};
+use tidewell_control::{Activity, Member, MemberAction};
 use tidewell_model::cluster::{MapChange, NodeInfo, Question};
 use tidewell_model::{BootId, Millis, NodeId};
 use tokio::sync::mpsc;
 
 use self::inbox::{Asker, Input, Membership};
+use self::saved::Saved;
 use self::seeds::Seeds;
 use crate::clock::Clock;
 use crate::strain::Strain;
@@ -33,8 +31,8 @@ pub(crate) struct MembershipTask {
     boot: BootId,
     member: Member,
     seeds: Seeds,
-    /// Where a store keeps the map, so that it can start while the control group is down.
-    map_file: Option<PathBuf>,
+    /// Only a store saves anything.
+    saved: Option<Saved>,
     questions: BTreeMap<u64, Asker>,
     next_question: u64,
 }
@@ -44,18 +42,16 @@ impl MembershipTask {
         info: NodeInfo,
         boot: BootId,
         seeds: &[String],
-        map_file: Option<PathBuf>,
+        saved: Option<Saved>,
         holds_copies: bool,
     ) -> anyhow::Result<(Arc<Membership>, Self)> {
-        let saved = map_file.as_deref().filter(|file| file.exists()).map(|file| {
-            // The map is a cache, which the seeds refill.
-            read_map(file).unwrap_or_else(|error| {
-                tracing::warn!("ignoring {}: {error}", file.display());
-                Atlas::default()
-            })
-        });
-        let mut member =
-            Member::new(info.clone(), seeds.len(), saved.unwrap_or_default(), holds_copies, boot);
+        let map = saved.as_ref().map(Saved::map).transpose()?.unwrap_or_default();
+        let mut member = Member::new(info.clone(), seeds.len(), map, holds_copies, boot);
+        if let Some(saved) = &saved {
+            member.recall(saved.allegiance()?);
+            // That of an earlier release's folder is in the map alone.
+            saved.write_allegiance(&member.allegiance())?;
+        }
         anyhow::ensure!(!member.is_fenced(), FENCED);
         let own = seeds.iter().enumerate().filter(|(_, address)| **address == info.address);
         own.for_each(|(index, _)| member.seed_found(index, info.id()));
@@ -65,7 +61,7 @@ impl MembershipTask {
         let (questions, next_question) = (BTreeMap::new(), boot / 2);
         Ok((
             shared.clone(),
-            Self { shared, inbox, info, boot, member, seeds, map_file, questions, next_question },
+            Self { shared, inbox, info, boot, member, seeds, saved, questions, next_question },
         ))
     }
 
@@ -114,13 +110,18 @@ impl MembershipTask {
     ) -> anyhow::Result<ControlFlow<()>> {
         match action {
             MemberAction::Send(to, message) => switchboard.send(to, message),
-            MemberAction::Meet(info) => switchboard.parts().transport.set_address(info.id().0, &info.address),
+            MemberAction::Meet(info) => {
+                switchboard.parts().transport.set_address(info.id().0, &info.address);
+                self.shared.on_move(info);
+            }
             MemberAction::FindSeed(index) => self.seeds.find(switchboard, index),
             MemberAction::HangUp(node) => switchboard.parts().transport.hang_up(node.0),
             MemberAction::Save => {
-                if let Some(file) = self.map_file.clone() {
-                    let bytes = self.member.atlas().to_bytes();
-                    tokio::task::spawn_blocking(move || write_map(&file, &bytes)).await??;
+                if let Some(saved) = self.saved.clone() {
+                    let (allegiance, map) = (self.member.allegiance(), self.member.atlas().to_bytes());
+                    let write =
+                        move || saved.write_allegiance(&allegiance).and_then(|()| saved.write_map(&map));
+                    tokio::task::spawn_blocking(write).await??;
                 }
             }
             MemberAction::Badge(badge) => {
@@ -171,17 +172,4 @@ impl MembershipTask {
         switchboard.publish(&change);
         self.shared.on_map(&change);
     }
-}
-
-fn read_map(file: &Path) -> anyhow::Result<Atlas> {
-    Ok(Atlas::from_bytes(&std::fs::read(file)?)?)
-}
-
-fn write_map(file: &Path, bytes: &[u8]) -> anyhow::Result<()> {
-    let write = || {
-        let mut new = AtomicWriteFile::open(file)?;
-        new.write_all(bytes)?;
-        new.commit()
-    };
-    write().with_context(|| format!("cannot write {}", file.display()))
 }

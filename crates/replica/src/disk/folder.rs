@@ -56,6 +56,10 @@ impl DataFolder {
         Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Moves the data into a new subfolder, which is returned, and leaves the folder fresh.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
         let mut earlier = self.aside_numbers()?;

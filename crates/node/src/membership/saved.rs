@@ -1,0 +1,73 @@
+//! What a store keeps of the cluster in its data folder, so that it can start while the control group is down.
+
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use atomic_write_file::AtomicWriteFile;
+use tidewell_control::{Allegiance, Atlas, AtlasError};
+use tidewell_model::NodeId;
+use tidewell_replica::disk::DataFolder;
+
+const MAP_FILE: &str = "map";
+
+#[derive(Clone)]
+pub(crate) struct Saved(pub Arc<DataFolder>);
+
+impl Saved {
+    fn map_file(&self) -> PathBuf {
+        self.0.path().join(MAP_FILE)
+    }
+
+    /// An empty one if the file is missing or damaged, since other nodes refill it.
+    pub fn map(&self) -> Result<Atlas> {
+        let file = self.map_file();
+        let context = || format!("cannot read {}", file.display());
+        let bytes = match std::fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Atlas::default()),
+            read => read.with_context(context)?,
+        };
+        match Atlas::from_bytes(&bytes) {
+            Err(error @ AtlasError::WrongChecksum) => {
+                tracing::warn!("ignoring {}: {error}", file.display());
+                Ok(Atlas::default())
+            }
+            atlas => atlas.with_context(context),
+        }
+    }
+
+    /// Whether the map has a group that no other store could give back.
+    pub fn has_an_only_copy(&self, store: NodeId) -> Result<bool> {
+        let map = self.map()?;
+        Ok(map
+            .routes()
+            .map(|route| &route.replicas[..])
+            .chain([map.control()])
+            .any(|members| members == [store]))
+    }
+
+    pub fn allegiance(&self) -> Result<Allegiance> {
+        let line = self.0.allegiance()?;
+        Ok(line.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default())
+    }
+
+    pub fn write_allegiance(&self, allegiance: &Allegiance) -> Result<()> {
+        if self.allegiance()? != *allegiance {
+            self.0
+                .set_allegiance(&serde_json::to_string(allegiance)?)
+                .context("cannot write the folder's label")?;
+        }
+        Ok(())
+    }
+
+    pub fn write_map(&self, bytes: &[u8]) -> Result<()> {
+        let file = self.map_file();
+        let write = || {
+            let mut new = AtomicWriteFile::open(&file)?;
+            new.write_all(bytes)?;
+            new.commit()
+        };
+        write().with_context(|| format!("cannot write {}", file.display()))
+    }
+}
