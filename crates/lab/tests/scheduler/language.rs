@@ -11,7 +11,9 @@ use tidewell_model::outbox::{Effect, Letter};
 use tidewell_model::program::Code;
 use tidewell_model::run::ListQuery;
 use tidewell_model::wave::DerivedValue;
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Text};
+
+use crate::told::Change;
 
 const MODULUS: u64 = 1_000_000_007;
 /// An index's run fails as a whole on a document with this number, as if it had met a limit.
@@ -35,6 +37,9 @@ pub enum Op {
     IfEven(Vec<Op>),
     Set(DocId),
     Delete(DocId),
+    /// Of the document whose change has fired the trigger.
+    GetChanged,
+    SetChanged,
     /// Later writes, and the result, take this many bytes more.
     Pad(usize),
     /// To a space and a program, with the payload that [`Library::steps`] gave.
@@ -114,6 +119,8 @@ fn thrown() -> Halt {
 pub struct Library {
     steps: RefCell<Vec<Rc<Vec<Op>>>>,
     derived: RefCell<Vec<BTreeMap<Name, Rc<Vec<Op>>>>>,
+    /// By prefix. Other triggers do nothing.
+    pub on_change: RefCell<BTreeMap<Text, Rc<Vec<Op>>>>,
     /// The programs of the handlers, and the ids of the derived values, that executors have started.
     pub started: RefCell<Vec<String>>,
 }
@@ -133,9 +140,10 @@ impl Library {
         let library = self.clone();
         Rc::new(move |spec: &Spec, run: &mut Run<'_>| {
             let (ops, label) = match &spec.entry {
-                Entrance::Handler(event) if event.source == Source::Change => {
-                    (Rc::default(), "trigger".to_owned())
-                }
+                Entrance::Handler(event) if event.source == Source::Change => (
+                    library.on_change.borrow().get(&event.stream).cloned().unwrap_or_default(),
+                    "trigger".to_owned(),
+                ),
                 Entrance::Handler(event) => (
                     library.steps.borrow()[number(&event.payload) as usize].clone(),
                     spec.program.to_string(),
@@ -178,6 +186,11 @@ impl Machine<'_> {
         Ok(())
     }
 
+    fn changed(&self) -> DocId {
+        let Entrance::Handler(event) = &self.spec.entry else { panic!("only a trigger has a change") };
+        Change::of(event).id
+    }
+
     fn step(&mut self, op: &Op, run: &mut Run<'_>) -> Result<(), Halt> {
         match op {
             Op::Add(term) => self.number += term,
@@ -214,6 +227,8 @@ impl Machine<'_> {
             Op::IfEven(_) => {}
             Op::Set(doc) => run.write(doc.clone(), Some(padded(self.number, self.pad))),
             Op::Delete(doc) => run.write(doc.clone(), None),
+            Op::GetChanged => self.step(&Op::Get(self.changed()), run)?,
+            Op::SetChanged => self.step(&Op::Set(self.changed()), run)?,
             Op::Pad(bytes) => self.pad = *bytes,
             Op::Send(space, program, payload) => {
                 let (program, payload) = (program.clone(), payload.clone());

@@ -115,10 +115,13 @@ impl History {
         }
     }
 
-    /// What the space's triggers have been told so far, in order.
+    /// What the space's triggers have been told of derived values so far, in order.
     pub fn told(&self, space: &Name) -> Vec<Change> {
         let events = self.spaces[space].events.values();
-        events.filter(|event| event.source == Source::Change).map(Change::of).collect()
+        events
+            .filter(|event| event.source == Source::Change && event.stream.starts_with('@'))
+            .map(Change::of)
+            .collect()
     }
 
     /// The state after all commits so far.

@@ -55,7 +55,6 @@ impl World {
         self.deploy_all(program, &["run"], indexes, &[], derived);
     }
 
-    /// Its triggers do nothing. They must follow derived values only.
     pub fn deploy_following(
         &mut self,
         program: &str,

@@ -4,8 +4,9 @@
 //! has changed since. Counted from the echo, its hops would grow for as long as clients write. So a run counts
 //! as the event of the nearest change that it read, among those no older than the commit that queued it.
 //!
-//! A change stands in like that once for each handler, and always for a hop more than its writer had. So each
-//! act of a client still leads to a bounded number of runs. Forgetting a change only costs a chain one hop.
+//! A change stands in like that once for each handler, and always for a hop more than its writer had. The handler's
+//! other runs that answer it keep their counts, but add no hop. So chains that share an input go on while each of their
+//! steps has a cause, and one that also writes without a cause is cut. Forgetting a change only costs a chain one hop.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,10 +65,11 @@ impl Causes {
         let earlier = &self.commits[..self.commits.partition_point(|seq| *seq < event.seq)];
         let queued_by = earlier.last().copied().unwrap_or(0);
         let mut nearest = event.hops;
+        let without_this_hop = Hops { changes: event.hops.changes - 1, ..event.hops };
         let mut consider = |written: &mut Written| {
             let hops = written.hops.through_change();
-            if written.seq >= queued_by && hops.changes < event.hops.changes && written.is_free_for(event) {
-                nearest = nearest.min(hops);
+            if written.seq >= queued_by && hops.changes < event.hops.changes {
+                nearest = nearest.min(if written.is_free_for(event) { hops } else { without_this_hop });
             }
         };
         for id in footprint.docs(cache) {

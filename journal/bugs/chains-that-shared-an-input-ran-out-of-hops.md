@@ -1,0 +1,13 @@
+# Chains that shared an input ran out of hops
+
+**Known** from [the work on hops](../triggers.md). Triggers that each mend their own document from one shared input failed after 64 hops, all but one.
+
+**Cause.** A client's change renewed the count of one run of each handler, and all others added a hop.
+
+**Fix.** The others that read the change add no hop. A chain whose every step answers a new change goes on, and one that also writes without a cause is still cut.
+
+**Cost.** A runaway that reads a document which clients change at each of its steps lasts for as long as they do.
+
+**Still open.** A runaway on a document that clients keep writing is not cut until 64 hops fit between two of their writes. No fix is possible: each write starts a chain of its own, and a trigger that stops after 60 steps makes the very same commits until then. To cut one would fail the other. For the same reason a sound cycle of several triggers, of which only one reads the shared input, still gains hops while it never comes to rest.
+
+**Tests.** `chains_that_share_an_input_go_on_…`, `chains_that_also_write_without_a_cause_are_cut`, and `known_issue_a_runaway_on_a_document_that_clients_keep_writing_is_not_cut`.
