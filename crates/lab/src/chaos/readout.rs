@@ -11,7 +11,9 @@ use super::clients::{Clients, Effort};
 use super::dice::{LONGEST_DELAY_MS, ROOMS};
 use super::{Deadline, until, until_worked_off};
 use crate::check::history::{Entry, Failure, SPACE_FULL, SeenDoc, Selection};
-use crate::check::script::{COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, program_name};
+use crate::check::script::{
+    COMMIT_RECEIPTS, End, RUN_RECEIPTS, Range, Script, Send, Step, followed_value, program_name,
+};
 use crate::client::SpaceStatus;
 
 const ATTEMPTS: usize = 5;
@@ -96,7 +98,10 @@ async fn outlast_delays(clients: &Clients, space: &str) -> Result<()> {
 
 /// Every run and commit changes something here.
 async fn contents(clients: &Clients, space: &str) -> Result<(Vec<SeenDoc>, Vec<Failure>)> {
-    let mut docs = Vec::new();
+    // A read has them computed, so the checker can demand that their triggers have heard of this state.
+    let followed = Selection::Ids(ROOMS.map(followed_value).into());
+    let mut docs =
+        clients.read(space, followed, Effort::Retrying).await.context("no derived value was read")?;
     for room in ROOMS {
         let selection = Selection::List(Range::first(PAGE, format!("{room}/")));
         docs.extend(clients.read(space, selection, Effort::Retrying).await.context("a room was not read")?);

@@ -7,6 +7,7 @@
 pub mod clocks;
 mod effects;
 mod events;
+mod followed;
 pub mod history;
 mod index;
 mod releases;

@@ -139,6 +139,10 @@ function hotByIndex(ctx: Context): { id: string; value: number }[] {
   return cells.sort((a, b) => (a.id < b.id ? -1 : 1));
 }
 
+function signChange(ctx: HandlerContext, { id, before, after }: Change<number>): void {
+  sign(ctx, "change", { change: { id, before, after } });
+}
+
 export default program({
   indexes: IS_INDEXED ? { hot: { prefix: HOT, key: (cell) => [cell % 2], sum: (cell) => cell } } : {},
   on: {
@@ -159,6 +163,7 @@ export default program({
     chase: (ctx) => mix(1, ctx.get(cold(ctx.get(cold(ctx.get(`${ROOM}/cell/hot/0`)))))),
     either: (ctx) =>
       ctx.get(`@${ctx.program}/parity`) ? ctx.get(`@${ROOM}.0/chase`) : mix(1, ctx.get(cold(1))),
+    followed: (ctx) => mix(ctx.get(`@${ctx.program}/all`) ?? 0, ctx.get(`@${ctx.program}/chase`)),
     link,
     ring: (ctx) => {
       try {
@@ -169,8 +174,7 @@ export default program({
     },
   },
   onChange: {
-    "$ROOM/cell/watched/": (ctx, { id, before, after }: Change<number>) => {
-      sign(ctx, "change", { change: { id, before, after } });
-    },
+    "$ROOM/cell/watched/": signChange,
+    "@$ROOM.0/followed": signChange,
   },
 });

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::{Seq, Text};
 
 use super::effects::Sends;
+use super::followed::Followed;
 use super::history::{Commit, CommitAnswer, Entry, Record, SeenDoc, Selection, Watched};
 use super::index::{Index, Run};
 use super::releases::Releases;
@@ -30,6 +31,7 @@ struct Replay<'a, 'b> {
     verdict: &'b mut Verdict,
     releases: Releases<'a>,
     triggers: Triggers,
+    followed: Followed,
     state: State,
     /// The seq being replayed.
     seq: Seq,
@@ -58,6 +60,7 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
         verdict,
         releases: Releases::new(records, &timeline),
         triggers: Triggers::default(),
+        followed: Followed::new(records),
         state: State::default(),
         seq: 0,
         versions: BTreeMap::new(),
@@ -68,6 +71,8 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
     records.iter().for_each(|record| replay.check_mismatch(record, &timeline));
     records.iter().for_each(|record| replay.releases.check_upgrade(record, &timeline, replay.verdict));
     replay.triggers.finish(space, &replay.state, replay.verdict);
+    replay.followed.end_commit(replay.seq, &replay.state);
+    replay.followed.finish(space, replay.verdict);
 }
 
 fn actions<'a>(records: &[&'a Record], verdict: &mut Verdict) -> Vec<(Seq, Action<'a>)> {
@@ -130,6 +135,7 @@ impl<'a> Replay<'a, '_> {
     fn apply(&mut self, seq: Seq, action: Action<'a>) {
         if seq != self.seq {
             self.triggers.end_commit(&self.state);
+            self.followed.end_commit(self.seq, &self.state);
             self.seq = seq;
         }
         match action {
@@ -192,6 +198,9 @@ impl<'a> Replay<'a, '_> {
                 Some(plan) => self.follow(run, plan.script),
                 None => self.flag(Violation::PhantomRun, format_args!("no client wrote {receipt:?}")),
             },
+            Cause::Change { id, before, after } if id.starts_with('@') => {
+                self.followed.fired(receipt, *before, *after)
+            }
             Cause::Change { id, before, after } => self.triggers.fired(receipt, id, (*before, *after)),
             Cause::Reply { .. } => {}
         }
@@ -244,6 +253,7 @@ impl<'a> Replay<'a, '_> {
             let detail = format!("{selection:?} gave {docs:?}, not {ids:?}");
             return self.flag(Violation::WrongRead, format_args!("{detail}"));
         }
+        docs.iter().for_each(|SeenDoc(id, _, cell)| self.followed.was_read(id, *cell));
         self.compare(docs, Violation::WrongRead);
     }
 

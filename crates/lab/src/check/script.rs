@@ -184,6 +184,11 @@ pub fn room_of(name: &str) -> &str {
     name.split(['.', '/']).next().unwrap_or(name)
 }
 
+/// The derived value that a room's triggers follow. It reads cells that runs and clients race for, and cold ones.
+pub fn followed_value(room: &str) -> Text {
+    format!("@{}/followed", program_name(room, 0)).into()
+}
+
 pub fn cold_cell(room: &str, pointer: Cell) -> Text {
     format!("{room}/cell/cold/{:03}", pointer.unwrap_or(0) % COLD_CELLS).into()
 }

@@ -80,6 +80,7 @@ impl State {
             "all" => self.digest(self.list(&Range::first(usize::MAX, format!("{room}/cell/hot/")))),
             "parity" => self.derive(room, "all")? % 2,
             "chase" => mix(1, follow(follow(self.get(&format!("{room}/cell/hot/0"))))),
+            "followed" => mix(self.derive(room, "all")?, self.derive(room, "chase")),
             "either" if self.derive(room, "parity")? == 1 => self.derive(room, "chase")?,
             "either" => mix(1, follow(Some(1))),
             _ => return None,

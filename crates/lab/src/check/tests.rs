@@ -323,6 +323,37 @@ fn events_and_effects_out_of_order_are_found() {
 }
 
 #[test]
+fn a_trigger_on_a_derived_value_may_pass_over_states_but_not_make_one_up_or_lose_the_last() {
+    let value = |hot: Cell| Some(mix(hot.map_or(1, |_| mix(1, hot)), Some(mix(1, None))));
+    let [first, second, last, unknown] =
+        [None, Some(7), Some(run_digest(10, &[Some(7)])), Some(8)].map(value);
+    let told = |story: &mut Story, changes: &[(Cell, Cell)]| {
+        let (id, mut number) = (followed_value("a"), 7);
+        for (&(before, after), program) in changes.iter().flat_map(|it| [(it, "a.0"), (it, "a.1")]) {
+            number += 1;
+            let cause = Cause::Change { id: id.clone(), before, after };
+            let receipt = story.run("told", "one", 20 + 2 * Seq::from(number), number, cause);
+            (receipt.program, receipt.release) = (program.into(), installation(1, 2));
+        }
+        story.add("", "one", read(60, &id, 5, last.unwrap()));
+    };
+    for chain in [&[(first, second), (second, last)][..], &[(first, last)], &[(None, last)]] {
+        let mut story = Story::sound();
+        told(&mut story, chain);
+        assert_eq!(story.violations(), []);
+    }
+    let wrong: [&[_]; 6] = [
+        &[],
+        &[(first, second)],
+        &[(second, last)],
+        &[(first, unknown), (unknown, last)],
+        &[(first, last), (first, last)],
+        &[(first, last), (last, second), (second, last)],
+    ];
+    wrong.into_iter().for_each(|chain| finds(Violation::WrongTrigger, |story| told(story, chain)));
+}
+
+#[test]
 fn wrong_replies_and_triggers_are_found() {
     finds(Violation::WrongReply, |story| story.remove("reply"));
     finds(Violation::WrongReply, |story| story.run_again("reply", 6));
