@@ -3,11 +3,11 @@
 use tidewell_model::index::Ask;
 use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
 use tidewell_model::watch::Target;
-use tidewell_model::{ErrorCode, EventErrorCode, Json, Message};
+use tidewell_model::{ErrorCode, EventErrorCode, Json, Message, Millis};
 
 use crate::language::{Op, get, id, increment, name, set};
 use crate::user::SPACE;
-use crate::world::World;
+use crate::world::{Setup, World};
 
 const NOTHING: [(Option<u64>, Option<u64>); 0] = [];
 
@@ -23,11 +23,15 @@ fn following(ops: Vec<Op>) -> World {
     world
 }
 
+fn slow_down_waves(world: &mut World, delay: Millis) {
+    world.filter = Box::new(move |message| {
+        Some(if matches!(message, Message::Call { request: Request::Wave(_), .. }) { delay } else { 0 })
+    });
+}
+
 /// Posts an event, and commits a write while the wave with its run is on its way.
 fn race(world: &mut World, handler: Vec<Op>, doc: &str, value: u64) {
-    world.filter = Box::new(|message| {
-        Some(if matches!(message, Message::Call { request: Request::Wave(_), .. }) { 10 } else { 0 })
-    });
+    slow_down_waves(world, 10);
     let waves = world.record(|message| {
         matches!(message, Message::Call { request: Request::Wave(wave), .. } if !wave.writes.is_empty())
     });
@@ -132,18 +136,22 @@ fn a_change_is_told_without_a_reader_after_a_long_load_failure() {
 
 #[test]
 fn a_costly_value_is_told_while_its_input_keeps_changing() {
-    for by_handler in [false, true] {
-        let mut world = following(vec![get("count"), Op::Spin(500)]);
-        let mut count = 0;
-        world.run_until("the value is told twice", |world| {
-            count += 1;
+    for (slices, by_handler) in [20, 100].into_iter().flat_map(|slices| [(slices, false), (slices, true)]) {
+        let mut world = World::new(Setup { steps_per_ms: 3, ..Setup::default() });
+        world.deploy_following("p", &["@p/"], vec![("v", vec![get("count"), Op::Spin(slices)])]);
+        world.deploy_plain(&["writer", "other"]);
+        world.settle();
+        slow_down_waves(&mut world, 50);
+        for count in 1..=1_000 {
+            world.try_post("other", Vec::new());
             if by_handler {
-                world.try_post("p", increment("count"));
+                world.try_post("writer", increment("count"));
             } else {
                 world.put("count", count);
             }
-            told(world).len() >= 2
-        });
+            world.run_for(10);
+        }
+        assert!(told(&world).len() >= 2, "{slices} {by_handler}");
         world.finish();
     }
 }
@@ -200,15 +208,45 @@ fn writes_just_after_an_import_are_told_apart_from_it() {
     }
 }
 
-#[test]
-fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
+/// The import's change of the followed value cannot be computed until the faults are cleared.
+fn after_an_import_beside_a_failed_load() -> World {
     let mut world = following(vec![get("imported"), get("broken")]);
     world.fault("broken", LoadFault::Fail);
     world.evict();
     import(&mut world, "imported", 100).unwrap();
-    assert_eq!(world.run("p", increment("other")), 1);
+    world
+}
+
+#[test]
+fn a_value_that_can_be_computed_only_long_after_an_import_fires_nothing() {
+    let mut world = after_an_import_beside_a_failed_load();
+    world.run_for(5_000);
+    world.clear_faults();
+    world.settle();
     assert_eq!(told(&world), NOTHING);
     world.finish();
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
+    let mut world = after_an_import_beside_a_failed_load();
+    assert_eq!(world.run("p", increment("other")), 1);
+    world.finish();
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: an import fires a value that could not be computed before the next write"
+)]
+fn known_issue_a_write_ends_the_muting_of_a_value_that_cannot_be_computed() {
+    let mut world = after_an_import_beside_a_failed_load();
+    world.run("p", increment("other"));
+    world.clear_faults();
+    world.settle();
+    assert!(
+        told(&world).is_empty(),
+        "known issue: an import fires a value that could not be computed before the next write"
+    );
 }
 
 /// The model has no limits, so this history is not replayed.
@@ -224,4 +262,19 @@ fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder()
         (0..20).for_each(|n| _ = world.request(SPACE, Request::RemoveProgram(name(&format!("ear{n}")))));
         assert_eq!(world.value("@p/v"), 1);
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a trigger is not told of a state that a derived value was never computed for"
+)]
+fn known_issue_a_trigger_on_a_derived_value_passes_over_states() {
+    let mut world = following(vec![get("count")]);
+    (1..=2).for_each(|count| _ = world.put("count", count));
+    world.settle();
+    assert_eq!(told(&world).last().unwrap().1, Some(2));
+    assert!(
+        told(&world).len() == 2,
+        "known issue: a trigger is not told of a state that a derived value was never computed for"
+    );
 }

@@ -87,6 +87,14 @@ pub enum Followed {
     /// They may be behind, but only by changes that skip triggers.
     Muted,
     Current,
+    /// Current but for any that cannot be computed, which stay muted until a write whose triggers must fire.
+    CaughtUp,
+}
+
+impl Followed {
+    pub fn is_muted(self) -> bool {
+        matches!(self, Self::Muted | Self::CaughtUp)
+    }
 }
 
 /// The space's last deletion.

@@ -49,12 +49,13 @@ impl Edit<'_> {
 
     /// Takes the wave's changes off the record, and notes how it leaves the derived values.
     pub(in crate::rules) fn advance_derived_values(&mut self, wave: &Wave) -> Result<()> {
-        let stays_muted = self.header.followed_values() == Followed::Muted && wave.writes.is_empty();
+        let stays_muted = self.header.followed_values().is_muted() && wave.writes.is_empty();
         self.consume_changes(wave.seen)?;
         self.header.stale_count = wave.stale_count;
         self.header.followed =
             match (wave.followed_are_current && self.header.derived_change == 0, stays_muted) {
-                (true, _) => Followed::Current,
+                (true, true) => Followed::CaughtUp,
+                (true, false) => Followed::Current,
                 (false, true) => Followed::Muted,
                 (false, false) => Followed::Behind,
             };

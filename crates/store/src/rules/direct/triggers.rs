@@ -12,7 +12,7 @@ use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::format::rows::{Installed, PROGRAMS, values_of};
-use crate::format::{Followed, Span, decode, name_in};
+use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -125,7 +125,7 @@ impl Edit<'_> {
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
-        if self.header.followed_values() == Followed::Muted && wave.writes.is_empty() {
+        if self.header.followed_values().is_muted() && wave.writes.is_empty() {
             return Ok(Ok(firings));
         }
         for write in &wave.writes {
