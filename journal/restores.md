@@ -7,6 +7,9 @@ ignored their new leases, whose epochs were lower than those they held, and watc
 All of these were counters, and a restored disk counts again. [Eras](outbox.md#after-a-loss-of-data) did not help, since nobody
 declares a restore. Options marked *reasoned* were not built.
 
+Later work closed the gaps that this page leaves: see [the roll call](bugs/writes-after-a-restore-vanished.md) and
+[eras](bugs/versions-recurred-after-a-restore.md).
+
 ## What tells two histories apart
 
 | Option | Verdict |

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::cluster::{CONTROL_GROUP, ClusterId, MapChange, NodeInfo};
+use tidewell_model::era::Era;
 use tidewell_model::routing::Route;
 use tidewell_model::{NodeId, ShardId};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::badge::Fence;
 
@@ -23,6 +24,8 @@ pub(crate) enum Key {
     Control,
     ControlGeneration,
     Cluster,
+    Era,
+    Absence(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,18 @@ pub(crate) enum Entry {
     /// Always stored together with `Control`.
     ControlGeneration(u64),
     Cluster(ClusterId),
+    /// The control group's, when it last took in what every store knew.
+    Era(Era),
+    /// A store's latest.
+    Absence(NodeId, Absence),
+}
+
+/// A time in which a store was down and had no vote, so that no roll call need wait for it. The later is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Absence {
+    /// The map's version when it began.
+    pub since: u64,
+    pub is_over: bool,
 }
 
 impl Entry {
@@ -49,6 +64,8 @@ impl Entry {
             Self::Control(_) => Key::Control,
             Self::ControlGeneration(_) => Key::ControlGeneration,
             Self::Cluster(_) => Key::Cluster,
+            Self::Era(_) => Key::Era,
+            Self::Absence(node, _) => Key::Absence(*node),
         }
     }
 
@@ -69,6 +86,10 @@ pub(crate) struct Delta {
 }
 
 impl Delta {
+    pub fn version(&self) -> u64 {
+        self.entries.iter().map(|(version, _)| *version).max().unwrap_or(0)
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.entries
             .iter()
@@ -92,6 +113,8 @@ pub struct Atlas {
     entries: BTreeMap<Key, (u64, Entry)>,
     by_version: BTreeSet<(u64, Key)>,
     node_count: usize,
+    /// Of all entries. A restore gives versions out again, so two maps of one version may differ.
+    digest: u64,
     /// Saved with the map but under no version, since they spread without the control group.
     pub(crate) fences: Vec<Fence>,
     /// Its holder has met the fence around itself.
@@ -127,6 +150,33 @@ impl Atlas {
     /// `None` for a cluster that has yet to get an id.
     pub fn cluster(&self) -> Option<ClusterId> {
         if let Some(Entry::Cluster(id)) = self.get(Key::Cluster) { Some(*id) } else { None }
+    }
+
+    pub(crate) fn era(&self) -> Era {
+        if let Some(Entry::Era(era)) = self.get(Key::Era) { *era } else { Era::default() }
+    }
+
+    fn absence(&self, store: NodeId) -> Option<Absence> {
+        if let Some(Entry::Absence(_, absence)) = self.get(Key::Absence(store)) {
+            Some(*absence)
+        } else {
+            None
+        }
+    }
+
+    /// One that has not ended.
+    pub(crate) fn open_absence(&self, store: NodeId) -> Option<Absence> {
+        self.absence(store).filter(|absence| !absence.is_over)
+    }
+
+    /// Whether the news is of a history in which the store did not return when this map says that it did.
+    pub(crate) fn is_contradicted(&self, store: NodeId, news: &Delta) -> bool {
+        let mut unknown = news.entries.iter().filter(|(version, _)| *version > self.version);
+        unknown.any(|(_, it)| matches!(it, Entry::Absence(node, new) if *node == store && Some(*new) <= self.absence(store)))
+    }
+
+    pub(crate) fn stores(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|(info, _)| info.role.stores()).map(|(info, _)| info.id())
     }
 
     pub fn node(&self, node: NodeId) -> Option<&NodeInfo> {
@@ -187,6 +237,13 @@ impl Atlas {
         }
     }
 
+    pub(crate) fn generation(&self, group: ShardId) -> u64 {
+        match group {
+            CONTROL_GROUP => self.control_generation(),
+            _ => self.route(group).map_or(0, |route| route.generation),
+        }
+    }
+
     /// The members of any group, the control group included.
     pub(crate) fn members(&self, group: ShardId) -> &[NodeId] {
         match group {
@@ -220,6 +277,16 @@ impl Atlas {
         (version < self.version).then(|| self.since(version))
     }
 
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// The whole map, if the sender's is from another history.
+    pub(crate) fn answer_to(&self, version: u64, digest: Option<u64>) -> Option<Delta> {
+        let differs = version == self.version && digest.is_some_and(|digest| digest != self.digest);
+        self.news_for(if differs { 0 } else { version })
+    }
+
     pub(crate) fn change_since(&self, version: u64) -> MapChange {
         let is_genesis = self.version == GENESIS_VERSION && self.cluster().is_some();
         let mut change = MapChange { is_genesis, ..MapChange::default() };
@@ -230,7 +297,7 @@ impl Atlas {
                 Entry::Shard(route) => change.routes.push(route),
                 Entry::Control(members) => change.control = Some(members),
                 Entry::ControlGeneration(generation) => change.control_generation = generation,
-                Entry::Cluster(_) => {}
+                Entry::Cluster(_) | Entry::Era(_) | Entry::Absence(..) => {}
             }
         }
         change
@@ -247,10 +314,20 @@ impl Atlas {
         self.version > known
     }
 
+    /// Takes a whole map in place of this one. Says whether that changed anything.
+    pub(crate) fn replace(&mut self, whole: Delta) -> bool {
+        let mut new = Self { fences: self.fences.clone(), is_fenced: self.is_fenced, ..Self::default() };
+        new.apply(whole);
+        std::mem::replace(self, new).digest != self.digest
+    }
+
     pub(crate) fn insert(&mut self, version: u64, entry: Entry) {
+        let hash = |version, entry: &Entry| xxh3_64_with_seed(&encode(entry), version);
         let key = entry.key();
+        self.digest ^= hash(version, &entry);
         self.node_count += usize::from(entry.as_node().is_some());
         if let Some((earlier, replaced)) = self.entries.insert(key, (version, entry)) {
+            self.digest ^= hash(earlier, &replaced);
             self.by_version.remove(&(earlier, key));
             self.node_count -= usize::from(replaced.as_node().is_some());
         }

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{BootId, Message, Millis, NodeId, ShardId, SpaceHash};
 
-use crate::protocol::{Holding, Order, ShardReport, ToForeman, ToMember, divides};
+use crate::census::Census;
+use crate::protocol::{Bequest, Holding, Order, ShardReport, ToForeman, ToMember, divides};
 
 /// The controller repeats an order with each answer for as long as it stands.
 const ORDER_LIFETIME: Millis = 10_000;
@@ -27,11 +28,13 @@ pub enum Step {
     Transfer(NodeId, Box<Message>),
 }
 
-/// What the operator's remedies ask of a store.
+/// What roll calls and the operator's remedies ask of a store.
 #[derive(Debug)]
 pub enum Errand {
     Reply(Box<Message>),
-    TakeOver { group: ShardId, survivors: Vec<NodeId> },
+    TakeOver(Bequest),
+    Absent(Vec<NodeId>),
+    Census(Box<Census>),
     Resume { boot: BootId, without: Vec<NodeId> },
 }
 
@@ -54,12 +57,14 @@ impl Foreman {
                 None
             }
             ToForeman::Survey => Some(Errand::Reply(Box::new(ToMember::Holdings(holdings()).into()))),
-            ToForeman::TakeOver { group, generation, survivors } => {
+            ToForeman::Absent(stores) => Some(Errand::Absent(stores)),
+            ToForeman::Census(census) => Some(Errand::Census(census)),
+            ToForeman::TakeOver(bequest @ Bequest { group, generation, .. }) => {
                 // A repeated command may have surveyed the group before the first one's takeover was done.
                 let has_leapt = |copy: &Holding| {
                     copy.route.shard == group && copy.route.generation >= generation + FORCED_LEAP
                 };
-                (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver { group, survivors })
+                (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver(bequest))
             }
             ToForeman::Resume { boot, without } => Some(Errand::Resume { boot, without }),
         }

@@ -7,6 +7,7 @@
 
 mod atlas;
 mod badge;
+mod census;
 mod controller;
 mod foreman;
 mod genesis;
@@ -20,11 +21,12 @@ mod tree;
 
 pub use atlas::{Atlas, AtlasError};
 pub use badge::{Allegiance, Badge, Objection};
-pub use controller::{Controller, redirect};
+pub use census::Census;
+pub use controller::{Controller, call_roll, redirect};
 pub use foreman::{Errand, Foreman, Step};
 pub use member::{Member, MemberAction};
 pub use planner::Policy;
-pub use protocol::{Activity, Holding, ShardReport};
+pub use protocol::{Activity, Bequest, Holding, ShardReport};
 
 /// How many copies a shard has.
 const COPIES: usize = 3;

@@ -3,22 +3,24 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question};
+use tidewell_model::cluster::{Answer, ClusterId, ClusterMessage, NodeInfo, Question, Role};
 use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
 use tidewell_model::{ApiError, BootId, Message, NodeId, ShardId, SpaceHash};
 
 use crate::atlas::Delta;
 use crate::badge::Fence;
+use crate::census::Census;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToMember {
     /// From a node without a map to its seeds. A seed with a small map answers with `News`.
-    Hello,
+    Hello(Role),
     /// The seed knows of no cluster. With how many nodes it has told so.
     NoCluster(Unmapped, usize),
     /// The seed has let in enough newcomers for now. With how many it has put off.
     Later(usize),
-    /// The seed's map is too large to send to every newcomer. This node has it too.
+    /// The sender's map is too large to send to every newcomer, or is not for a store. This node has one too.
     Referral(NodeInfo),
     /// To a seed, from a node that cannot reach the controller.
     Seeking(NodeInfo),
@@ -26,6 +28,7 @@ pub(crate) enum ToMember {
     Moved(Vec<NodeInfo>),
     Fetch {
         since: u64,
+        role: Role,
     },
     News(Option<Delta>),
     /// To a relay, or in answer to a ping.
@@ -58,6 +61,18 @@ pub(crate) enum ToMember {
     /// The receiver asked a node that does not lead the control group.
     AskInstead(Option<NodeId>),
     Holdings(Vec<Holding>),
+    /// To a store, for a survey or a roll call.
+    ShowMap {
+        since: u64,
+    },
+    Shown(Option<Delta>),
+    /// From the store's own steering, for as long as it needs a `Census`.
+    CallRoll,
+    /// No roll call is to wait for these stores, which the fences keep out.
+    Excuse {
+        fences: Vec<Fence>,
+        stores: BTreeSet<NodeId>,
+    },
     Answer {
         number: u64,
         answer: Result<Answer, ApiError>,
@@ -67,10 +82,7 @@ pub(crate) enum ToMember {
     /// For the foreman, once the fences are saved.
     TakeOver {
         fences: Vec<Fence>,
-        group: ShardId,
-        /// Of the heir's copy, when it was surveyed.
-        generation: u64,
-        survivors: Vec<NodeId>,
+        bequest: Bequest,
     },
     /// Likewise.
     Resume {
@@ -127,6 +139,8 @@ pub(crate) struct NodeReport {
 pub(crate) struct Tidings {
     /// The sender's.
     pub map_version: u64,
+    /// Only from an executor, which gives up a map that differs.
+    pub map_digest: Option<u64>,
     pub reports: Vec<NodeReport>,
     /// Nodes that have answered no ping, each with the last that its witness knew of it.
     pub silent: Vec<(NodeId, Option<Stamp>)>,
@@ -151,17 +165,26 @@ pub(crate) enum ToForeman {
     Order(ShardId, Order),
     /// Asks for the store's `Holdings`.
     Survey,
-    TakeOver {
-        group: ShardId,
-        /// Of the heir's copy, when it was surveyed.
-        generation: u64,
-        survivors: Vec<NodeId>,
-    },
+    TakeOver(Bequest),
+    /// The stores that a roll call still waits for.
+    Absent(Vec<NodeId>),
+    Census(Box<Census>),
     /// The operator's word holds only for the start that was surveyed.
     Resume {
         boot: BootId,
         without: Vec<NodeId>,
     },
+}
+
+/// What one survivor is to take over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    pub group: ShardId,
+    /// Of the heir's copy, when it was surveyed.
+    pub generation: u64,
+    pub survivors: Vec<NodeId>,
+    /// If the copy is from before some splits, the shards that are to go on from its rows.
+    pub parts: Vec<(ShardId, HashRange)>,
 }
 
 /// A state for a group to reach. It may be given any number of times, to any leader of the group.
@@ -269,8 +292,12 @@ impl ShardReport {
 pub struct Holding {
     pub route: Route,
     pub voters: Vec<NodeId>,
+    /// The latest generation, and its members, that the copy has heard of. After a restore, no map may have it any more.
+    pub rumour: (u64, Vec<NodeId>),
     pub leads: bool,
     pub is_recovering: bool,
+    /// It is of the control group, and waits for these stores to answer its roll call.
+    pub absent: Vec<NodeId>,
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
     pub boot: BootId,

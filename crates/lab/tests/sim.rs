@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use tidewell_lab::sim::{
-    Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority, run_seed,
-    run_store_stays_away, run_strained_seed,
+    Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority,
+    run_lost_splits, run_restoring_seed, run_seed, run_store_stays_away, run_straddled_restore,
+    run_strained_seed,
 };
 
 #[global_allocator]
@@ -56,6 +57,21 @@ fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() 
 #[test]
 fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() {
     run_all(0..20, run_copies_behind_the_map);
+}
+
+#[test]
+fn splits_that_only_the_map_remembers_are_made_again_at_the_operators_word() {
+    run_all(0..10, run_lost_splits);
+}
+
+#[test]
+fn snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_between() {
+    run_all(0..12, run_straddled_restore);
+}
+
+#[test]
+fn work_after_restores_among_moves_keeps_every_promise() {
+    run_all(0..20, run_restoring_seed);
 }
 
 #[test]

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId};
 
 use crate::group_log::StoredEntries;
-use crate::layout::{Layout, Rumour};
+use crate::layout::{Layout, Record, Rumour};
 use crate::marker::Stamper;
 use crate::pace::Pace;
 use crate::peers::Peers;
@@ -27,6 +28,8 @@ pub(crate) enum Offspring {
     Born(Birth),
     /// A snapshot or removal has skipped the split, so this node lacks the group without having lost it.
     Missed,
+    /// A takeover has left it the rows in the record's range.
+    Inherited(Record),
 }
 
 pub(crate) struct Birth {
@@ -76,6 +79,12 @@ pub(crate) struct Context<T> {
     pub dirty: Vec<ShardId>,
     pub offspring: Vec<(ShardId, Offspring)>,
     pub rumours: BTreeMap<ShardId, Rumour>,
+    /// They include all that the control group knew at some moment after this start.
+    pub is_map_current: bool,
+    /// Every store has told this one what it knows of the control group, since that last had a leader.
+    pub is_roll_called: bool,
+    /// The shards of which no store had a copy when the control group last heard them all, and that nobody has led since.
+    pub orphans: BTreeMap<ShardId, HashRange>,
     /// Some group's members, range or contents have changed.
     pub reshaped: bool,
     /// The process is about to stop, and wants to lead nothing.
@@ -107,6 +116,9 @@ impl<T> Context<T> {
             dirty: Vec::new(),
             offspring: Vec::new(),
             rumours: BTreeMap::new(),
+            is_map_current: false,
+            is_roll_called: false,
+            orphans: BTreeMap::new(),
             reshaped: true,
             draining: false,
             is_stalled: false,

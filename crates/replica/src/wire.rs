@@ -160,6 +160,7 @@ pub(crate) struct Answer {
     pub proposed: Vec<Layout>,
     /// The copy knows that it may have forgotten everything.
     pub lost: bool,
+    pub may_be_old: bool,
     pub leading: bool,
     pub rumour: Rumour,
     /// For an asker that has lost track of it.
@@ -182,6 +183,7 @@ impl Answer {
             record: Record::BLANK,
             proposed: vec![],
             lost: true,
+            may_be_old: true,
             leading: false,
             rumour,
             ticket: None,

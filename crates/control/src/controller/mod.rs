@@ -5,15 +5,18 @@
 //! ever sees a version of the map that could be taken back. An answer that tells a node nothing new goes at
 //! once, so that the group of an idle cluster can go quiet.
 
+mod absences;
 mod retire;
 
 use tidewell_model::cluster::{
     Answer, CONTROL_GROUP, ClusterId, ClusterStatus, MapChange, NodeInfo, NodeStatus, Question,
 };
+use tidewell_model::era::Era;
 use tidewell_model::storage::{ReadError, Scan, Table, Txn};
 use tidewell_model::{BootId, Message, Millis, NodeId, mark};
 
 use crate::atlas::{self, Atlas, Entry};
+use crate::census::Census;
 use crate::pace::{gap_between_answers, report_interval};
 use crate::planner::{Planner, Policy};
 use crate::protocol::{Letter, NodeReport, ShardReport, Tidings, ToController, ToForeman, ToMember};
@@ -30,6 +33,11 @@ pub fn redirect(leader: Option<NodeId>) -> Message {
     ToMember::AskInstead(leader).into()
 }
 
+/// Has the member of the store that sends it hear all others, and give the foreman a [`Census`].
+pub fn call_roll() -> Message {
+    ToMember::CallRoll.into()
+}
+
 #[derive(Debug)]
 pub struct Controller {
     atlas: Atlas,
@@ -44,14 +52,16 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Reads the map. The first leader of a cluster stores `genesis`, its own copy of the first map.
+    /// Reads the map. The first leader of a cluster stores `genesis`, its own copy of the first map. The first of an
+    /// era gets `None` until it has a `census`.
     pub fn open(
         now: Millis,
         txn: &mut dyn Txn,
         term: u64,
         genesis: &MapChange,
+        census: Option<&Census>,
         policy: Policy,
-    ) -> Result<Self, ReadError> {
+    ) -> Result<Option<Self>, ReadError> {
         let mut rows = Vec::new();
         txn.scan(Scan { table: Table::Control, start: &[], end: None, reverse: false }, &mut |_, row| {
             rows.push(atlas::decode::<(u64, Entry)>(row));
@@ -61,6 +71,15 @@ impl Controller {
         for row in rows {
             let (version, entry) = row.map_err(|error| ReadError(error.to_string()))?;
             atlas.insert(version, entry);
+        }
+        let is_new_era = atlas.era() != Era::of(term);
+        let census = census.filter(|_| is_new_era);
+        if is_new_era && census.is_none() {
+            return Ok(None);
+        }
+        let known = atlas.version();
+        for (version, entry) in census.iter().flat_map(|it| &it.map.entries).filter(|it| it.0 > known) {
+            put(txn, &mut atlas, *version, entry.clone());
         }
         tracing::info!(term, nodes = atlas.node_count(), "leading the control group");
         let mut controller = Self {
@@ -79,7 +98,12 @@ impl Controller {
             let entries = nodes.chain(shards).chain(genesis.control.clone().map(Entry::Control));
             entries.for_each(|entry| controller.store(txn, entry));
         }
-        Ok(controller)
+        if let Some(Census { copies, .. }) = census {
+            mark!("a controller takes in what every store knows");
+            let routes = copies.news_for(&controller.atlas).into_iter().map(Entry::Shard);
+            routes.chain([Entry::Era(Era::of(term))]).for_each(|entry| controller.store(txn, entry));
+        }
+        Ok(Some(controller))
     }
 
     pub fn has_outgoing(&self, now: Millis) -> bool {
@@ -108,7 +132,7 @@ impl Controller {
                 };
                 ToMember::Answer { number, answer }
             }
-            ToController::Beat(Tidings { map_version, reports, silent }) => {
+            ToController::Beat(Tidings { map_version, map_digest, reports, silent }) => {
                 reports.into_iter().for_each(|report| self.hear(now, txn, report));
                 for (node, since) in silent {
                     if let Some(info) = self.atlas.node(node)
@@ -117,8 +141,10 @@ impl Controller {
                         tracing::info!(node = %info.name, "down: it does not answer a witness");
                     }
                 }
-                let answer = ToMember::Heard(self.atlas.news_for(map_version));
-                if map_version == self.atlas.version() && now < self.confirm_at {
+                let news = self.atlas.answer_to(map_version, map_digest);
+                let is_level = news.is_none() && map_version == self.atlas.version();
+                let answer = ToMember::Heard(news);
+                if is_level && now < self.confirm_at {
                     return Some(answer.into());
                 }
                 answer
@@ -146,6 +172,7 @@ impl Controller {
             self.post(self.roll.path_to(witness), ToMember::Check(node, self.roll.stamp(node)));
         }
         self.retire_drained(now, txn);
+        self.note_absences(txn);
     }
 
     /// The first report brings the id that was proposed at the founding. Without one, its boot id is random enough.
@@ -181,6 +208,10 @@ impl Controller {
             return self.post(path, ToMember::Denied(reason));
         }
         self.settle_id(txn, cluster, stamp.boot);
+        // A map of a lost history is given up only for a later one.
+        if let Some(id) = self.atlas.cluster().filter(|_| map_version > self.atlas.version()) {
+            self.store(txn, Entry::Cluster(id));
+        }
         if self.atlas.is_retired(node) {
             return;
         } else if self.roll.stamp(node).is_some_and(|last| last.covers(stamp)) {
@@ -191,6 +222,7 @@ impl Controller {
         if self.atlas.node(node) != Some(&info) {
             self.store(txn, Entry::Node { info, draining: self.atlas.is_draining(node) });
         }
+        self.end_absence(txn, node);
         for report in std::mem::take(&mut activity.led) {
             self.hear_of_group(now, txn, &path, report);
         }
@@ -226,9 +258,8 @@ impl Controller {
 
     fn store(&mut self, txn: &mut dyn Txn, entry: Entry) {
         let version = self.next_version;
-        self.next_version += 1;
-        txn.put(Table::Control, &atlas::encode(&entry.key()), &atlas::encode(&(version, &entry)));
-        self.atlas.insert(version, entry);
+        self.next_version = version.saturating_add(1);
+        put(txn, &mut self.atlas, version, entry);
     }
 
     /// How many machines have a store that passes the test, counted no further than a shard needs.
@@ -282,4 +313,9 @@ impl Controller {
             changing: self.planner.changing() as u64,
         }
     }
+}
+
+fn put(txn: &mut dyn Txn, atlas: &mut Atlas, version: u64, entry: Entry) {
+    txn.put(Table::Control, &atlas::encode(&entry.key()), &atlas::encode(&(version, &entry)));
+    atlas.insert(version, entry);
 }

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use tidewell_model::cluster::NodeInfo;
+use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{Millis, NodeId, mark};
 
 use super::{Member, MemberAction};
 use crate::pace::{BEAT, SMALL_CLUSTER};
 use crate::protocol::{ToMember, Unmapped};
+use crate::tree::may_serve;
 
 /// How long a seed has to answer. One that does not may be overloaded, so the backoff is then at least twice this.
 const ANSWER_TIME: Millis = 2_000;
@@ -43,7 +44,7 @@ impl Member {
         self.seeds.insert(address_index, node);
         self.greetings.finding.remove(&address_index);
         if !self.has_map() {
-            self.send(node, ToMember::Hello);
+            self.send(node, ToMember::Hello(self.info.role));
         }
     }
 
@@ -119,7 +120,7 @@ impl Member {
     }
 
     fn greet(&mut self, seed: NodeId) {
-        self.send(seed, ToMember::Hello);
+        self.send(seed, ToMember::Hello(self.info.role));
         self.ask_whereabouts(seed);
     }
 
@@ -160,17 +161,19 @@ impl Member {
         }
     }
 
-    pub(super) fn welcome(&mut self, newcomer: NodeId) {
+    pub(super) fn welcome(&mut self, newcomer: NodeId, role: Role) {
         let answer = if !self.has_map() {
             let (info, seeds) = (self.info.clone(), self.all_seeds());
             ToMember::NoCluster(
                 Unmapped { info, seeds, holds_copies: self.holds_copies },
                 self.crowd(newcomer),
             )
-        } else if let Some(other) = self.stand_in(newcomer) {
+        } else if let Some(other) = self.stand_in(newcomer, role) {
             mark!("a seed refers a newcomer onward");
             self.greetings.crowd.clear();
             ToMember::Referral(other)
+        } else if !may_serve(self.info.role, role) {
+            return;
         } else if self.atlas.node(newcomer).is_some() || self.has_room_for_a_newcomer() {
             ToMember::News(self.atlas.news_for(0))
         } else {
@@ -193,11 +196,16 @@ impl Member {
         count <= SMALL_CLUSTER
     }
 
-    /// A random node to give a large map in the seed's place.
-    fn stand_in(&mut self, newcomer: NodeId) -> Option<NodeInfo> {
+    /// A random node to give the map in this one's place, if it is large or this one may not.
+    pub(super) fn stand_in(&mut self, asker: NodeId, role: Role) -> Option<NodeInfo> {
         let first = NodeId(self.rng.random());
-        let mut others = self.atlas.nodes_from(first).chain(self.atlas.nodes()).map(|(info, _)| info);
-        let is_fit = |info: &&NodeInfo| info.id() != newcomer && !self.atlas.control().contains(&info.id());
-        others.find(is_fit).filter(|_| !self.is_small()).cloned()
+        let others = self.atlas.nodes_from(first).chain(self.atlas.nodes()).map(|(info, _)| info);
+        let mut others = others.filter(|info| info.id() != asker && may_serve(info.role, role));
+        if may_serve(self.info.role, role) {
+            others.find(|info| !self.atlas.control().contains(&info.id())).filter(|_| !self.is_small())
+        } else {
+            others.next()
+        }
+        .cloned()
     }
 }

@@ -9,6 +9,7 @@ use tidewell_model::{Millis, NodeId};
 use super::{Member, MemberAction};
 use crate::atlas::{Delta, GENESIS_VERSION};
 use crate::protocol::ToMember;
+use crate::tree::may_serve;
 
 const FETCH_INTERVAL: Millis = 500;
 /// A large map is saved at most this often.
@@ -17,13 +18,20 @@ const SAVE_INTERVAL: Millis = 10_000;
 impl Member {
     pub(super) fn fetch(&mut self, now: Millis, from: NodeId) {
         self.fetch_at = now + FETCH_INTERVAL;
-        self.send(from, ToMember::Fetch { since: self.atlas.version() });
+        self.send(from, ToMember::Fetch { since: self.atlas.version(), role: self.info.role });
     }
 
-    /// An executor may have outlived a restore of the stores. An emptied store would take its map of the lost history
-    /// for the newest, and the groups would wait for generations that no copy has.
-    pub(super) fn keeps_map_from(&self, asker: NodeId) -> bool {
-        !self.info.role.stores() && self.atlas.node(asker).is_some_and(|node| node.role.stores())
+    pub(super) fn give_map(&mut self, asker: NodeId, since: u64, role: Role) {
+        if may_serve(self.info.role, role) {
+            self.send(asker, ToMember::News(self.atlas.news_for(since)));
+        } else if let Some(store) = self.stand_in(asker, role) {
+            self.send(asker, ToMember::Referral(store));
+        }
+    }
+
+    /// A store keeps what it has: after a lost majority, its map may know of splits that the controller's does not.
+    pub(super) fn digest_to_check(&self) -> Option<u64> {
+        (!self.info.role.stores()).then(|| self.atlas.digest())
     }
 
     pub(super) fn learn(&mut self, news: Option<Delta>) {
@@ -32,7 +40,13 @@ impl Member {
         let settled = self.settled_cluster();
         let is_ours =
             |news: &Delta| settled.zip(news.cluster()).is_none_or(|(ours, it)| ours.agrees_with(it));
-        if !news.filter(is_ours).is_some_and(|news| self.atlas.apply(news)) {
+        let Some(news) = news.filter(is_ours) else { return };
+        if self.atlas.is_contradicted(self.info.id(), &news) {
+            return self.actions.push(MemberAction::Forked);
+        }
+        let replaces =
+            !self.info.role.stores() && known > GENESIS_VERSION && news.since == 0 && news.version() >= known;
+        if !(if replaces { self.atlas.replace(news) } else { self.atlas.apply(news) }) {
             return;
         }
         let badge = self.badge();
@@ -42,7 +56,7 @@ impl Member {
         if known <= GENESIS_VERSION || self.is_small() {
             self.save();
         }
-        self.announce(known);
+        self.announce(if replaces { 0 } else { known });
     }
 
     pub(super) fn announce(&mut self, since: u64) {
@@ -88,12 +102,12 @@ impl Member {
 
 #[cfg(test)]
 mod tests {
-    use tidewell_model::BootId;
-    use tidewell_model::cluster::NodeInfo;
+    use tidewell_model::cluster::{ClusterMessage, NodeInfo};
+    use tidewell_model::{BootId, Message};
 
     use super::*;
     use crate::atlas::{Atlas, Entry};
-    use crate::protocol::Activity;
+    use crate::protocol::{Activity, NodeReport, ShardReport, Stamp, Tidings};
 
     const BOOT: BootId = 7;
 
@@ -109,28 +123,67 @@ mod tests {
         (saved_at.is_some(), actions.iter().any(vouches))
     }
 
-    #[test]
-    fn an_executor_gives_its_map_to_no_emptied_store() {
-        let info = |name: &str, role| {
-            let (name, machine) = (name.parse().unwrap(), "m".into());
-            NodeInfo { name, role, machine, zone: None, address: "".into(), url: "".into() }
+    fn info(name: &str, role: Role) -> NodeInfo {
+        let (name, machine) = (name.parse().unwrap(), "m".into());
+        NodeInfo { name, role, machine, zone: None, address: "".into(), url: "".into() }
+    }
+
+    fn sent(member: &mut Member) -> Vec<ToMember> {
+        let message = |action| match action {
+            MemberAction::Send(_, Message::Cluster(ClusterMessage::ToMember(bytes))) => {
+                postcard::from_bytes(&bytes).ok()
+            }
+            _ => None,
         };
-        let store = info("store-1", Role::Store);
+        member.take_actions().into_iter().filter_map(message).collect()
+    }
+
+    #[test]
+    fn an_executor_gives_its_map_to_no_store_and_refers_it_to_another() {
+        let stores = ["store-1", "store-2"].map(|name| info(name, Role::Store));
+        let requests = [ToMember::Fetch { since: 0, role: Role::Store }, ToMember::Hello(Role::Both)];
         for role in [Role::Executor, Role::Both] {
-            let atlas = crate::genesis::lay_out(std::slice::from_ref(&store), None);
+            let atlas = crate::genesis::lay_out(&stores, None);
             let mut member = Member::new(info("other", role), 1, atlas, false, BOOT);
-            member.take_actions();
-            member.receive(0, store.id(), &postcard::to_stdvec(&ToMember::Fetch { since: 0 }).unwrap());
-            assert_eq!(member.take_actions().is_empty(), role == Role::Executor);
+            for request in &requests {
+                member.receive(0, stores[0].id(), &postcard::to_stdvec(request).unwrap());
+                match (role, &sent(&mut member)[..]) {
+                    (Role::Executor, [ToMember::Referral(other)]) => assert_eq!(*other, stores[1]),
+                    (Role::Both, [ToMember::News(Some(_))]) => {}
+                    other => panic!("{other:?}"),
+                }
+            }
         }
     }
 
     #[test]
+    fn an_executor_that_bears_witness_passes_on_neither_its_map_nor_a_stores_groups() {
+        let (store, executor) = (info("store-1", Role::Store), info("other", Role::Executor));
+        let atlas = crate::genesis::lay_out(std::slice::from_ref(&store), None);
+        let led = vec![ShardReport::new(atlas.routes().next().unwrap().clone())];
+        let mut member = Member::new(executor, 1, atlas, false, BOOT);
+        member.take_actions();
+        let (stamp, activity) = (Stamp { boot: 1, beat: 1 }, Activity { led, ..Activity::default() });
+        let (from, relays) = (store.id(), Vec::new());
+        let report = NodeReport {
+            info: store,
+            stamp,
+            relays,
+            cluster: None,
+            is_first: true,
+            map_version: 0,
+            activity,
+        };
+        let tidings = Tidings { map_version: 0, map_digest: None, reports: vec![report], silent: Vec::new() };
+        member.relay(0, from, stamp, false, tidings);
+
+        assert!(matches!(sent(&mut member)[..], [ToMember::Relayed { news: None, .. }]));
+        assert_eq!(member.uplink.reports[&from].activity.led, []);
+    }
+
+    #[test]
     fn a_map_is_current_only_at_the_version_that_the_controller_named_to_this_start() {
-        let (name, machine) = ("store-1".parse().unwrap(), "m".into());
-        let info =
-            NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() };
-        let mut member = Member::new(info, 1, Atlas::default(), false, BOOT);
+        let mut member = Member::new(info("store-1", Role::Store), 1, Atlas::default(), false, BOOT);
         let news = |version| {
             ToMember::News(Some(Delta {
                 since: 0,

@@ -9,6 +9,7 @@ mod joining;
 mod map;
 mod relaying;
 mod reporting;
+mod roll_call;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,12 +23,13 @@ use self::founding::Canvass;
 use self::joining::Greetings;
 use self::relaying::Watch;
 use self::reporting::Uplink;
+use self::roll_call::RollCall;
 use self::whereabouts::Whereabouts;
-use crate::atlas::Atlas;
+use crate::atlas::{Atlas, Delta};
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
-use crate::protocol::{Activity, ToController, ToForeman, ToMember, Unmapped};
-use crate::salvage::{Heir, Remedy, Salvage, awaiting};
+use crate::protocol::{Activity, Holding, ToController, ToForeman, ToMember, Unmapped};
+use crate::salvage::{Remedy, Salvage, awaiting};
 use crate::tree;
 
 #[derive(Debug)]
@@ -54,6 +56,8 @@ pub enum MemberAction {
     Retired,
     /// The cluster has been recovered without this store, which must stop at once.
     Fenced,
+    /// This store's disk is of a history that the cluster has lost. It must stop, and can only start empty.
+    Forked,
     /// This node must stop, for the given reason.
     Stop(String),
 }
@@ -91,6 +95,9 @@ pub struct Member {
     saved_version: u64,
     save_at: Millis,
     salvage: Option<Salvage>,
+    roll_call: Option<RollCall>,
+    /// The operator has had these fenced during this start, so no roll call waits for them.
+    excused: BTreeSet<NodeId>,
     actions: Vec<MemberAction>,
 }
 
@@ -127,6 +134,8 @@ impl Member {
             fetch_at: 0,
             save_at: 0,
             salvage: None,
+            roll_call: None,
+            excused: BTreeSet::new(),
             actions: Vec::new(),
         };
         member.shown_badge = member.badge();
@@ -179,25 +188,49 @@ impl Member {
         self.salvage = Some(salvage);
     }
 
+    fn surveyed(&mut self, store: NodeId, holdings: Vec<Holding>) {
+        self.note_copies(store, &holdings);
+        let Some(salvage) = &mut self.salvage else { return };
+        let is_waiting = holdings.iter().any(|copy| copy.is_recovering);
+        let since = if self.info.role.stores() { self.atlas.version() } else { salvage.map.version() };
+        salvage.hear(store, holdings);
+        if is_waiting {
+            self.send(store, ToMember::ShowMap { since });
+        }
+    }
+
+    /// An executor's own map may be of a history that a restore has lost, so a survey keeps the stores' apart.
+    fn shown_map(&mut self, store: NodeId, news: Option<Delta>) {
+        if self.info.role.stores() {
+            let version = news.as_ref().map_or(0, Delta::version);
+            self.learn(news);
+            self.note_map(store, version);
+        } else if let Some((salvage, news)) = self.salvage.as_mut().zip(news) {
+            salvage.map.apply(news);
+        }
+    }
+
     fn conclude_salvage(&mut self, now: Millis) {
         let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
         let (number, mut heirs, mut resuming) = (salvage.number, Vec::new(), BTreeMap::new());
+        let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
         let answer = match salvage.remedy {
-            Remedy::TakeOver => salvage.plan_take_over(&self.atlas, &mut heirs),
-            Remedy::Resume => salvage.plan_resumption(&self.atlas, &mut resuming),
+            Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
+            Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
         };
-        if !heirs.is_empty() || !resuming.is_empty() {
+        if !heirs.is_empty() || !resuming.is_empty() || answer.is_ok() && salvage.ends_roll_call() {
             self.fence(salvage.lost.iter().copied());
+            for store in salvage.control_copies() {
+                let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());
+                self.send(store, ToMember::Excuse { fences, stores });
+            }
         }
         for (store, boot) in resuming {
             let without = Vec::from_iter(salvage.lost.iter().copied());
             self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
         }
-        for Heir { store, group, generation, survivors } in heirs {
-            self.send(
-                store,
-                ToMember::TakeOver { fences: self.atlas.fences.clone(), group, generation, survivors },
-            );
+        for (store, bequest) in heirs {
+            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });
         }
         self.actions.push(MemberAction::Answer { number, answer });
     }
@@ -218,8 +251,7 @@ impl Member {
     pub fn receive(&mut self, now: Millis, from: NodeId, bytes: &[u8]) {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
         match message {
-            ToMember::Hello | ToMember::Fetch { .. } if self.keeps_map_from(from) => {}
-            ToMember::Hello => self.welcome(from),
+            ToMember::Hello(role) => self.welcome(from, role),
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);
                 self.redraw_lost_map();
@@ -229,7 +261,7 @@ impl Member {
             ToMember::Moved(stores) => self.hear_of_moves(stores),
             ToMember::Later(crowd) => self.told_to_wait(now, from, crowd),
             ToMember::Referral(other) => self.referred(now, from, other),
-            ToMember::Fetch { since } => self.send(from, ToMember::News(self.atlas.news_for(since))),
+            ToMember::Fetch { since, role } => self.give_map(from, since, role),
             ToMember::News(news) => self.learn(news),
             ToMember::Beat { .. } | ToMember::Ping if !self.has_map() => self.contacted_by(now, from),
             ToMember::Beat { stamp, stays, tidings } => {
@@ -257,9 +289,12 @@ impl Member {
             ToMember::AskInstead(leader) if self.controller == Some(from) => self.redirected(now, leader),
             ToMember::AskInstead(_) => {}
             ToMember::Fences(fences) => self.hear_of_fences(&fences),
-            ToMember::TakeOver { fences, group, generation, survivors } => {
-                self.once_fenced(&fences, ToForeman::TakeOver { group, generation, survivors })
+            ToMember::TakeOver { fences, bequest } => self.once_fenced(&fences, ToForeman::TakeOver(bequest)),
+            ToMember::Excuse { fences, stores } => {
+                self.hear_of_fences(&fences);
+                self.excused.extend(stores);
             }
+            ToMember::CallRoll => self.call_roll(now),
             ToMember::Resume { fences, boot, without } => {
                 self.once_fenced(&fences, ToForeman::Resume { boot, without })
             }
@@ -267,7 +302,9 @@ impl Member {
                 let answer = Err(awaiting(&self.atlas, &question, &stores));
                 self.actions.push(MemberAction::Answer { number, answer });
             }
-            ToMember::Holdings(holdings) => self.salvage.as_mut().map_or((), |it| it.hear(from, holdings)),
+            ToMember::Holdings(holdings) => self.surveyed(from, holdings),
+            ToMember::ShowMap { since } => self.send(from, ToMember::Shown(self.atlas.news_for(since))),
+            ToMember::Shown(news) => self.shown_map(from, news),
             ToMember::Answer { number, answer } => self.actions.push(MemberAction::Answer { number, answer }),
         }
     }

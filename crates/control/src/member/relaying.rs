@@ -28,12 +28,17 @@ impl Member {
             self.watched
                 .insert(from, Watch { since: Some(stamp), pings: 0, ping_at: now + MISSED_BEATS * BEAT });
         }
+        // An executor hears from a store only as a witness, and takes no part in its map: see `tree::may_serve`.
+        let is_store = self.info.role.stores();
         for mut report in tidings.reports {
+            report.activity.led.retain(|_| is_store);
             report.relays.push(self.info.id());
             self.uplink.reports.insert(report.info.id(), report);
         }
         self.uplink.silent.extend(tidings.silent);
-        let news = self.atlas.news_for(tidings.map_version);
+        let news = (is_store || stays)
+            .then(|| self.atlas.answer_to(tidings.map_version, tidings.map_digest))
+            .flatten();
         self.send(from, ToMember::Relayed { news, controller: self.controller });
     }
 

@@ -75,7 +75,7 @@ impl Member {
         for witness in std::mem::take(&mut self.uplink.pinged_by) {
             let (stamp, map_version) = (self.next_stamp(), self.atlas.version());
             let reports = vec![self.own_report(stamp, activity.clone())];
-            let tidings = Tidings { map_version, reports, silent: Vec::new() };
+            let tidings = Tidings { map_version, map_digest: None, reports, silent: Vec::new() };
             self.send(witness, ToMember::Beat { stamp, stays: self.uplink.relay == Some(witness), tidings });
         }
         self.uplink.early_at = now + self.patience();
@@ -111,6 +111,7 @@ impl Member {
         self.uplink.tries += 1;
         let tidings = Tidings {
             map_version: self.atlas.version(),
+            map_digest: self.digest_to_check(),
             reports: std::mem::take(&mut self.uplink.reports).into_values().collect(),
             silent: std::mem::take(&mut self.uplink.silent).into_iter().collect(),
         };
@@ -134,7 +135,7 @@ impl Member {
             self.uplink.shunned.retain(|&node| self.atlas.node(node).is_some());
             self.uplink.shunned.clone().into_iter().for_each(|node| self.send(node, ToMember::Ping));
         }
-        let relay = tree::relay_for(&self.atlas, self.info.id(), |node| !self.uplink.shunned.contains(&node));
+        let relay = tree::relay_for(&self.atlas, &self.info, |node| !self.uplink.shunned.contains(&node));
         let has_moved = std::mem::replace(&mut self.uplink.relay, relay) != relay;
         if has_moved {
             self.uplink.tries = 0;

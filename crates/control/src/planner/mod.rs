@@ -137,6 +137,11 @@ impl Planner {
         self.groups.len() >= groups && self.groups.values().all(rests)
     }
 
+    /// As the group's leader last said.
+    pub fn learners(&self, group: ShardId) -> &[NodeId] {
+        self.groups.get(&group).map_or(&[], |group| &group.report.learners)
+    }
+
     pub fn changing(&self) -> usize {
         self.changing
     }

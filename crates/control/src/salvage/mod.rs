@@ -5,6 +5,7 @@
 //! named as lost. So no copy that still runs is left out, and the choice of survivor is the same each time.
 
 mod resume;
+mod splits;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,21 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
-pub(crate) use self::resume::awaiting;
 pub use self::resume::name_the_awaited;
-use crate::atlas::Atlas;
-use crate::protocol::Holding;
+pub(crate) use self::resume::{awaiting, why_awaited};
+use self::splits::bequeath_part;
+use crate::atlas::{Atlas, Entry};
+use crate::census::Copies;
+use crate::protocol::{Bequest, Holding};
 
 /// How long stores have to answer.
 const SURVEY_TIME: Millis = 2_000;
-
-/// A survivor that is to take a group over.
-pub(crate) struct Heir {
-    pub store: NodeId,
-    pub group: ShardId,
-    pub generation: u64,
-    pub survivors: Vec<NodeId>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
@@ -44,12 +39,22 @@ pub(crate) struct Salvage {
     acts: bool,
     deadline: Millis,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
+    /// For an executor: the newest map among the stores whose copies are recovering.
+    pub map: Atlas,
 }
 
 impl Salvage {
     pub fn new(now: Millis, number: u64, lost: &[Name], remedy: Remedy, acts: bool) -> Self {
         let lost = lost.iter().map(NodeId::of).collect();
-        Self { number, lost, remedy, acts, deadline: now + SURVEY_TIME, holdings: BTreeMap::new() }
+        Self {
+            number,
+            lost,
+            remedy,
+            acts,
+            deadline: now + SURVEY_TIME,
+            holdings: BTreeMap::new(),
+            map: Atlas::default(),
+        }
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
@@ -58,8 +63,7 @@ impl Salvage {
 
     /// The stores that have yet to answer. Lost ones are asked too, in case they are not.
     pub fn unheard<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
-        let stores = atlas.nodes().filter(|(info, _)| info.role.stores()).map(|(info, _)| info.id());
-        stores.filter(|store| !self.holdings.contains_key(store))
+        atlas.stores().filter(|store| !self.holdings.contains_key(store))
     }
 
     pub fn hear(&mut self, store: NodeId, holdings: Vec<Holding>) {
@@ -80,42 +84,85 @@ impl Salvage {
         Ok(())
     }
 
-    pub fn plan_take_over(&self, atlas: &Atlas, heirs: &mut Vec<Heir>) -> Result<Answer, ApiError> {
+    pub fn control_copies(&self) -> Vec<NodeId> {
+        let has_copy = |all: &[Holding]| all.iter().any(|copy| copy.route.shard == CONTROL_GROUP);
+        self.holdings.iter().filter(|(_, all)| has_copy(all)).map(|(&store, _)| store).collect()
+    }
+
+    /// Whether the control group waits for one of the lost stores to answer its roll call.
+    fn holds_up_roll_call(&self) -> bool {
+        self.holdings.values().flatten().flat_map(|copy| &copy.absent).any(|store| self.lost.contains(store))
+    }
+
+    pub fn ends_roll_call(&self) -> bool {
+        self.acts && self.holds_up_roll_call()
+    }
+
+    /// `heirs` gets the stores that are to take something over.
+    pub fn plan_take_over(
+        &self,
+        atlas: &Atlas,
+        heirs: &mut Vec<(NodeId, Bequest)>,
+    ) -> Result<Answer, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
-        let mut stranded = Vec::new();
+        let (atlas, mut stranded) = (&self.with_later_routes(atlas), Vec::new());
+        let is_silent = |node: &NodeId| {
+            !self.lost.contains(node) && !self.holdings.contains_key(node) && !atlas.is_retired(*node)
+        };
         for (group, mut copies) in self.copies_by_group(atlas) {
             copies.sort_by_key(|(node, copy)| (Reverse(copy.route.generation), *node));
-            let best = copies.first().map(|(_, copy)| &copy.route);
-            let newest = best.into_iter().chain(atlas.route(group)).max_by_key(|route| route.generation);
-            let members = newest.map_or(atlas.control(), |route| &route.replicas);
+            let leads = copies.iter().any(|(_, copy)| copy.leads);
+            let best = copies.first().map(|(_, copy)| *copy);
+            let mapped = (atlas.generation(group), atlas.members(group).to_vec());
+            let rumoured = copies.iter().map(|(_, copy)| copy.rumour.clone()).fold(mapped, Ord::max);
+            // Copies from snapshots wait for ever to be shown the members that a map remembers.
+            let current = best.filter(|copy| copy.route.generation >= rumoured.0);
+            let members = current.map_or(&rumoured.1, |copy| &copy.route.replicas);
             let is_missing = |member: &NodeId| copies.iter().all(|(node, _)| node != member);
-            // Copies from snapshots wait for ever to be shown the members that the map remembers.
-            let mapped = if group == CONTROL_GROUP {
-                Some(atlas.control_generation())
-            } else {
-                atlas.route(group).map(|it| it.generation)
-            };
-            let is_behind_map = best.map(|it| it.generation) < mapped;
-            if copies.iter().any(|(_, copy)| copy.leads) || !(is_behind_map || members.iter().any(is_missing))
+            let can_go_on =
+                current.is_some_and(|it| it.voters == [copies[0].0] || !members.iter().any(is_missing));
+            let mut survivors = Vec::from_iter(copies.iter().map(|(node, _)| *node));
+            let mut silent = Vec::from_iter(members.iter().copied().filter(is_silent));
+            if leads || can_go_on {
+                if group != CONTROL_GROUP || !self.holds_up_roll_call() {
+                    continue;
+                }
+            } else if let Some(route) =
+                atlas.route(group).filter(|it| best.is_none_or(|best| best.route.range != it.range))
             {
-                continue;
+                let ancestors = self.ancestors(route);
+                if ancestors.iter().any(|(_, copy)| copy.leads) {
+                    continue;
+                }
+                survivors = ancestors.iter().map(|(node, _)| *node).collect();
+                if !survivors.is_empty() {
+                    // Any store might have a newer copy of the range.
+                    silent = atlas.stores().filter(is_silent).collect();
+                }
+                if self.acts && silent.is_empty() {
+                    bequeath_part(&ancestors, route, heirs);
+                }
+            } else if let Some(best) = best.filter(|_| self.acts && silent.is_empty()) {
+                let (generation, survivors) = (best.route.generation, survivors.clone());
+                heirs.push((copies[0].0, Bequest { group, generation, survivors, parts: Vec::new() }));
             }
-            // A copy that has missed a split would claim spaces that another group serves.
-            let is_usable = best.map(|it| it.range) == newest.map(|it| it.range);
-            let survivors: Vec<_> = copies.iter().filter(|_| is_usable).map(|(node, _)| *node).collect();
-            let is_silent = |node: &NodeId| !self.lost.contains(node) && !self.holdings.contains_key(node);
-            let silent: Vec<_> =
-                members.iter().copied().filter(|it| is_silent(it) && !atlas.is_retired(*it)).collect();
             stranded.push(Stranded {
                 group,
                 survivors: names(atlas, &survivors),
                 silent: names(atlas, &silent),
             });
-            if let Some(&store) = survivors.first().filter(|_| self.acts && silent.is_empty()) {
-                heirs.push(Heir { store, group, generation: copies[0].1.route.generation, survivors });
-            }
         }
         Ok(Answer::Stranded(stranded))
+    }
+
+    fn with_later_routes(&self, atlas: &Atlas) -> Atlas {
+        let (mut later, mut copies) = (atlas.clone(), Copies::default());
+        self.holdings.iter().for_each(|(&store, holdings)| copies.hear(store, holdings));
+        copies
+            .news_for(atlas)
+            .into_iter()
+            .for_each(|route| later.insert(atlas.version(), Entry::Shard(route)));
+        later
     }
 
     fn copies_by_group(&self, atlas: &Atlas) -> BTreeMap<ShardId, Vec<(NodeId, &Holding)>> {
@@ -130,4 +177,48 @@ impl Salvage {
 
 fn names(atlas: &Atlas, nodes: &[NodeId]) -> Vec<Name> {
     nodes.iter().filter_map(|&it| Some(atlas.node(it)?.name.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::cluster::{NodeInfo, Role};
+    use tidewell_model::routing::Route;
+
+    use super::*;
+
+    /// Three copies of a shard agree with the map, know no leader, and have heard of a generation that is
+    /// `ahead` of theirs. That one is on a fourth store.
+    fn heirs(ahead: u64, does_fourth_answer: bool) -> usize {
+        let stores = ["a", "b", "c", "d"].map(|name| {
+            let (name, machine) = (name.parse().unwrap(), name.into());
+            NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() }
+        });
+        let atlas = crate::genesis::lay_out(&stores, None);
+        let route = Route { generation: 7, ..atlas.routes().next().unwrap().clone() };
+        let fourth = stores.iter().map(NodeInfo::id).find(|it| !route.replicas.contains(it)).unwrap();
+        let copy = Holding {
+            route: route.clone(),
+            voters: route.replicas.clone(),
+            rumour: (route.generation + ahead, vec![fourth]),
+            leads: false,
+            is_recovering: false,
+            absent: Vec::new(),
+            seems_sound: true,
+            boot: 1,
+        };
+        let (mut salvage, mut heirs) = (Salvage::new(0, 1, &[], Remedy::TakeOver, true), Vec::new());
+        route.replicas.iter().for_each(|&store| salvage.hear(store, vec![copy.clone()]));
+        if does_fourth_answer {
+            salvage.hear(fourth, Vec::new());
+        }
+        salvage.plan_take_over(&atlas, &mut heirs).unwrap();
+        heirs.iter().filter(|(_, bequest)| bequest.group == route.shard).count()
+    }
+
+    #[test]
+    fn copies_that_wait_for_a_generation_which_no_map_has_any_more_are_taken_over() {
+        assert_eq!(heirs(2, true), 1);
+        assert_eq!(heirs(0, true), 0);
+        assert_eq!(heirs(2, false), 0);
+    }
 }

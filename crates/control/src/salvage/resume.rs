@@ -28,13 +28,16 @@ pub fn name_the_awaited(message: &[u8], stores: Vec<NodeId>) -> Option<Message> 
 
 /// Why a question cannot be answered, and what to do about it.
 pub(crate) fn awaiting(atlas: &Atlas, question: &Question, stores: &[NodeId]) -> ApiError {
-    let names = names(atlas, stores).join(",");
     let code = if *question == Question::Status { ErrorCode::Unavailable } else { ErrorCode::NodeNeeded };
-    let message = format!(
+    ApiError::new(code, why_awaited(atlas, stores))
+}
+
+pub(crate) fn why_awaited(atlas: &Atlas, stores: &[NodeId]) -> String {
+    let names = names(atlas, stores).join(",");
+    format!(
         "the restarted stores wait for {names}, since one of their disks might be old: start it, or if it is gone \
          for good, run `tidewell cluster resume --without {names}`"
-    );
-    ApiError::new(code, message)
+    )
 }
 
 impl Salvage {
@@ -49,12 +52,14 @@ impl Salvage {
         for (group, copies) in self.copies_by_group(atlas) {
             let newest = copies.iter().map(|(_, copy)| *copy).max_by_key(|copy| copy.route.generation);
             let members = newest.map_or(atlas.members(group), |copy| &copy.route.replicas);
-            if copies.iter().any(|(_, copy)| copy.leads) || !members.iter().any(|it| self.lost.contains(it)) {
+            let calls_roll = group == CONTROL_GROUP && self.holds_up_roll_call();
+            let lacks_member = members.iter().any(|it| self.lost.contains(it));
+            if !calls_roll && (copies.iter().any(|(_, copy)| copy.leads) || !lacks_member) {
                 continue;
             }
             let survivors = self.check_survivors(atlas, group, newest)?;
             let recovering = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.is_recovering));
-            if !recovering.is_empty() {
+            if calls_roll || !recovering.is_empty() {
                 starts.extend(recovering.iter().map(|(store, copy)| (*store, copy.boot)));
                 waiting.push(Stranded { group, survivors: names(atlas, &survivors), silent: Vec::new() });
             }

@@ -14,7 +14,7 @@ fn control_messages() {
         let (from, mut member) = cluster.members.pop_first().unwrap();
         let (mut foreman, mut tables) = (Foreman::default(), MemoryTables::default());
         let mut controller =
-            Controller::open(0, &mut tables, 1, &cluster.genesis, Policy::default()).unwrap();
+            Controller::open(0, &mut tables, 1, &cluster.genesis, None, Policy::default()).unwrap().unwrap();
         let report = |group| cluster.groups.get(&group).map(|group| cluster.describe(group));
         for (now, message) in (1_000..).step_by(1_000).zip(input.split_inclusive(|&byte| byte == b'\n')) {
             member.receive(now, from, message);

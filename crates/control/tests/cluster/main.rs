@@ -6,3 +6,4 @@ mod fuzz;
 mod liveness;
 mod model;
 mod placement;
+mod restores;

@@ -29,6 +29,7 @@ pub fn info(name: &str, machine: &str) -> NodeInfo {
     }
 }
 
+#[derive(Clone)]
 pub struct Group {
     pub route: Route,
     /// With the time at which each will have caught up.
@@ -39,6 +40,13 @@ pub struct Group {
 pub struct Space {
     pub load: u64,
     pub bytes: u64,
+}
+
+/// What the stores' disks hold at one moment.
+pub struct Snapshot {
+    groups: BTreeMap<ShardId, Group>,
+    tables: MemoryTables,
+    maps: BTreeMap<NodeId, Atlas>,
 }
 
 #[derive(Default)]
@@ -102,8 +110,11 @@ impl Cluster {
 
     /// Always with an empty disk.
     pub fn start(&mut self, node: &NodeInfo) {
-        let mut member =
-            Member::new(node.clone(), self.seeds.len(), Atlas::default(), false, node.id().0 ^ self.now);
+        self.start_with(node, Atlas::default());
+    }
+
+    fn start_with(&mut self, node: &NodeInfo, map: Atlas) {
+        let mut member = Member::new(node.clone(), self.seeds.len(), map, false, node.id().0 ^ self.now);
         self.seeds.iter().enumerate().for_each(|(index, seed)| member.seed_found(index, seed.id()));
         self.members.insert(node.id(), member);
         self.foremen.insert(node.id(), Foreman::default());
@@ -114,6 +125,22 @@ impl Cluster {
     pub fn kill(&mut self, node: NodeId) {
         self.members.remove(&node);
         self.down_since.insert(node, self.now);
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        let stores = self.members.iter().filter(|(node, _)| self.infos[node].role.stores());
+        let maps = stores.map(|(&node, member)| (node, member.atlas().clone())).collect();
+        Snapshot { groups: self.groups.clone(), tables: self.tables.clone(), maps }
+    }
+
+    /// The stores that have joined since stay down, and the executors keep running.
+    pub fn restore(&mut self, snapshot: Snapshot) {
+        self.snapshot().maps.into_keys().for_each(|store| self.kill(store));
+        (self.groups, self.tables, self.controller) = (snapshot.groups, snapshot.tables, None);
+        self.groups.values_mut().for_each(|group| group.route.leader = None);
+        for (store, map) in snapshot.maps {
+            self.start_with(&self.infos[&store].clone(), map);
+        }
     }
 
     pub fn controller(&self) -> Option<NodeId> {
@@ -268,7 +295,7 @@ impl Cluster {
             MemberAction::Stop(reason) => self.stopped.push(reason),
             MemberAction::Answer { answer, .. } => self.answer = Some(answer),
             MemberAction::Drain => drop(self.draining.insert(node)),
-            MemberAction::Retired | MemberAction::Fenced => self.kill(node),
+            MemberAction::Retired | MemberAction::Fenced | MemberAction::Forked => self.kill(node),
             MemberAction::FindSeed(index) => {
                 self.members.get_mut(&node).unwrap().seed_found(index, self.seeds[index].id());
             }
@@ -309,8 +336,10 @@ impl Cluster {
         let Some(leader) = self.controller() else { return };
         let term = self.groups[&CONTROL_GROUP].route.term + 1;
         self.controller.take_if(|(opened_in, _)| *opened_in != term);
-        let open = || Controller::open(self.now, &mut self.tables, term, &self.genesis, Policy::default());
-        let mut controller = self.controller.take().map_or_else(open, |(_, it)| Ok(it)).unwrap();
+        let open =
+            || Controller::open(self.now, &mut self.tables, term, &self.genesis, None, Policy::default());
+        let mut controller =
+            self.controller.take().map_or_else(open, |(_, it)| Ok(Some(it))).unwrap().unwrap();
         work(&mut controller, self.now, &mut self.tables);
         let outgoing = controller.take_outgoing(self.now);
         self.controller = Some((term, controller));

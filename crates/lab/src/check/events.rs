@@ -94,6 +94,9 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             Some(plan) => !(code == "rejected" && is_heard(plan)) && has_cause(index, plan, code, record),
             // Nothing else can fail a reply or a trigger.
             None if failure.is_for_triggers() => false,
+            None if failure.tells_of_lost_effects() => {
+                history.iter().any(|it| matches!(it.entry, Entry::Restored) && it.sent <= record.answered)
+            }
             None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
         };
         if !is_explained {

@@ -192,6 +192,10 @@ impl Failure {
     pub fn is_for_triggers(&self) -> bool {
         self.code == "limit_exceeded" && self.message.contains("onChange events")
     }
+
+    pub fn tells_of_lost_effects(&self) -> bool {
+        self.code == "undeliverable" && self.message.contains("was rolled back")
+    }
 }
 
 pub fn read(path: &Path) -> Result<Vec<Record>> {

@@ -1,12 +1,14 @@
 //! Losses that only `cluster recover` mends. The promises do not cover them, so they are no faults of the ordinary runs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
+use tidewell_control::Policy;
 use tidewell_model::Millis;
 use tokio::time::sleep;
 
@@ -20,38 +22,75 @@ use crate::client::{Client, Method, Request};
 const SPACES: usize = 6;
 /// A few attempts of the recovered cluster to reach them.
 pub(super) const TIME_TO_FENCE: Duration = Duration::from_secs(2);
+const TIME_TO_SAVE_THE_MAP: Duration = Duration::from_secs(2);
 const LONGEST_STALL: Millis = 20_000;
 
 /// Every copy comes back from before a change of members that the map remembers.
 pub fn run_copies_behind_the_map(seed: u64) -> Result<Passed> {
     run_alone(async move {
         let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::of_a_fleet(rng) });
-        tokio::task::spawn_local(world.clone().carry_packets());
-        let mut machines = Machine::all(&world);
-        machines.iter_mut().for_each(Machine::start);
-        let client = connect(&machines)?;
-        client.found().await;
-        write_everywhere(&client, "before").await?;
-        await_three_copies(&client).await?;
-
-        let snapshots = Vec::from_iter(machines[..3].iter().map(|store| store.disk.copy(&mut *world.rng())));
+        let (mut machines, client) = found_with_data(&world).await?;
+        let snapshots = take_snapshots(&world, &machines);
         machines[0].kill().await;
         sleep(Duration::from_millis(2 * world.knobs.demote_after)).await;
-        for (store, old) in machines.iter_mut().zip(snapshots) {
-            store.kill().await;
-            (store.disk.log, store.disk.engine) = (old.log, old.engine);
-        }
-        machines.iter_mut().for_each(Machine::start);
-        sleep(Duration::from_millis(LONGEST_STALL)).await;
-        let recover = Request::new(Method::POST, "/v1/cluster/recover")
-            .json(&json!({ "lost": [], "acceptDataLoss": true }));
-        let is_led = async || Ok(client.call::<Value>(&recover).await?["groups"] == json!([]));
-        ensure!(!is_led().await?, "no group waited for the operator");
-        until("every group to have a leader", is_led).await?;
-        write_everywhere(&client, "after").await?;
-        await_three_copies(&client).await?;
+        restore_and_recover(&mut machines, snapshots, &client).await?;
         Ok(Passed::of(&world, Default::default()))
     })
+}
+
+/// Every copy comes back from before the splits that the map remembers.
+pub fn run_lost_splits(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let placement = Policy { split_bytes: 4 << 10, ..Policy::default() };
+        let world = World::new(seed, |rng| Knobs { stores: 3, placement, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, client) = found_with_data(&world).await?;
+        let shards = client.cluster().await?.shards;
+        let snapshots = take_snapshots(&world, &machines);
+        for number in 0..50 {
+            let bulk = Request::doc(Method::PUT, &format!("bulky-{number}"), "bulk");
+            client.send_retrying(&bulk.json(&json!("x".repeat(2 << 10)))).await?.success()?;
+        }
+        until("splits", async || Ok(client.cluster().await?.shards > shards + 3)).await?;
+        await_three_copies(&client).await?;
+        sleep(TIME_TO_SAVE_THE_MAP).await;
+        restore_and_recover(&mut machines, snapshots, &client).await?;
+        Ok(Passed::of(&world, Default::default()))
+    })
+}
+
+pub(super) async fn found_with_data(world: &Arc<World>) -> Result<(Vec<Machine>, Client)> {
+    tokio::task::spawn_local(world.clone().carry_packets());
+    let mut machines = Machine::all(world);
+    machines.iter_mut().for_each(Machine::start);
+    let client = connect(&machines)?;
+    client.found().await;
+    write_everywhere(&client, "before").await?;
+    await_three_copies(&client).await?;
+    Ok((machines, client))
+}
+
+fn take_snapshots(world: &World, machines: &[Machine]) -> Vec<Disk> {
+    machines[..3].iter().map(|store| store.disk.copy(&mut *world.rng())).collect()
+}
+
+/// Puts back all but the maps.
+async fn restore_and_recover(machines: &mut [Machine], snapshots: Vec<Disk>, client: &Client) -> Result<()> {
+    for (store, old) in machines.iter_mut().zip(snapshots) {
+        store.kill().await;
+        (store.disk.log, store.disk.engine) = (old.log, old.engine);
+    }
+    machines.iter_mut().for_each(Machine::start);
+    sleep(Duration::from_millis(LONGEST_STALL)).await;
+    let recover = Request::new(Method::POST, "/v1/cluster/recover")
+        .json(&json!({ "lost": [], "acceptDataLoss": true }));
+    let is_led = async || Ok(client.call::<Value>(&recover).await?["groups"] == json!([]));
+    ensure!(!is_led().await?, "no group waited for the operator");
+    until("every group to have a leader", is_led).await?;
+    for space in spaces() {
+        ensure!(client.get(&space, "note").await? == "before", "{space} has lost what its snapshots had");
+    }
+    write_everywhere(client, "after").await?;
+    await_three_copies(client).await
 }
 
 /// Two of three stores stall, and the operator recovers the cluster without them. Then they wake, and nothing that

@@ -11,6 +11,7 @@ mod fleet;
 mod lost_majority;
 mod machine;
 mod stays_away;
+mod straddled;
 mod summary;
 mod trial;
 mod world;
@@ -25,10 +26,11 @@ use tracing_subscriber::EnvFilter;
 
 pub use self::batch::Batch;
 pub use self::fleet::{FleetShape, run_fleet};
-pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority};
+pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority, run_lost_splits};
 pub use self::stays_away::run_store_stays_away;
+pub use self::straddled::run_straddled_restore;
 pub use self::summary::Summary;
-pub use self::trial::{Passed, run_seed, run_strained_seed};
+pub use self::trial::{Passed, run_restoring_seed, run_seed, run_strained_seed};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -52,6 +54,9 @@ pub struct Args {
     /// Gives every seed the tightest limits, the slowest links and disks, the most load, and outages
     #[arg(long, conflicts_with_all = ["machines", "sum"])]
     strained: bool,
+    /// Has every seed restore all stores from snapshots, again and again, with moves and splits between them
+    #[arg(long, conflicts_with_all = ["machines", "sum", "strained"])]
+    restoring: bool,
     /// Starts no more seeds once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -90,7 +95,11 @@ fn simulate(args: &Args) -> Result<Summary> {
     }
     let end = args.seed.checked_add(args.seeds.into()).context("the last seed is too large")?;
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-    let run_seed = if args.strained { run_strained_seed } else { run_seed };
+    let run_seed = match (args.strained, args.restoring) {
+        (true, _) => run_strained_seed,
+        (_, true) => run_restoring_seed,
+        _ => run_seed,
+    };
     Ok(Batch { threads, timeout: args.timeout, fail_fast: args.fail_fast }
         .run((args.seed..end).collect(), run_seed))
 }

@@ -68,6 +68,10 @@ pub fn run_strained_seed(seed: u64) -> Result<Passed> {
     run_alone(simulate(seed, World::new(seed, Knobs::strained)))
 }
 
+pub fn run_restoring_seed(seed: u64) -> Result<Passed> {
+    run_alone(simulate(seed, World::new(seed, Knobs::restoring)))
+}
+
 /// A client with the admin token.
 pub(super) fn connect<'a>(machines: impl IntoIterator<Item = &'a Machine>) -> Result<Client> {
     let token = token_key().sign(&Claims::admin(EPOCH_MS / 1_000 + TOKEN_LIFE_S));

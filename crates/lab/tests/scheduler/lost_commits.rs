@@ -1,5 +1,7 @@
 //! After a takeover from a lost majority, or a restore that no store knows of, all that happens next is right again.
 
+use std::collections::BTreeSet;
+
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::MemoryTables;
 use tidewell_model::{Message, Seq};
@@ -161,9 +163,97 @@ fn no_seq_is_given_out_twice_and_no_handler_sees_a_lost_write() {
     let mut world = two_spaces();
     let old = world.tables.clone();
     world.run("p", increment("n"));
-    let lost: Seq = world.put("other", 1);
+    let lost = version_of_a_write(&mut world, "other");
     world.lose_commits(SPACE, &old);
-    assert!(world.put("other", 2) > lost);
+    assert!(version_of_a_write(&mut world, "other") > lost);
     world.run("p", increment("n"));
     assert_eq!(world.value("n"), 1);
+}
+
+/// The snapshot has effects that were delivered, and the target has heard from many leaders since.
+#[test]
+fn a_restored_effect_is_not_applied_again_however_many_leaders_have_sent_since() {
+    for leaders in [1, 4, 12] {
+        let mut world = two_spaces();
+        hold_deliveries(&mut world);
+        send(&mut world, 2);
+        let old = world.tables.clone();
+        world.filter = Box::new(|_| Some(0));
+        for _ in 0..leaders {
+            world.change_leader();
+            send(&mut world, 1);
+            world.settle();
+        }
+        world.restore(SPACE, &old);
+        send(&mut world, 1);
+        world.settle();
+        assert_eq!(world.value("away:got"), 1 + 2 + leaders + 1);
+        assert_eq!(world.status(SPACE).pending_effects, 0);
+    }
+}
+
+fn lose_three_effects_at_the_target() -> World {
+    let mut world = two_spaces();
+    let old = world.tables.clone();
+    send(&mut world, 3);
+    world.settle();
+    world.restore_in_new_era("away", &old);
+    world
+}
+
+fn lost_effects(world: &mut World) -> Vec<String> {
+    let answer = world.ask(SPACE, Request::Failures { after: 0, limit: 10 });
+    let Ok(Response::Failures(page)) = answer else { panic!("no failures: {answer:?}") };
+    let lost = page
+        .items
+        .into_iter()
+        .map(|listed| listed.failure)
+        .filter(|failure| failure.target == Some(name("away")));
+    lost.map(|failure| failure.payload.to_string()).collect()
+}
+
+#[test]
+fn effects_that_their_target_has_lost_are_listed_at_their_source() {
+    let mut world = lose_three_effects_at_the_target();
+    send(&mut world, 1);
+    world.settle();
+    assert_eq!(lost_effects(&mut world), [r#"{"first":2,"last":4}"#]);
+}
+
+/// With the same snapshot each time, and for a space that is not in it.
+#[test]
+fn no_version_recurs_after_restores_that_nobody_notices() {
+    let mut world = two_spaces();
+    let (old, generation, mut versions) = (world.tables.clone(), world.generation, BTreeSet::new());
+    for _ in 0..4 {
+        for id in ["other", "new:other"] {
+            assert!(versions.insert((id, version_of_a_write(&mut world, id))), "{versions:?}");
+        }
+        world.generation = generation;
+        world.restore("new", &old);
+        world.restore_in_new_era(SPACE, &old);
+    }
+}
+
+/// As in a cluster that was restored from the backup of one that had had a takeover.
+#[test]
+fn a_takeover_makes_a_seq_leap_that_is_already_beyond_the_first() {
+    let mut world = two_spaces();
+    let generation = world.generation;
+    world.lose_commits(SPACE, &world.tables.clone());
+    version_of_a_write(&mut world, "other");
+    world.generation = generation;
+    world.change_leader();
+    version_of_a_write(&mut world, "other");
+    let old = world.tables.clone();
+    let lost = version_of_a_write(&mut world, "other");
+    world.lose_commits(SPACE, &old);
+    assert!(version_of_a_write(&mut world, "other") >> 44 > lost >> 44);
+}
+
+/// `put` itself gives only the number of its call.
+fn version_of_a_write(world: &mut World, id: &str) -> Seq {
+    let call = world.put(id, 1);
+    let Ok(Response::Committed(seq)) = world.answer(call) else { panic!("the write failed") };
+    seq
 }

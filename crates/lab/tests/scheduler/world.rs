@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewell_executor::testing::ScriptedRunner;
 use tidewell_executor::{Config, Executor, Stats};
 use tidewell_model::cluster::{MapChange, NodeInfo, Role};
-use tidewell_model::era::FORCED_LEAP;
+use tidewell_model::era::{Era, FORCED_LEAP};
 use tidewell_model::feed::Beat;
 use tidewell_model::load::{Load, Loaded, Page};
 use tidewell_model::request::{Refusal, Request, Response};
@@ -91,7 +91,7 @@ pub struct World {
     pub tables: MemoryTables,
     /// The most bytes that the store has written in one step.
     pub most_written: usize,
-    generation: u64,
+    pub generation: u64,
     term: u64,
     pub rollbacks: Vec<Name>,
     shard: Shard,
@@ -204,6 +204,12 @@ impl World {
     pub fn lose_commits(&mut self, space: &str, old: &MemoryTables) {
         self.generation += FORCED_LEAP;
         self.wire.clear();
+        self.restore(space, old);
+    }
+
+    /// As [`World::restore`], on stores that cannot tell that from a loss of power.
+    pub fn restore_in_new_era(&mut self, space: &str, old: &MemoryTables) {
+        self.generation = Era::after(self.generation).start();
         self.restore(space, old);
     }
 

@@ -71,9 +71,12 @@ impl Router {
         is_news
     }
 
-    /// Sends the requests for a hash to `node`, until it is avoided.
+    /// Sends the requests for a hash to `node`, and counts it among the shard's copies until the next route comes.
     pub fn try_out(&mut self, hash: SpaceHash, node: NodeId) {
         if let Some((_, known)) = self.by_first_hash.range_mut(..=hash).next_back() {
+            if !known.route.replicas.contains(&node) {
+                known.route.replicas.push(node);
+            }
             known.target = node;
         }
     }

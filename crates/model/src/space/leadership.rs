@@ -31,6 +31,10 @@ impl Leadership {
         &self.0
     }
 
+    pub fn bits(self) -> u64 {
+        self.0.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+    }
+
     fn from_low_bits(bits: u64) -> Self {
         Self(*bits.to_be_bytes().last_chunk().expect("it is shorter than a word"))
     }
@@ -38,8 +42,7 @@ impl Leadership {
 
 impl fmt::Display for Leadership {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bits = self.0.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-        write!(f, "{bits:0width$x}", width = 2 * BYTES)
+        write!(f, "{:0width$x}", self.bits(), width = 2 * BYTES)
     }
 }
 

@@ -89,10 +89,17 @@ impl Mark {
         self.0.iter().any(|last| last.leadership == row.leadership && last.number >= row.number)
     }
 
-    pub fn advance_to(&mut self, row: Place) {
+    /// Gives the place that it has no more room for.
+    pub fn advance_to(&mut self, row: Place) -> Option<Place> {
         self.0.retain(|last| last.leadership != row.leadership);
-        self.0.truncate(Self::LEADERSHIPS - 1);
         self.0.insert(0, row);
+        if self.0.len() > Self::LEADERSHIPS { self.0.pop() } else { None }
+    }
+
+    /// For an answer that must show such places too.
+    pub fn with(mut self, earlier: Vec<Place>) -> Self {
+        self.0.extend(earlier);
+        self
     }
 }
 
@@ -143,6 +150,11 @@ pub enum Parcel {
         sender: Name,
         attempt: u32,
         letter: Letter,
+    },
+    /// Tells a source that its target has lost the rows with these numbers, which it has deleted. Never refused.
+    Missed {
+        first: u64,
+        last: u64,
     },
 }
 

@@ -1,7 +1,7 @@
 //! A store's part in placement: the controller, if it leads the control group, and the foreman that
 //! carries out orders on the groups that it leads.
 
-use tidewell_control::{Controller, Errand, Foreman, Holding, Policy, ShardReport, Step};
+use tidewell_control::{Bequest, Census, Controller, Errand, Foreman, Holding, Policy, ShardReport, Step};
 use tidewell_model::cluster::{CONTROL_GROUP, MapChange};
 use tidewell_model::routing::{Route, Router};
 use tidewell_model::storage::{HashRange, Txn};
@@ -13,11 +13,24 @@ use super::delegation::Held;
 
 type Groups<E> = Replicas<E, Held>;
 
+const CALL_ROLL_EVERY: Millis = 50;
+
+/// The control group's need to hear every store, after a start with no proof that its disks are current.
+#[derive(Default)]
+struct RollCall {
+    /// This store leads the group, and cannot be the controller without a census.
+    holds_up_controller: bool,
+    call_at: Millis,
+    absent: Vec<NodeId>,
+    census: Option<Box<Census>>,
+}
+
 pub(super) struct Steering {
     me: NodeId,
     policy: Policy,
     controller: Option<Controller>,
     foreman: Foreman,
+    roll_call: RollCall,
     /// `None` until this process has a map. Empty unless that was a new cluster's first.
     genesis: Option<MapChange>,
     router: Router,
@@ -36,6 +49,7 @@ impl Steering {
             policy,
             controller,
             foreman,
+            roll_call: RollCall::default(),
             genesis,
             router,
             map_is_current_and_saved,
@@ -59,10 +73,14 @@ impl Steering {
         }
         for route in &change.routes {
             groups.note_mapped(route.shard, route.generation, &route.replicas);
+            groups.note_orphan(route.shard, route.leader.is_none().then_some(route.range));
             self.router.learn(route);
         }
         if let Some(members) = &change.control {
             groups.note_mapped(CONTROL_GROUP, change.control_generation, members);
+        }
+        if change.is_current_and_saved {
+            groups.note_map_is_current();
         }
         self.map_is_current_and_saved = change.is_current_and_saved;
         self.check_rejoined(groups);
@@ -80,6 +98,7 @@ impl Steering {
     /// Leadership of the control group has begun or ended.
     pub fn close_controller(&mut self) {
         self.controller = None;
+        self.roll_call.holds_up_controller = false;
     }
 
     pub fn pass_to_controller<E: Engine>(
@@ -94,7 +113,10 @@ impl Steering {
             answer = controller.receive(now, txn, from, bytes)
         }) {
             let leader = groups.route(CONTROL_GROUP).and_then(|route| route.leader);
-            let awaited = tidewell_control::name_the_awaited(bytes, groups.awaited(CONTROL_GROUP));
+            let mut awaited = [groups.awaited(CONTROL_GROUP), self.roll_call.absent.clone()].concat();
+            awaited.sort_unstable();
+            awaited.dedup();
+            let awaited = tidewell_control::name_the_awaited(bytes, awaited);
             answer = awaited.or(Some(tidewell_control::redirect(leader)));
         }
         self.outgoing.extend(answer.map(|answer| (from, answer)));
@@ -107,16 +129,24 @@ impl Steering {
         from: NodeId,
         bytes: &[u8],
     ) {
-        let holding = |GroupStatus { route, role, voters, seems_sound, .. }| {
+        let holding = |GroupStatus { group, route, role, voters, seems_sound, .. }| {
             let (leads, is_recovering) = (role == Role::Leader, role == Role::Recovering);
-            Some(Holding { route: route?, voters, leads, is_recovering, seems_sound, boot: groups.boot() })
+            let (rumour, boot) = (groups.rumour(group), groups.boot());
+            let absent = if group == CONTROL_GROUP { self.roll_call.absent.clone() } else { Vec::new() };
+            Some(Holding { route: route?, voters, rumour, leads, is_recovering, absent, seems_sound, boot })
         };
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
         match self.foreman.receive(now, bytes, holdings) {
             Some(Errand::Reply(message)) => self.outgoing.push((from, *message)),
-            Some(Errand::TakeOver { group, survivors }) => {
-                if let Err(refusal) = groups.force(group, &survivors) {
+            Some(Errand::Absent(stores)) => self.roll_call.absent = stores,
+            Some(Errand::Census(census)) => {
+                groups.note_roll_call(Some((census.control.0, &census.control.1)));
+                self.roll_call = RollCall { census: Some(census), ..RollCall::default() };
+                self.with_controller(groups, now, |_, _| {});
+            }
+            Some(Errand::TakeOver(Bequest { group, survivors, parts, .. })) => {
+                if let Err(refusal) = groups.force_parts(group, &survivors, &parts) {
                     tracing::error!(group, "cannot take the group over: {refusal}");
                 }
             }
@@ -127,6 +157,7 @@ impl Steering {
 
     pub fn tick<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
         self.check_rejoined(groups);
+        self.tick_roll_call(groups, now);
         if self.controller.as_ref().is_some_and(|controller| controller.is_due(now)) {
             self.with_controller(groups, now, |controller, txn| controller.plan(now, txn));
         } else if self.controller.as_ref().is_some_and(|controller| controller.has_outgoing(now)) {
@@ -149,6 +180,25 @@ impl Steering {
         }
     }
 
+    fn tick_roll_call<E: Engine>(&mut self, groups: &mut Groups<E>, now: Millis) {
+        if now < self.roll_call.call_at {
+            return;
+        }
+        self.roll_call.call_at = now + CALL_ROLL_EVERY;
+        if self.roll_call.holds_up_controller || groups.awaits_roll_call() {
+            return self.outgoing.push((self.me, tidewell_control::call_roll()));
+        }
+        self.roll_call.absent.clear();
+        // A later era needs a census of its own.
+        let leader = || groups.route(CONTROL_GROUP)?.leader;
+        if self.roll_call.census.is_some()
+            && (self.controller.is_some() || leader().is_some_and(|it| it != self.me))
+        {
+            self.roll_call.census = None;
+            groups.note_roll_call(None);
+        }
+    }
+
     /// What the controller is to know of a group's members, if this node leads it.
     pub fn report(&self, route: Route, copies: &[CopyStatus]) -> Option<ShardReport> {
         let has_order = self.foreman.has_order(route.shard);
@@ -168,8 +218,20 @@ impl Steering {
         let term = leader.term();
         let controller = match &mut self.controller {
             Some(controller) => controller,
-            None => match Controller::open(now, &mut leader, term, genesis, self.policy) {
-                Ok(controller) => self.controller.insert(controller),
+            None if self.roll_call.holds_up_controller => return false,
+            None => match Controller::open(
+                now,
+                &mut leader,
+                term,
+                genesis,
+                self.roll_call.census.as_deref(),
+                self.policy,
+            ) {
+                Ok(Some(controller)) => self.controller.insert(controller),
+                Ok(None) => {
+                    self.roll_call.holds_up_controller = true;
+                    return false;
+                }
                 Err(error) => {
                     tracing::error!("cannot read the cluster's map: {error}");
                     groups.report_corrupt(CONTROL_GROUP);

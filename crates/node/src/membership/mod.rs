@@ -24,6 +24,9 @@ const FENCED: &str = "this store was named as lost to `tidewell cluster recover`
     without its data, which must never serve again; retire it with `tidewell cluster remove`, or start it with an \
     empty --data folder";
 
+const FORKED: &str = "the other stores were restored from snapshots of a time when this one was down, and have gone on \
+    without its later data; start it with an empty --data folder, or restore all stores again and start them together";
+
 pub(crate) struct MembershipTask {
     shared: Arc<Membership>,
     inbox: mpsc::Receiver<Input>,
@@ -144,6 +147,7 @@ impl MembershipTask {
                 return Ok(ControlFlow::Break(()));
             }
             MemberAction::Fenced => anyhow::bail!(FENCED),
+            MemberAction::Forked => anyhow::bail!(FORKED),
             MemberAction::Stop(reason) => anyhow::bail!(reason),
         }
         Ok(ControlFlow::Continue(()))

@@ -96,6 +96,9 @@ impl<T> Group<T> {
         if nonce != wanted || reply.as_ref().is_some_and(|reply| reply.append.prev.index != after) {
             return;
         }
+        if reply.as_ref().is_some_and(|reply| self.is_forked_by_append(&reply.append)) {
+            return self.give_up_lost_history(context);
+        }
         // Entries may give way only to those of a more up-to-date log. The source's may have changed.
         let usable = reply.filter(|reply| reply.last > self.log().last() && !reply.append.entries.is_empty());
         let Some(reply) = usable else {

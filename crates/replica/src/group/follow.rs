@@ -66,6 +66,9 @@ impl<T> Group<T> {
         let is_current = term >= self.raft.term;
         let mut heartbeat = None;
         match &message {
+            RaftMessage::Append(append) if is_current && self.is_forked_by_append(append) => {
+                return self.give_up_lost_history(context);
+            }
             RaftMessage::Append(append) if is_current && self.contradicts_commit(append) => return,
             RaftMessage::Append(_) if self.is_swamped(context) => return,
             RaftMessage::Oldest(oldest) if is_current && !self.has_reached(*oldest) => {
@@ -174,6 +177,7 @@ impl<T> Group<T> {
         let log = &self.raft.raft_log;
         self.record.layout.is_voter(context.me())
             && log.persisted == log.last_index()
+            && !self.is_behind_map(context)
             && self.log().layouts_after(self.record.applied.index).all(|(index, _)| index > log.committed)
     }
 

@@ -1,13 +1,12 @@
-//! The ways in which a copy's state changes without an entry: founding, a snapshot, removal, and force.
+//! The ways in which a copy's state changes without an entry: founding, a snapshot, removal, and a takeover (`takeover.rs`).
 //!
 //! Each ends with a new record in the engine. The log follows only when that is flushed, so a crash
 //! finds either the old log, or a state that is at least as new as the log's start. A snapshot's rows
 //! go straight into the tables, under a record that calls them partial until the last has come.
 //!
-//! Rows are deleted for two reasons only: a checked chunk of a newer state has arrived, or a committed
-//! layout proves removal. Either way, only rows in a range that the group itself claims.
+//! Rows are deleted for three reasons only: a checked chunk of a newer state has arrived, a newer state lives on
+//! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
 
-use tidewell_model::era::FORCED_LEAP;
 use tidewell_model::{NodeId, mark};
 
 use super::fetch::Goal;
@@ -15,7 +14,7 @@ use super::recover::{Recovery, Step};
 use super::{Group, Phase};
 use crate::command::{Rows, Territory};
 use crate::context::{Context, Offspring};
-use crate::layout::{Contents, Layout, Position, Record, Standing};
+use crate::layout::{Contents, Layout, Position, Record};
 use crate::window::Window;
 use crate::wire::{Chunk, Cursor, Message, Pull};
 
@@ -43,7 +42,7 @@ pub(super) struct Rewrite {
 }
 
 /// How recovery goes on after a rewrite.
-enum Then {
+pub(super) enum Then {
     Probe,
     Fetch(Goal),
     Finish,
@@ -177,27 +176,7 @@ impl<T> Group<T> {
         self.rewrite(context, tombstone, Then::Sleep);
     }
 
-    /// Makes this copy the only voter, with all of the survivors' best log. They rejoin by snapshot.
-    pub(super) fn take_over(&mut self, context: &mut Context<T>) {
-        self.learn_commit(context, self.log().last());
-        while self.apply(context) {}
-        let Some(survivors) = self.recovery().and_then(|recovery| recovery.survivors.take()) else { return };
-        let mut record = self.record.clone();
-        let learners = survivors.into_iter().filter(|&node| node != context.me());
-        record.layout = Layout {
-            generation: record.layout.generation + FORCED_LEAP,
-            range: record.layout.range,
-            members: learners
-                .map(|node| (node, Standing::Learner))
-                .chain([(context.me(), Standing::Voter)])
-                .collect(),
-        };
-        record.applied =
-            Position { term: self.raft.term + FORCED_LEAP, index: record.applied.index + FORCED_LEAP };
-        self.rewrite(context, record, Then::Finish);
-    }
-
-    fn rewrite(&mut self, context: &mut Context<T>, record: Record, then: Then) {
+    pub(super) fn rewrite(&mut self, context: &mut Context<T>, record: Record, then: Then) {
         context.engine.record(self.id, &record);
         let flush = context.engine.want_flush();
         self.set_step(context, Step::Rewriting(Rewrite { flush, record, then }));

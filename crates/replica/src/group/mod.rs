@@ -15,9 +15,11 @@ mod rejoin;
 mod reshape;
 mod respond;
 mod retention;
+mod rollback;
 mod slow_disk;
 mod spare;
 mod succession;
+mod takeover;
 mod witness;
 
 use raft::{Raft, StateRole};

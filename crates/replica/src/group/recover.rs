@@ -22,7 +22,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
-use tidewell_model::{Millis, NodeId, mark};
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Millis, NodeId, ShardId, mark};
 
 use super::birth::is_founding;
 use super::fetch::Goal;
@@ -50,6 +51,8 @@ pub(super) struct Recovery {
     contacts: BTreeSet<NodeId>,
     /// Set by the operator: the only copies that are left.
     pub survivors: Option<Vec<NodeId>>,
+    /// Likewise, for a copy from before some splits: the shards that are to go on from its rows.
+    pub parts: Vec<(ShardId, HashRange)>,
     /// Set if the copy has forgotten nothing: the term of the leader that it could not follow.
     pub lagged_in: Option<u64>,
     pub probes_sent: u32,
@@ -100,6 +103,7 @@ impl<T> Group<T> {
         if self.is_active() {
             context.tickets.set_own(self.id, None);
         }
+        let parts = self.recovery().map(|it| std::mem::take(&mut it.parts)).unwrap_or_default();
         let earlier =
             self.recovery().map(|it| (std::mem::take(&mut it.contacts), it.survivors.take(), it.lagged_in));
         let (contacts, survivors, lagged_in) = earlier.unwrap_or_default();
@@ -110,6 +114,7 @@ impl<T> Group<T> {
             answers: BTreeMap::new(),
             contacts,
             survivors,
+            parts,
             lagged_in,
             probes_sent: 0,
             resend_at: context.now,
@@ -156,18 +161,32 @@ impl<T> Group<T> {
         }
     }
 
-    pub fn force(&mut self, context: &mut Context<T>, survivors: &[NodeId]) {
+    pub fn force(&mut self, context: &mut Context<T>, survivors: &[NodeId], parts: &[(ShardId, HashRange)]) {
         tracing::warn!(group = self.id, ?survivors, "forcing new members: acknowledged writes may be lost");
         self.forfeit_ticket(context);
         self.start_recovery(context);
         if let Some(recovery) = self.recovery() {
-            recovery.survivors = Some(survivors.to_vec());
+            (recovery.survivors, recovery.parts) = (Some(survivors.to_vec()), parts.to_vec());
         }
     }
 
     pub(super) fn on_answer(&mut self, context: &mut Context<T>, from: NodeId, answer: Answer) {
         context.note_rumour(self.id, answer.rumour.generation, &answer.rumour.members);
+        if !answer.record.has_state() {
+            // The operator must hear of a layout that only a former member remembers.
+            let layout = &answer.record.layout;
+            context.note_rumour(self.id, layout.generation, &Vec::from_iter(layout.nodes()));
+        }
         answer.ticket.into_iter().for_each(|ticket| context.tickets.note(self.id, from, ticket));
+        // After a restore the stores' maps may differ, and the leader must hear of the one that keeps this copy out.
+        let layouts = answer.proposed.iter().chain([&answer.record.layout]);
+        let known = layouts.map(|layout| layout.generation).fold(answer.rumour.generation, u64::max);
+        if answer.leading && known < context.rumour(self.id).generation {
+            self.send_answer(context, from, None);
+        }
+        if self.is_forked_by_state(&answer.record) {
+            return self.give_up_lost_history(context);
+        }
         if self.is_active() && self.is_removed_by(context, &answer.record.layout) {
             mark!("an active copy learns that it was removed");
             self.start_recovery(context);
@@ -176,6 +195,10 @@ impl<T> Group<T> {
         let known_generation = self.survey(context).newest.layout.generation;
         let Some(recovery) = self.recovery() else { return };
         if answer.nonce != Some(recovery.nonce) || !matches!(recovery.step, Step::Probing) {
+            return;
+        }
+        // The others may have the copy's first part alone.
+        if !recovery.parts.is_empty() && !recovery.survivors.iter().flatten().any(|&it| it == from) {
             return;
         }
         if answer.record.layout.generation > known_generation {
@@ -189,14 +212,16 @@ impl<T> Group<T> {
         }
     }
 
-    /// Only a committed layout that is newer than every one with this copy in it proves removal.
+    /// Only a committed layout that is newer than every one with this copy in it proves removal. One that was merely
+    /// proposed for the same generation has lost to it.
     fn is_removed_by(&self, context: &Context<T>, committed: &Layout) -> bool {
-        let outdates =
-            |layout: &Layout| layout.generation < committed.generation || !layout.has(context.me());
+        let own = &self.record.layout;
         committed.generation > 0
             && !committed.has(context.me())
-            && outdates(&self.record.layout)
-            && self.proposed_layouts().all(|layout| outdates(&layout))
+            && (own.generation < committed.generation || !own.has(context.me()))
+            && self
+                .proposed_layouts()
+                .all(|it| it.generation <= committed.generation || !it.has(context.me()))
     }
 
     pub(super) fn survey(&self, context: &Context<T>) -> Survey {
@@ -323,7 +348,11 @@ impl<T> Group<T> {
             return;
         }
         if self.is_removed_by(context, &survey.newest.layout) {
-            return self.remove(context, survey.newest);
+            if !self.may_be_last_copy(context, recovery, &survey.newest.layout) {
+                return self.remove(context, survey.newest);
+            } else if recovery.survivors.is_none() {
+                return mark!("a removed copy is kept until it has seen a successor");
+            }
         }
         if self.ticket.is_claim {
             return self.weigh_claim(context, &survey);
@@ -338,8 +367,10 @@ impl<T> Group<T> {
                 self.unheard(context, recovery, &survey).next().is_none()
                     && survey.last_generation >= context.rumour(self.id).generation
                     && !self.is_majority_lost(context, recovery, &survey)
+                    && !self.awaits_all_layouts(context, recovery, &survey)
             }
         };
+        let term = self.term_to_resume_in(context, recovery, &survey);
         if is_complete && recovery.survivors.is_none() && is_founding(survey.last_generation, survey.term) {
             // A founder that is left behind would look emptied, and one lost disk like two.
             let is_lost = |node| recovery.answers.get(node).is_some_and(|answer| answer.lost);
@@ -351,7 +382,7 @@ impl<T> Group<T> {
         }
         if is_complete && survey.last_generation > 0 {
             mark!("a recovering copy has all its answers");
-            self.spend_vote(context, survey.term.max(Position::BIRTH.term));
+            self.spend_vote(context, term);
             self.pursue_best_log(context);
         }
     }
@@ -376,7 +407,14 @@ impl<T> Group<T> {
 
     fn pursue_best_log(&mut self, context: &mut Context<T>) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        let best = recovery.answers.iter().max_by_key(|(_, answer)| (answer.last, answer.leading));
+        // A takeover does without a log that no state leads up to.
+        let states = recovery.answers.values().map(|it| &it.record).filter(|it| self.can_install(it));
+        let reach = states.map(|it| it.applied.index).fold(self.raft.raft_log.committed, u64::max);
+        let logs = recovery
+            .answers
+            .iter()
+            .filter(|(_, it)| recovery.survivors.is_none() || it.oldest.index <= reach);
+        let best = logs.max_by_key(|(_, answer)| (answer.last, answer.leading));
         let best = best.filter(|(_, answer)| answer.last > self.log().last());
         let (goal, oldest) = match best {
             Some((&source, answer)) => (Goal::new(source, answer.last), answer.oldest.index),
@@ -393,6 +431,9 @@ impl<T> Group<T> {
         };
         let sources = recovery.answers.iter().filter(|(_, answer)| usable(answer));
         let source = sources.max_by_key(|(_, it)| (it.record.contents == Contents::Whole, it.record.applied));
+        if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
+            return mark!("a copy keeps the rows of a shard that has no other");
+        }
         let install =
             source.map(|(&node, answer)| Install::new(node, recovery.nonce, &self.record, &answer.record));
         if wants_repair {
@@ -443,6 +484,6 @@ pub(super) struct Survey {
     pub layouts: Vec<Layout>,
     pub contenders: BTreeSet<NodeId>,
     /// Committed or not.
-    last_generation: u64,
-    term: u64,
+    pub last_generation: u64,
+    pub term: u64,
 }

@@ -45,6 +45,7 @@ impl<T> Group<T> {
             record: self.record.clone(),
             proposed: self.proposed_layouts().collect(),
             lost: self.lost,
+            may_be_old: self.may_be_old(),
             leading: self.leadership.is_some(),
             rumour: context.rumour(self.id),
             ticket: Some(self.ticket),

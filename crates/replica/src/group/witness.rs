@@ -18,12 +18,23 @@ use tidewell_model::{NodeId, ShardId};
 use super::Group;
 use super::lead::Follower;
 use crate::context::Context;
+use crate::layout::Rumour;
 
 impl<T> Group<T> {
     pub fn on_rumour(&mut self, context: &mut Context<T>, generation: u64) {
         if generation > self.record.layout.generation {
             self.wake(context);
         }
+    }
+
+    /// The map's layouts have committed, so no true leader lacks one. But copies from snapshots may have recovered
+    /// before their stores got the map, and be a second group beside the members that it names.
+    pub(super) fn is_behind_map(&self, context: &Context<T>) -> bool {
+        let is_later = |rumour: &Rumour| {
+            rumour.generation > self.record.layout.generation
+                && self.proposed_layouts().all(|layout| rumour.generation > layout.generation)
+        };
+        context.rumours.get(&self.id).is_some_and(is_later)
     }
 
     pub(super) fn rumoured_members(&self, context: &Context<T>) -> Vec<NodeId> {

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, NodeId, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::context::Context;
 use crate::group::Group;
-use crate::layout::{Contents, MAX_MEMBERS};
+use crate::layout::{Contents, MAX_MEMBERS, Rumour};
 use crate::{CopyStatus, Engine, GroupStatus, Refused};
 
 impl<E: Engine, T> Replicas<E, T> {
@@ -65,6 +66,39 @@ impl<E: Engine, T> Replicas<E, T> {
         {
             group.on_rumour(&mut self.context, generation);
         }
+    }
+
+    /// [`Replicas::note_mapped`] has been given all that the control group knew at some moment after this start.
+    pub fn note_map_is_current(&mut self) {
+        self.context.is_map_current = true;
+    }
+
+    /// The map has a shard without a leader, or no longer. Older copies of its rows are kept meanwhile.
+    pub fn note_orphan(&mut self, shard: ShardId, range: Option<HashRange>) {
+        match range {
+            Some(range) => self.context.orphans.insert(shard, range),
+            None => self.context.orphans.remove(&shard),
+        };
+    }
+
+    /// Whether this node's copy of the control group waits for [`Replicas::note_roll_call`].
+    pub fn awaits_roll_call(&self) -> bool {
+        self.groups.get(&CONTROL_GROUP).is_some_and(|group| group.awaits_roll_call(&self.context))
+    }
+
+    /// Gives the latest generation of the control group that any store knows, and its members. `None` says that
+    /// this may no longer be the latest.
+    pub fn note_roll_call(&mut self, latest: Option<(u64, &[NodeId])>) {
+        self.context.is_roll_called = latest.is_some();
+        latest.inspect(|&(generation, members)| {
+            _ = self.context.note_rumour(CONTROL_GROUP, generation, members)
+        });
+    }
+
+    /// The latest generation of a group, and its members, that this start has heard of from any store's map.
+    pub fn rumour(&self, group: ShardId) -> (u64, Vec<NodeId>) {
+        let Rumour { generation, members } = self.context.rumour(group);
+        (generation, members)
     }
 
     /// Whether this node has recovered every copy that its map gives it, and the map knows all their splits.
@@ -128,13 +162,24 @@ impl<E: Engine, T> Replicas<E, T> {
     /// among `survivors` and becomes the only voter, with them as learners. Writes that only the lost
     /// copies had are gone. Those copies must not be running; if one starts later, it is removed.
     pub fn force(&mut self, group: ShardId, survivors: &[NodeId]) -> Result<(), Refused> {
+        self.force_parts(group, survivors, &[])
+    }
+
+    /// The same for a copy from before some splits. Unless `parts` is empty, those shards go on, and its other rows
+    /// are deleted.
+    pub fn force_parts(
+        &mut self,
+        group: ShardId,
+        survivors: &[NodeId],
+        parts: &[(ShardId, HashRange)],
+    ) -> Result<(), Refused> {
         let nodes: BTreeSet<_> = survivors.iter().copied().chain([self.context.me()]).collect();
         match self.groups.get_mut(&group).filter(|group| group.record().has_state()) {
             None => Err(Refused::Invalid("this node has no copy of the group")),
             Some(_) if nodes.len() > MAX_MEMBERS => Err(Refused::Invalid("too many survivors")),
             Some(group) if group.is_rewriting() => Err(Refused::Busy),
             Some(group) => {
-                group.force(&mut self.context, &Vec::from_iter(nodes));
+                group.force(&mut self.context, &Vec::from_iter(nodes), parts);
                 Ok(())
             }
         }

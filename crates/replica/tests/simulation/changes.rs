@@ -51,6 +51,26 @@ fn a_group_moves_to_other_nodes_and_back() {
 }
 
 #[test]
+fn a_learner_whose_promotion_never_committed_learns_that_it_was_removed_in_its_place() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.write_everywhere();
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    cluster.await_that("a learner", |cluster| cluster.core(0).route(1).unwrap().replicas.contains(&id(3)));
+    cluster.cuts.extend([(0, 1), (0, 2)]);
+    cluster.run(600);
+    [0, 3].into_iter().for_each(|node| cluster.isolate(node));
+    cluster.await_that("its removal", |cluster| {
+        let Some(leader) = cluster.leader(1).filter(|&it| it != 0) else { return false };
+        cluster.core(leader).remove_copy(1, id(3)).ok();
+        !cluster.core(leader).route(1).unwrap().replicas.contains(&id(3))
+    });
+    assert_eq!(cluster.role(3, 1), Some(Role::Learner));
+    cluster.cuts.clear();
+    cluster.await_that("the end of its copy", |cluster| cluster.role(3, 1).is_none());
+    cluster.check();
+}
+
+#[test]
 fn changes_that_would_harm_a_group_are_refused() {
     let mut cluster = Cluster::new(1, 3, 1, usual);
     assert_eq!(cluster.core(1).remove_copy(1, id(2)), Err(Refused::NotLeader));

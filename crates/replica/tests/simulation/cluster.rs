@@ -254,6 +254,7 @@ impl Cluster {
             disk.map
                 .iter()
                 .for_each(|route| core.note_mapped(route.shard, route.generation, &route.replicas));
+            core.note_map_is_current();
         }
     }
 

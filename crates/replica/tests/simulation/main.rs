@@ -12,6 +12,7 @@ mod pace;
 mod recovery;
 mod rest;
 mod restarts;
+mod restores;
 mod revival;
 mod serving;
 mod slow_copies;

@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, Disk, id};
 use crate::history::hash;
 use crate::serving::usual;
 
-fn backup(cluster: &Cluster, node: usize) -> Disk {
+pub fn backup(cluster: &Cluster, node: usize) -> Disk {
     cluster.nodes[node].disk.engine.flush();
     cluster.nodes[node].disk.duplicate()
 }

@@ -8,7 +8,7 @@ use tidewell_model::storage::{HashRange, Table, Txn, View};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
-use crate::history::{SPACES, key};
+use crate::history::{SPACES, hash, key};
 
 pub fn usual(_: &mut tidewell_replica::Config) {}
 
@@ -227,8 +227,11 @@ fn malformed_messages_never_panic() {
         }));
         for n in 0..2_000 {
             for (node, group) in [0, 1, 2].map(|node| (node, 1 + n % 2)) {
-                if let Some(mut leader) = cluster.core(node).leader(group) {
-                    let space = (group - 1) * (SPACES - 1);
+                let space = (group - 1) * (SPACES - 1);
+                // A changed byte may have given the group another range.
+                if let Some(mut leader) =
+                    cluster.core(node).leader(group).filter(|it| it.range().contains(hash(space)))
+                {
                     leader.put(Table::Data, &key(space, n % 100), &key(space, n));
                 }
             }

@@ -115,7 +115,9 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
             Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
                 format!("an effect {}", to(&target, &letter))
             }
-            Parcel::Reply { .. } | Parcel::Bounce { .. } => format!("a reply to {target}"),
+            Parcel::Reply { .. } | Parcel::Bounce { .. } | Parcel::Missed { .. } => {
+                format!("a reply to {target}")
+            }
         }
     } else if let Some((_, pending)) = read(&REQUESTS, row)? {
         format!("a {} request of {}", pending.request.method, pending.program)

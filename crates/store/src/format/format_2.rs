@@ -76,6 +76,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         has_faults: old.has_faults,
         followed: if old.skips_triggers { Followed::Muted } else { Followed::Behind },
         rollback: old.rollback,
+        era: Default::default(),
         secrets: old.secrets,
         restoring: old.restoring.map(Restoring::Begun),
         is_in_use: old.is_in_use,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewell_model::backup::{Restoring, being_restored};
+use tidewell_model::era::Era;
 use tidewell_model::feed::Holder;
 use tidewell_model::storage::Period;
 use tidewell_model::wave::WaveFate;
@@ -62,6 +63,8 @@ pub struct Header {
     pub followed: Followed,
     /// When, and by whom, it was last found to have lost commits.
     pub rollback: Option<(UnixMs, Leadership)>,
+    /// The era of its seq.
+    pub era: Era,
     pub secrets: Secrets,
     pub restoring: Option<Restoring>,
 

@@ -27,6 +27,8 @@ pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
 pub const MARKS: Family<Name, Mark> = Family::new(Data, b'm', "delivery mark");
+/// The last number taken, by source and leadership, for those that the source's mark has no more room for.
+pub const OLD_MARKS: Family<(Name, u64), u64> = Family::new(Data, b'l', "delivery mark");
 /// By target.
 pub const OUTBOX_ENDS: Family<Name, OutboxEnds> = Family::new(Data, b's', "outbox counter");
 pub const FAILURES: Family<u64, FailureRow> = Family::new(Data, b'f', "failure");

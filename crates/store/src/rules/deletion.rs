@@ -13,7 +13,8 @@ use tidewell_model::{Name, Seq, Text, mark};
 use super::events::idempotency::Claim;
 use super::{Cache, Edit};
 use crate::format::rows::{
-    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds, PERIODS,
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, MARKS, OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds,
+    PERIODS,
 };
 use crate::format::{Deletion, Header, Secrets, Span, Stage, decode, name_in, successor, tables_of};
 use crate::problem::{Problem, Result};
@@ -58,6 +59,7 @@ impl Edit<'_> {
         let key = old.deletion.and_then(|last| last.key);
         self.header = Header {
             seq,
+            era: old.era,
             epoch: old.epoch,
             change_floor: seq,
             outbox_rows: old.outbox_rows,
@@ -116,7 +118,8 @@ impl Edit<'_> {
             }
             return Ok(());
         }
-        if is(MARKS.table, MARKS.tag) || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
+        let is_mark = is(MARKS.table, MARKS.tag) || is(OLD_MARKS.table, OLD_MARKS.tag);
+        if is_mark || is(OUTBOX.table, OUTBOX.tag) || is(PERIODS.table, PERIODS.tag) {
             return Ok(());
         }
         let has_hashed_key = self.header.deletion.is_some_and(|it| it.key.is_some());
@@ -186,6 +189,7 @@ impl Edit<'_> {
             }
             Parcel::Reply { answers, .. } => *answers,
             Parcel::Bounce { place, .. } => place.number,
+            Parcel::Missed { last, .. } => *last,
         };
         let disowned = self.outbox_ends(source)?.map_or(0, |ends| ends.disowned);
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))

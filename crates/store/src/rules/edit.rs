@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use tidewell_model::era::Era;
 use tidewell_model::event::EventStatus;
 use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
@@ -30,8 +31,7 @@ pub struct Setting<'a> {
     /// The shard's age clock: see the `periods` module.
     pub age: Millis,
     pub leadership: Leadership,
-    /// See [`tidewell_model::era`].
-    pub seq_floor: Seq,
+    pub era: Era,
     pub retention: Millis,
     /// The most that one space may cache.
     pub cache_bytes: usize,
@@ -165,7 +165,8 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn next_seq(&mut self) -> Seq {
-        self.header.seq = self.header.seq.max(self.setting.seq_floor) + 1;
+        self.enter_era();
+        self.header.seq += 1;
         self.header.seq
     }
 

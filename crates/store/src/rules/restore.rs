@@ -4,10 +4,10 @@
 //! it waits at its source, and a restore that was cut short leaves nothing half in use.
 
 use tidewell_model::backup::{RestoreStep, Restoring, StoredRow};
+use tidewell_model::era::SEQ_LEAP;
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Text};
 
-use super::rollback::LEAP;
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
 use crate::format::rows::{PERIODS, RECEIPTS, SIZE, STAMPED_KEYS};
@@ -103,8 +103,8 @@ impl Edit<'_> {
 
     fn open(&mut self, saved: Header) -> Result<()> {
         // Clients may hold versions that the old cluster gave out after the backup.
-        let seq = if saved.seq == 0 { 0 } else { saved.seq.saturating_add(LEAP) };
-        self.header = Header { seq, periods: self.header.periods, ..saved };
+        let seq = if saved.seq == 0 { 0 } else { saved.seq.saturating_add(SEQ_LEAP) };
+        self.header = Header { seq, era: self.setting.era, periods: self.header.periods, ..saved };
         self.header.oldest_stamp = saved.oldest_stamp.map(|_| self.setting.age);
         *self.cache = Cache::default();
         self.revoke()

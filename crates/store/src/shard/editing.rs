@@ -1,6 +1,7 @@
 //! Running a rule on a space, and all that follows from its edit.
 
-use tidewell_model::{Millis, Name, era};
+use tidewell_model::era::Era;
+use tidewell_model::{Millis, Name};
 
 use super::Shard;
 use crate::format::{Header, Reader};
@@ -33,7 +34,7 @@ impl Shard {
             now: context.now,
             age: self.age(context.now),
             leadership: self.leadership,
-            seq_floor: era::seq_floor(context.route.generation),
+            era: Era::of(context.route.generation),
             retention: self.config.retention,
             cache_bytes: self.config.cache_bytes / 2,
             room: context.admission.room_of(space),

@@ -71,30 +71,41 @@ impl Injector {
         }
     }
 
-    /// Ends every fault, and waits until every group has three caught-up copies. Rows that cannot be read
-    /// stay as they are, since it is for the cluster to replace them.
-    pub async fn heal(&mut self) -> Result<()> {
+    pub(super) async fn end_faults(&mut self) {
         self.pass(0).await;
         self.world.network().trap = None;
         while let Some((_, cure)) = self.cures.pop_first() {
             self.cure(cure).await;
         }
         sleep_until(self.world.instant(self.calm_at)).await;
+    }
+
+    /// Ends every fault, and waits until every group has three caught-up copies. Rows that cannot be read
+    /// stay as they are, since it is for the cluster to replace them.
+    pub async fn heal(&mut self) -> Result<()> {
+        self.end_faults().await;
         let mut whole_since = self.world.elapsed();
         let whole = until("three caught-up copies of every group", async || {
+            if self.are_all_old {
+                for machine in &mut self.machines {
+                    machine.empty_if_asked().await;
+                }
+            }
             if !self.is_whole() {
                 whole_since = self.world.elapsed();
             }
             Ok(self.world.elapsed() > whole_since + WHOLE_FOR)
         });
-        whole.await.with_context(|| self.describe_copies())
+        whole.await.with_context(|| self.describe_copies())?;
+        self.are_all_old = false;
+        Ok(())
     }
 
     pub(super) fn stores(&self) -> impl Iterator<Item = &Machine> {
         self.machines.iter().filter(|machine| machine.is_store() && !machine.conditions().retired)
     }
 
-    fn is_whole(&self) -> bool {
+    pub(super) fn is_whole(&self) -> bool {
         let readings = self.stores().map(|store| store.hardware.readings.lock().clone());
         readings.collect::<Option<Vec<_>>>().is_some_and(|stores| {
             let led =
@@ -132,6 +143,10 @@ impl Injector {
             let sound = copy.copies.iter().filter(|member| member.voter && member.caught_up).count();
             format!("\n{node:?}, group {group}: {role:?}, applied {applied}, damaged {damaged}, sound {sound}, {known:?}")
         });
-        lines.collect()
+        let unready = self.stores().filter_map(|store| {
+            let why = store.hardware.readings.lock().as_ref()?.readiness().err()?;
+            Some(format!("\n{} ({:?}) is not ready: {why}", store.info.name, store.info.id()))
+        });
+        lines.chain(unready).collect()
     }
 }

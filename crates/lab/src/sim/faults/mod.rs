@@ -41,6 +41,8 @@ pub struct Injector {
     backups: BTreeMap<usize, Disk>,
     /// The one store whose disk may be damaged without the others knowing yet.
     damaged: Option<usize>,
+    /// All stores have been restored, and have not caught up since. A shard's newest copy may be its only one.
+    are_all_old: bool,
     /// The nodes whose retirement has been asked for.
     leaving: BTreeSet<usize>,
     /// No packet that is still under way was held back.
@@ -67,6 +69,7 @@ impl Injector {
             cures,
             backups,
             damaged,
+            are_all_old: false,
             leaving,
             calm_at,
             clock_settings: Vec::new(),

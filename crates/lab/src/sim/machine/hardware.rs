@@ -18,6 +18,8 @@ pub struct Conditions {
     pub stopping: bool,
     /// It has left the cluster for good.
     pub retired: bool,
+    /// The process has stopped, and asked the operator for that.
+    pub must_be_emptied: bool,
     /// One lane stands still.
     pub thread_stalled: bool,
     pub clock_error_ms: i64,

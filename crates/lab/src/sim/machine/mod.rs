@@ -151,6 +151,15 @@ impl Machine {
         }
     }
 
+    /// Plays the operator.
+    pub async fn empty_if_asked(&mut self) {
+        if std::mem::take(&mut self.conditions().must_be_emptied) {
+            self.end_process().await;
+            self.disk = Disk::default();
+            self.start();
+        }
+    }
+
     /// Also for a process that has ended by itself.
     pub async fn restart(&mut self) {
         self.end_process().await;

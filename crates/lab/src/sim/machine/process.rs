@@ -107,6 +107,9 @@ impl Process {
             if self.port.conditions().retired {
                 return tracing::info!("retired");
             }
+            if self.port.conditions().must_be_emptied {
+                return tracing::info!("its history is lost");
+            }
             if self.port.conditions().stopping && self.has_handed_over() {
                 return tracing::info!("stopped");
             }
@@ -213,6 +216,7 @@ impl Process {
             MemberAction::Retired | MemberAction::Fenced => {
                 self.port.hardware.conditions.lock().retired = true
             }
+            MemberAction::Forked => self.port.hardware.conditions.lock().must_be_emptied = true,
             MemberAction::Stop(reason) => panic!("a node was told to stop: {reason}"),
         }
     }

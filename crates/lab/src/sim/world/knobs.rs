@@ -75,6 +75,8 @@ pub struct Knobs {
     pub placement: Policy,
     /// A broken link is reported as a refused connection, whether or not the process has ended.
     pub refuses_connections: bool,
+    /// Stores join and copies move before snapshots are taken, and in the history that a restore loses.
+    pub reshapes_around_restores: bool,
 }
 
 impl Knobs {
@@ -124,6 +126,7 @@ impl Knobs {
             sync_cost: Duration::from_micros(one_of(rng, [0, 100, 2_000])),
             executor_busy: one_of(rng, [0.0, 0.1, 0.25]),
             has_weak_machines: rng.random_ratio(1, 4),
+            reshapes_around_restores: false,
         }
     }
 
@@ -140,6 +143,20 @@ impl Knobs {
             max_read_delay: 100,
             wave_bytes: TINY_WAVE,
             executor_memory: TINY_CACHE,
+            ..drawn
+        }
+    }
+
+    /// Restores, among moves and splits that they undo.
+    pub fn restoring(rng: &mut impl Rng) -> Self {
+        let drawn = Self::draw(rng);
+        let more = [(Kind::Restore, 20), (Kind::Join, 3), (Kind::Wipe, 2), (Kind::Crash, 3)];
+        Self {
+            rate: drawn.rate.min(one_of(rng, [5, 5, 20])),
+            length: one_of(rng, [5_000, 10_000, 15_000]),
+            demote_after: 2_000,
+            reshapes_around_restores: rng.random_ratio(3, 4),
+            faults: [&drawn.faults[..], &more].concat(),
             ..drawn
         }
     }

@@ -221,6 +221,11 @@ impl World {
 }
 
 impl Network {
+    /// For nodes that were all down at once, so that no connection between them can have lasted.
+    pub fn drop_packets_among(&mut self, nodes: &[NodeId]) {
+        self.under_way.retain(|_, packet| !(nodes.contains(&packet.from) && nodes.contains(&packet.to)));
+    }
+
     /// Returns when the next packet is due.
     fn deliver_due(&mut self, now: Millis) -> Option<Millis> {
         loop {

@@ -12,6 +12,15 @@ use crate::wire::{Beat, RaftMessage};
 
 impl<T> Group<T> {
     pub(in crate::group) fn beat(&mut self, context: &mut Context<T>) {
+        if self.is_behind_map(context) {
+            tracing::warn!(
+                group = self.id,
+                "stepping down: this copy is older than the map; \
+                 if no other takes over, the group has been rolled back and waits for `tidewell cluster recover`"
+            );
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.collect(context);
+        }
         let Some(leadership) = &mut self.leadership else { return };
         let heard = leadership.reached_by_quorum(&self.record.layout, |follower| follower.heard);
         let (synced, committed) = (self.raft.raft_log.persisted, self.raft.raft_log.committed);

@@ -265,6 +265,7 @@ impl<T> Group<T> {
 
     pub(super) fn advance_leadership(&mut self, context: &mut Context<T>) {
         let (group, applied, last) = (self.id, self.record.applied, self.log().last());
+        let new_era = self.first_layout_of_era();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.pending.drop_applied(applied.index);
         if leadership.holds.len() > 0 {
@@ -279,6 +280,9 @@ impl<T> Group<T> {
             // Its last rows are still to come.
         } else if let Some(Reshape { layout, child }) = leadership.split.take() {
             self.propose_layout(context, layout, child);
+        } else if let Some(layout) = new_era.filter(|_| applied == last) {
+            mark!("a group enters a new era");
+            self.propose_layout(context, layout, None);
         } else if applied == last && leadership.holds.len() == 0 {
             match &mut leadership.handover {
                 Some(Handover { to, until }) if self.raft.lead_transferee.is_none() => {

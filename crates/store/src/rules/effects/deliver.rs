@@ -13,7 +13,8 @@ use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Mark, OutboxRow, Parcel, Place};
 use tidewell_model::{EventError, EventErrorCode, Json, Name, limits, mark};
 
-use crate::format::rows::{Installed, MARKS};
+use super::outbox::GAP;
+use crate::format::rows::{Installed, MARKS, OLD_MARKS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -23,9 +24,10 @@ impl Edit<'_> {
             Some(mark) => mark,
             None => self.stored.get(&MARKS, source)?.unwrap_or_default(),
         };
-        let old_head = mark.head();
+        let (old_head, mut earlier) = (mark.head(), Vec::new());
         for row in rows {
-            if mark.covers(row.place) {
+            let is_in_turn = row.follows() == mark.head();
+            if mark.covers(row.place) || !is_in_turn && self.took_long_ago(source, row.place, &mut earlier)? {
                 mark!("an effect is delivered again");
                 if after != mark.head() {
                     after = row.place;
@@ -41,13 +43,12 @@ impl Edit<'_> {
                 break;
             }
             if row.follows().number > after.number {
-                let (taken, next) = (after.number, row.place.number);
-                let evidence =
-                    format!("it has taken {taken} effects from {source:?}, whose next is number {next}");
-                self.notice_rollback(0, evidence);
+                self.report_gap(source, after.number + 1, row.follows().number)?;
             }
             after = row.place;
-            mark.advance_to(row.place);
+            if let Some(Place { number, leadership }) = mark.advance_to(row.place) {
+                self.put(&OLD_MARKS, &(source.clone(), leadership.bits()), &number);
+            }
             self.counters.effects_accepted += 1;
             self.receive(source, row)?;
         }
@@ -55,7 +56,26 @@ impl Edit<'_> {
             self.put(&MARKS, source, &mark);
             self.cache.marks.set(source, mark.clone());
         }
-        Ok(mark)
+        Ok(mark.with(earlier))
+    }
+
+    /// A restore may bring a row back whose leadership has left the mark. `earlier` gathers the places that show it.
+    fn took_long_ago(&mut self, source: &Name, row: Place, earlier: &mut Vec<Place>) -> Result<bool> {
+        let last = self.get(&OLD_MARKS, &(source.clone(), row.leadership.bits()))?;
+        let Some(number) = last.filter(|&last| last >= row.number) else { return Ok(false) };
+        mark!("an effect of a leadership long past is delivered again");
+        earlier.push(Place { number, ..row });
+        earlier.dedup();
+        Ok(true)
+    }
+
+    /// The source has deleted the rows `first ..= last`, which this space had taken before it was rolled back.
+    fn report_gap(&mut self, source: &Name, first: u64, last: u64) -> Result<()> {
+        self.notice_rollback(0, format!("it lacks the effects {first} to {last} from {source:?}"));
+        if last - first < GAP / 2 {
+            self.send(source, Hops::NONE, Parcel::Missed { first, last })?;
+        }
+        Ok(())
     }
 
     fn receive(&mut self, source: &Name, OutboxRow { place, hops, parcel, .. }: OutboxRow) -> Result<()> {
@@ -86,6 +106,10 @@ impl Edit<'_> {
                 self.list_undeliverable(source, place, &sender, attempt, letter, error.clone());
                 let Some(reply_to) = reply_to else { return Ok(()) };
                 self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))
+            }
+            Parcel::Missed { first, last } => {
+                self.list_missed(source, first, last);
+                Ok(())
             }
         }
     }

@@ -19,7 +19,7 @@ pub(in crate::rules) struct Outgoing {
 }
 
 /// More rows than any outbox holds. Format 1 let the numbers leap further at a takeover.
-const GAP: u64 = 1 << 32;
+pub(super) const GAP: u64 = 1 << 32;
 
 impl Reader<'_> {
     /// Visits the numbers of the rows `delivered + 1 ..= last`, as ranges.

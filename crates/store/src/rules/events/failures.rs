@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewell_model::event::{Event, EventId, EventStatus, Failure};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, Place};
-use tidewell_model::{ErrorCode, EventError, Json, Millis, Name, Seq, Text};
+use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
 
 use super::outcomes::{is_foreign, user_of};
 use crate::format::rows::{
@@ -14,6 +14,9 @@ use crate::format::rows::{
 };
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+
+/// Stands for the program of effects that a rollback has lost.
+const LOST: &str = "_lost";
 
 impl Edit<'_> {
     pub(super) fn list_failed_event(&mut self, event: &Event, error: &EventError) {
@@ -42,6 +45,30 @@ impl Edit<'_> {
         let (target, stream, failed_at) =
             (Some(target.clone()), stream.as_str().into(), self.setting.now.wall);
         self.list_effect(Failure { id, target, program, stream, payload, attempt, failed_at, error }, again);
+    }
+
+    /// Lists the effects that `target` has lost. Only their numbers are left, so they cannot be retried.
+    pub(in crate::rules) fn list_missed(&mut self, target: &Name, first: u64, last: u64) {
+        #[derive(Serialize)]
+        struct Shown {
+            first: u64,
+            last: u64,
+        }
+        let message = format!(
+            "the space {target:?} was rolled back, and has lost the effects number {first} to {last} from this one"
+        );
+        let (seq, leadership) = (self.next_seq(), self.setting.leadership);
+        let failure = Failure {
+            id: EventId::Local { space: self.space().clone(), seq, leadership },
+            target: Some(target.clone()),
+            program: Name::new(LOST).expect("a valid name"),
+            stream: Text::default(),
+            payload: Json::of(&Shown { first, last }),
+            attempt: 1,
+            failed_at: self.setting.now.wall,
+            error: EventError::new(EventErrorCode::Undeliverable, message),
+        };
+        self.list_effect(failure, Again::Never);
     }
 
     pub(in crate::rules) fn list_failed_request(
@@ -105,6 +132,10 @@ impl Edit<'_> {
         let Failure { id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
         let seq = match again {
+            Again::Never if program.as_str() == LOST && failure.target.is_some() => {
+                let message = format!("nothing is left of the effects that \"{id}\" tells of: dismiss it");
+                return Err(Problem::refused(ErrorCode::BadRequest, message));
+            }
             Again::Never => {
                 let message = format!(
                     "the failure \"{id}\" is final, since its sender has had the error as its reply: \

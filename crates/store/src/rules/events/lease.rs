@@ -42,7 +42,7 @@ impl Edit<'_> {
     /// never have committed. One that has work starts afresh.
     pub(in crate::rules) fn enter_leadership(&mut self) -> Result<()> {
         if self.header.seq > 0 {
-            self.header.seq = self.header.seq.max(self.setting.seq_floor);
+            self.enter_era();
         }
         match self.header.lease.filter(|_| self.header.epoch.leadership != self.setting.leadership) {
             Some(lessee) if self.header.is_busy() => {

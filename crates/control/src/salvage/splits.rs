@@ -1,0 +1,48 @@
+//! Shards whose rows are left only in copies from before a split.
+//!
+//! The map forgets no shard, so the heir divides its copy as the map has it.
+
+use std::cmp::Reverse;
+
+use tidewell_model::NodeId;
+use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::routing::Route;
+
+use super::Salvage;
+use crate::protocol::{Bequest, Holding};
+
+impl Salvage {
+    /// The copies of the narrowest range that contains the shard's, the newest first.
+    pub(super) fn ancestors(&self, shard: &Route) -> Vec<(NodeId, &Holding)> {
+        let all = self.holdings.iter().flat_map(|(&store, all)| all.iter().map(move |copy| (store, copy)));
+        let mut copies = Vec::from_iter(all.filter(|(_, Holding { route, .. })| {
+            route.shard != CONTROL_GROUP
+                && route.range.contains(shard.range.first)
+                && route.range.contains(shard.range.last)
+        }));
+        copies.sort_by_key(|(store, copy)| (Reverse(copy.route.generation), *store));
+        let range = copies.first().map(|(_, copy)| copy.route.range);
+        copies.retain(|(_, copy)| Some(copy.route.range) == range);
+        copies
+    }
+}
+
+/// All shards that come from one copy are in one bequest.
+pub(super) fn bequeath_part(
+    ancestors: &[(NodeId, &Holding)],
+    shard: &Route,
+    heirs: &mut Vec<(NodeId, Bequest)>,
+) {
+    let Some(&(heir, Holding { route: copy, .. })) = ancestors.first() else { return };
+    let part = (shard.shard, shard.range);
+    match heirs.iter_mut().find(|(store, bequest)| (*store, bequest.group) == (heir, copy.shard)) {
+        Some((_, bequest)) => bequest.parts.push(part),
+        None => {
+            let survivors = ancestors.iter().map(|&(store, _)| store).collect();
+            heirs.push((
+                heir,
+                Bequest { group: copy.shard, generation: copy.generation, survivors, parts: vec![part] },
+            ));
+        }
+    }
+}

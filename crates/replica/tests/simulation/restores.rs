@@ -1,0 +1,187 @@
+//! All disks come back from snapshots of different moments.
+
+use tidewell_model::era::Era;
+use tidewell_replica::Role;
+
+use crate::cluster::{Cluster, Disk, id};
+use crate::revival::backup;
+use crate::serving::usual;
+
+/// The control group comes back too, and gives every node the newest of their saved maps.
+fn restore(cluster: &mut Cluster, mut snapshots: Vec<Disk>) {
+    let newest = snapshots.iter().map(|disk| disk.map.clone()).max_by_key(|map| map[0].generation).unwrap();
+    snapshots.iter_mut().for_each(|disk| disk.map = newest.clone());
+    restore_without_control_group(cluster, snapshots);
+    (0..cluster.nodes.len()).for_each(|node| cluster.core(node).note_map_is_current());
+}
+
+/// The map that has been published reaches the nodes only when the test says so.
+fn restore_without_control_group(cluster: &mut Cluster, snapshots: Vec<Disk>) {
+    cluster.map_lags = true;
+    (0..snapshots.len()).for_each(|node| cluster.crash(node));
+    cluster.run(100);
+    snapshots.into_iter().enumerate().for_each(|(node, disk)| cluster.restart_with(node, disk));
+}
+
+#[test]
+fn the_members_of_before_a_move_give_way_to_those_of_after_it() {
+    let mut cluster = Cluster::new(1, 6, 1, usual);
+    let mut snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+    cluster.set_members(1, &[3, 4, 5]);
+    cluster.publish_map();
+    snapshots.extend((3..6).map(|node| backup(&cluster, node)));
+    restore(&mut cluster, snapshots);
+    cluster.run(5_000);
+    (0..6).for_each(|node| cluster.fetch_map(node));
+    cluster.run(5_000);
+    assert_eq!([0, 1, 2].map(|node| cluster.role(node, 1)), [None; 3]);
+    cluster.map_lags = false;
+    cluster.check();
+}
+
+#[test]
+fn former_members_acknowledge_nothing_while_their_map_is_not_known_to_be_current() {
+    let mut cluster = Cluster::new(1, 6, 1, usual);
+    let mut snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+    cluster.set_members(1, &[3, 4, 5]);
+    cluster.publish_map();
+    snapshots.extend((3..6).map(|node| backup(&cluster, node)));
+    restore_without_control_group(&mut cluster, snapshots);
+    for _ in 0..20 {
+        cluster.run(1_000);
+        (0..3).for_each(|node| _ = cluster.begin(node, 0, true));
+    }
+    cluster.run(1_000);
+    cluster.map_lags = false;
+    cluster.run(10_000);
+    cluster.check();
+}
+
+/// Only a former member's snapshot is from after the move, so nothing but the proof of their removal is left.
+#[test]
+fn the_last_copies_outlast_the_proof_of_their_removal_and_go_on_at_the_operators_word() {
+    let mut cluster = Cluster::new(1, 6, 1, usual);
+    cluster.write_everywhere();
+    cluster.run(1_000);
+    let mut snapshots = Vec::from_iter((0..6).map(|node| backup(&cluster, node)));
+    cluster.set_members(1, &[3, 4, 5]);
+    cluster.run(5_000);
+    snapshots[2] = backup(&cluster, 2);
+    restore(&mut cluster, snapshots);
+    cluster.run(10_000);
+    assert_eq!([0, 1].map(|node| cluster.role(node, 1)), [Some(Role::Recovering); 2]);
+    cluster.core(0).force(1, &[id(1)]).unwrap();
+    cluster.map_lags = false;
+    cluster.check();
+}
+
+#[test]
+fn a_leader_steps_down_for_a_map_that_only_a_follower_has() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.map_lags = true;
+    cluster.nodes[2].disk.map[0].generation += 1;
+    cluster.restart(2);
+    cluster.run(5_000);
+    assert!((0..3).all(|node| cluster.role(node, 1) != Some(Role::Leader)));
+}
+
+fn elect_another(cluster: &mut Cluster) -> u64 {
+    let next = (cluster.leader(1).unwrap() + 1) % 3;
+    cluster.await_that("a new leader", |cluster| {
+        cluster.leader(1).inspect(|&leader| _ = cluster.core(leader).transfer(1, id(next))) == Some(next)
+    });
+    cluster.core(next).route(1).unwrap().term
+}
+
+/// The controller would take it for a former leader, and never repair the group.
+#[test]
+fn a_restored_groups_leader_is_in_a_later_term_than_the_lost_ones() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+    let lost_term = (0..5).map(|_| elect_another(&mut cluster)).max().unwrap();
+    restore(&mut cluster, snapshots);
+    cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+    let leader = cluster.leader(1).unwrap();
+    assert!(cluster.core(leader).route(1).unwrap().term > lost_term);
+}
+
+/// The voters do not wait for a learner, so they go on without what only its snapshot has.
+#[test]
+fn a_learner_whose_snapshot_is_the_newest_gives_up_what_the_voters_lack() {
+    for (has_election, is_late, writes) in
+        [(false, false, 0), (false, true, 0), (false, true, 30), (true, false, 30), (true, true, 30)]
+    {
+        let mut cluster = Cluster::new(1, 4, 1, usual);
+        cluster.map_lags = true;
+        cluster.core(0).add_copy(1, id(3)).unwrap();
+        cluster.run(5_000);
+        let mut snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+        if has_election {
+            elect_another(&mut cluster);
+        }
+        (0..10).for_each(|_| cluster.write(0));
+        cluster.run(1_000);
+        snapshots.push(backup(&cluster, 3));
+        restore(&mut cluster, snapshots);
+        cluster.history = Default::default();
+        if is_late {
+            cluster.isolate(3);
+        }
+        (0..writes).for_each(|_| cluster.write(1));
+        cluster.run(5_000);
+        cluster.cuts.clear();
+        cluster.map_lags = false;
+        cluster.run(10_000);
+        assert_eq!(cluster.rows(3, 0), cluster.rows(0, 0), "{has_election} {is_late} {writes}");
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_member_that_was_added_after_the_voters_snapshots_gives_up_its_copy() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.map_lags = true;
+    let mut snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    cluster.run(5_000);
+    snapshots.push(backup(&cluster, 3));
+    restore(&mut cluster, snapshots);
+    cluster.isolate(3);
+    (0..10).for_each(|_| cluster.write(0));
+    cluster.cuts.clear();
+    cluster.run(10_000);
+    assert_eq!(cluster.role(3, 1), None);
+}
+
+/// That is a second fault, since the others are old until they have caught up.
+#[test]
+fn the_loss_of_the_newest_copy_before_the_others_have_it_waits_for_the_operator() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let mut snapshots = Vec::from_iter((0..2).map(|node| backup(&cluster, node)));
+    for _ in 0..10 {
+        cluster.write(0);
+        cluster.run(400_000);
+    }
+    snapshots.push(Disk { engine: Default::default(), ..backup(&cluster, 2) });
+    restore(&mut cluster, snapshots);
+    cluster.run(30_000);
+    assert_eq!(cluster.leader(1), None);
+    cluster.core(0).force(1, &[id(1)]).unwrap();
+    cluster.map_lags = false;
+    cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+}
+
+#[test]
+fn a_group_begins_an_era_after_a_loss_of_all_power_and_not_when_processes_restart() {
+    for has_power in [true, false] {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.write_everywhere();
+        cluster.has_power = has_power;
+        (0..3).for_each(|node| cluster.crash(node));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+        let leader = cluster.leader(1).unwrap();
+        assert_eq!(Era::of(cluster.core(leader).route(1).unwrap().generation) == Era::default(), has_power);
+        cluster.check();
+    }
+}
