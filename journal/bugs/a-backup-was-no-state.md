@@ -8,6 +8,6 @@
 
 **Fix.** A hold also keeps back posts, writes, deletions and the answers to programs' requests. So whatever a snapshot has from outside came before any was taken. Handlers and timers go on, since they rest only on their own space. A late request for a snapshot is refused once its hold has ended.
 
-**Cost.** The manual promised both one state and that no write waits. The cluster cannot see what a client has learnt elsewhere, so without synchronised clocks it cannot keep both. Writes now wait for two rounds of calls, and for at most 3 s if a leader fails during the cut. Beyond 16 MiB for a shard's lane they get 429.
+**Cost.** The manual promised both one state and that no write waits. The cluster cannot see what a client has learnt elsewhere, so without synchronised clocks it cannot keep both. Writes now wait for two rounds of calls, and for at most 3 s if a leader fails during the cut. Beyond 16 MiB for a shard's lane they get 429. A cut whose first round of calls is too slow is given up before it holds anything.
 
 **Tests.** `nothing_enters_a_space_during_a_hold_and_all_that_waited_does_after_it`; on real processes, `a_backup_never_has_a_write_without_those_that_its_client_made_before`, which is also the first there to need the hold.

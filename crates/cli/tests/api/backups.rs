@@ -76,13 +76,17 @@ fn a_restored_space_has_its_documents_programs_keys_outcomes_and_failures_and_gi
     assert_contains(stderr(&run(&old, "backup --to", backup.path())), "holds a backup already");
 }
 
+fn wait_until_leaders(space: &Space, stores: usize) {
+    eventually("every store to lead a shard", || {
+        let nodes = space.get("/v1/cluster").is(200)["nodes"].take();
+        (nodes.as_array().unwrap().iter().filter(|node| node["leads"] != 0).count() == stores).then_some(())
+    });
+}
+
 #[test]
 fn a_cluster_whose_stores_each_lack_some_shards_is_backed_up() {
     let old = Space::once_ready(LocalCluster::start(Options { stores: 5, ..small("") }).unwrap(), "team");
-    eventually("every store to lead a shard", || {
-        let nodes = old.get("/v1/cluster").is(200)["nodes"].take();
-        (nodes.as_array().unwrap().iter().filter(|node| node["leads"] != 0).count() == 5).then_some(())
-    });
+    wait_until_leaders(&old, 5);
     let in_each = |cluster: &Space, visit: fn(Space, u32)| {
         (0..20).for_each(|n| visit(Space::on(cluster.cluster.clone(), &format!("s{n}")), n))
     };
@@ -98,10 +102,11 @@ fn a_backup_never_has_a_write_without_those_that_its_client_made_before() {
     let spaces = Vec::from_iter((0..6).map(|n| Space::on(cluster.clone(), &format!("s{n}"))));
     let write =
         |client: u32, round: u32| spaces.iter().for_each(|space| _ = space.put(&client.to_string(), round));
-    (0..8).for_each(|client| write(client, 0));
+    wait_until_leaders(&spaces[0], 3);
+    (0..16).for_each(|client| write(client, 0));
     let backups = std::thread::scope(|scope| {
-        let (backups, write) = (Arc::new(scope.spawn(|| [(); 25].map(|()| back_up(&spaces[0])))), &write);
-        let clients = (0..8).map(|client| {
+        let (backups, write) = (Arc::new(scope.spawn(|| [(); 40].map(|()| back_up(&spaces[0])))), &write);
+        let clients = (0..16).map(|client| {
             let backups = backups.clone();
             scope.spawn(move || {
                 (1..).take_while(|_| !backups.is_finished()).for_each(|round| write(client, round))

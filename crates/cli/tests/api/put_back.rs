@@ -133,12 +133,16 @@ fn a_space_whose_restore_was_interrupted_stays_closed_until_it_is_run_again_or_d
     space.get("docs/d/00000").is(404);
 }
 
-/// The id and the pieces of a backup that has one file of rows.
+/// The id and the pieces of a backup.
 pub fn opened(backup: &Path) -> (u64, Vec<Piece>) {
     let read = |name: &str| fs::read(backup.join(name)).unwrap();
     let manifest = serde_json::from_slice::<Value>(&read("manifest.json")).unwrap()["backup"].take();
-    let pieces = postcard::from_bytes(&read(manifest["files"][0]["name"].as_str().unwrap()));
-    (manifest["id"].as_u64().unwrap(), pieces.unwrap())
+    let pieces =
+        |file: &Value| postcard::from_bytes::<Vec<_>>(&read(file["name"].as_str().unwrap())).unwrap();
+    (
+        manifest["id"].as_u64().unwrap(),
+        manifest["files"].as_array().unwrap().iter().flat_map(pieces).collect(),
+    )
 }
 
 #[test]

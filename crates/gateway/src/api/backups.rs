@@ -8,7 +8,9 @@ use futures_util::stream::FuturesUnordered;
 use hyper::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewell_model::backup::{Cursor, CutStep, Occupancy, Part, PinnedRead, RestoreBatch, being_restored};
+use tidewell_model::backup::{
+    Cursor, CutStep, LONGEST_HOLD, Occupancy, Part, PinnedRead, RestoreBatch, being_restored,
+};
 use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::HashRange;
@@ -30,7 +32,12 @@ const STEPS_AT_ONCE: usize = 64;
 pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     claims.require_admin()?;
     let shards = survey(gateway).await?;
+    let began = gateway.backend.now().mono;
     let parts = on_all_lanes(gateway, &shards, CutStep::Survey).await?;
+    // Each hold would lapse, after it had held up the writes of all shards for nothing.
+    if gateway.backend.now().mono - began > LONGEST_HOLD / 2 {
+        return Err(too_slow());
+    }
     if let Some((_, space)) = parts.into_iter().find_map(|part| part.restoring) {
         return Err(being_restored(&space));
     }
@@ -43,9 +50,13 @@ pub async fn cut(gateway: &Gateway, claims: &Claims) -> Answer {
     let released = on_all_lanes(gateway, &shards, CutStep::Release).await;
     let holds = |parts: Vec<Part>| Vec::from_iter(parts.iter().map(|part| part.hold));
     if holds(held?) != holds(released?) {
-        return Err(unavailable("the shards could not be cut at one moment, since some were too slow"));
+        return Err(too_slow());
     }
     encoded(&cursors?)
+}
+
+fn too_slow() -> ApiError {
+    unavailable("the shards could not be cut at one moment, since some were too slow")
 }
 
 async fn pin(gateway: &Gateway, range: HashRange, id: u64) -> Result<Cursor, ApiError> {

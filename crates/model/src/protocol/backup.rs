@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::program::Code;
 use crate::request::Selection;
 use crate::storage::{HashRange, Table};
-use crate::{ApiError, DocId, ErrorCode, Json, Leadership, Name, NodeId, SpaceHash, Text};
+use crate::{ApiError, DocId, ErrorCode, Json, Leadership, Millis, Name, NodeId, SpaceHash, Text};
+
+pub const LONGEST_HOLD: Millis = 3_000;
 
 /// A step of a cut, for one lane of a shard's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! A hold lapses by the clock, but nothing rests on that: a cut counts only if each of its holds was still the same
 //! one when it was released.
 
-use tidewell_model::backup::{CutStep, Part, Pin, PinnedRead};
+use tidewell_model::backup::{CutStep, LONGEST_HOLD, Part, Pin, PinnedRead};
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
@@ -15,7 +15,6 @@ use crate::format::encoded_size;
 use crate::problem::Result;
 use crate::{Action, Context, HttpResult, HttpTicket};
 
-const LONGEST_HOLD: Millis = 3_000;
 const HELD_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Default)]
