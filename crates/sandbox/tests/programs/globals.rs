@@ -46,6 +46,17 @@ fn urls_are_as_in_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a file URL's path differs from the standard's")]
+fn known_issue_file_urls_lose_empty_segments_and_keep_a_bar_after_a_drive() {
+    let paths =
+        Space::new().result("return ['file://host//a', 'file:///C|/'].map((it) => new URL(it).pathname)");
+    assert!(
+        paths == r#"["//a","/C:/"]"#,
+        "known issue: a file URL's path differs from the standard's: {paths}"
+    );
+}
+
+#[test]
 fn bytes_are_as_in_node() {
     agrees_with_node("bytes");
 }
