@@ -312,7 +312,12 @@ paths:
     post:
       operationId: retryFailure
       summary: Put a failure at the back of its queue
-      parameters: *keyed
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - name: force
+          in: query
+          description: Also if it failed under 0.1.0, which did not record whether its sender had a reply
+          schema: { type: boolean, default: false }
       responses: { "202": *event, default: *error }
 
   /v1/spaces/{space}/logs:

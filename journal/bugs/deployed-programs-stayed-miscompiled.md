@@ -4,8 +4,10 @@
 
 **Cause.** A space stores a source's JavaScript under the hash of the source, and nothing ever made it again. The engine's fixes did reach old programs, since bytecode is not stored.
 
-**Fix.** The compiler ends its output with a stamp, `EDITION`. An executor that meets code without it compiles the stored source again before the first run (`compile/renewal.rs`). That covers old backups too, and changes no stored row. Doing it in the store would have put the compiler into the replicated log's path.
+**Fix.** The compiler ends its output with a stamp. An executor that meets code without it compiles the stored source again before the first run (`compile/renewal.rs`). That covers old backups too, and changes no stored row. Doing it in the store would have put the compiler into the replicated log's path. A deploy of the same source replaces the stored copy.
 
-**Cost.** An old program is compiled again each time that a node loads it, two at a time. If this release refuses its source, its runs fail with the line until it is deployed again.
+What the old code had derived would have stayed wrong until an input changed. So a header of format 1 or 2 is read as saying that all its space's derived values and indexes are stale.
 
-**Test.** `what_an_earlier_release_compiled_is_compiled_again`.
+**Cost.** An old program is compiled again each time that a node loads it, two at a time. The first use of each space after the upgrade computes all its derived values and scans its indexes, and their readers wait for that. If this release refuses its source, its runs fail with the line until it is deployed again.
+
+**Tests.** `what_an_earlier_release_compiled_is_compiled_again`, and on a folder that 0.2.0 wrote, `a_program_that_was_miscompiled_is_right_without_a_deploy_and_so_is_what_it_derived`.

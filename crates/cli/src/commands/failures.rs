@@ -20,6 +20,9 @@ pub struct Failures {
     action: Option<Action>,
     /// Failures' ids, as listed
     ids: Vec<String>,
+    /// Retry an effect or a request that failed under 0.1.0, if you know that it had no `replyTo`
+    #[arg(long, requires = "action")]
+    force: bool,
     #[command(flatten)]
     place: InSpace,
 }
@@ -61,6 +64,7 @@ impl Failures {
 
     fn act(&self, client: &Client, action: Action, id: &str) -> Result<()> {
         let (method, ending, done) = match action {
+            Action::Retry if self.force => (Method::POST, "/retry?force=true", "Queued again:"),
             Action::Retry => (Method::POST, "/retry", "Queued again:"),
             Action::Dismiss => (Method::DELETE, "", "Dismissed"),
         };

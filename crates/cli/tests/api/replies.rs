@@ -95,6 +95,9 @@ fn the_examples_expense_and_budget_agree_after_a_ledger_is_mended() {
     team.run("submit", json!({ "id": "1", "amount": 250, "purpose": "a desk" }));
     assert_eq!(approve(), (json!("unpaid"), json!(1_000)));
     finance.send("PUT programs/ledger", json!({ "acceptFrom": [team.name] })).is(200);
-    retry(&team, &team.wait_for_failures(1)[0]).fails(409, "already_replied");
+    let failure = &team.wait_for_failures(1)[0];
+    retry(&team, failure).fails(409, "already_replied");
+    let forced = format!("POST failures/{}/retry?force=true", failure["id"].as_str().unwrap());
+    team.send(&forced, "").fails(409, "already_replied");
     assert_eq!(approve(), (json!("paid"), json!(750)));
 }

@@ -1,5 +1,6 @@
 //! Data that a released version wrote must open, whole, in every later one. `write` made the archives.
 
+use std::fmt::Display;
 use std::process::Command;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tidewell_lab::local::{LocalCluster, Options};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
-fn unpack(format: u8) -> TempDir {
+fn unpack(format: impl Display) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
     let archive = format!("{}/tests/stored/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir).status().unwrap().success());
@@ -43,6 +44,18 @@ async fn a_backup_of_format_2_restores_whole() {
     let output = restore.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     check_all_is_there(&cluster).await;
+}
+
+/// 0.2.0 gave 0 for all of these.
+#[tokio::test]
+async fn a_program_that_was_miscompiled_is_right_without_a_deploy_and_so_is_what_it_derived() {
+    let dir = unpack("2-miscompiled");
+    let cluster = start(Some(&dir));
+    let client = Client::new(&cluster.urls(), &cluster.token).unwrap();
+    assert_eq!(client.get("team", "@p/echo").await.unwrap(), 7);
+    assert_eq!(client.get("team", "@p/sum").await.unwrap(), 9);
+    let echo = Request::event("team", "p", "echo").json(&json!(4)).wait(Duration::from_secs(90));
+    assert_eq!(client.call::<Value>(&echo).await.unwrap()["result"], 4);
 }
 
 /// Documents, programs, logs, keys, failures, timers and pending events.

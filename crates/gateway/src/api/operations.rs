@@ -71,7 +71,10 @@ pub async fn failures(scope: &Scope<'_>) -> Answer {
 pub async fn retry(scope: &Scope<'_>, id: &str) -> Answer {
     scope.claims.require_any(Right::Operate)?;
     let id = decode(id)?;
-    let status = event_status(scope.write(Request::RetryFailure(id.parse()?), None).await?)?;
+    let [force] = query_params(scope.query, ["force"])?;
+    let is_forced = parse_param("force", force, "true or false")?.unwrap_or(false);
+    let retry = if is_forced { Request::ForceRetry } else { Request::RetryFailure };
+    let status = event_status(scope.write(retry(id.parse()?), None).await?)?;
     Ok(status_reply(StatusCode::ACCEPTED, &status))
 }
 

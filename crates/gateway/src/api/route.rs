@@ -158,6 +158,7 @@ impl<'a> Route<'a> {
                         | Programs
                         | Graph
                         | Failures
+                        | RetryFailure(_)
                         | Logs
                         | List
                         | Get(None)

@@ -52,6 +52,8 @@ pub enum Request {
     Failures { after: Seq, limit: u32 },
     /// `Event`.
     RetryFailure(EventId),
+    /// `Event`. The same, also for a failure of which it is unknown whether its sender had a reply.
+    ForceRetry(EventId),
     /// `Committed`.
     DismissFailure(EventId),
     /// `Logs`, oldest first.
@@ -128,6 +130,7 @@ impl Request {
             | Self::CancelTimer(..)
             | Self::CancelRequest(_)
             | Self::RetryFailure(_)
+            | Self::ForceRetry(_)
             | Self::DismissFailure(_) => false,
             _ => true,
         }

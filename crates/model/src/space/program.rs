@@ -6,10 +6,6 @@ use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
 use crate::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
 
-/// Rises when a release makes a source compute something else. What an earlier one compiled is then compiled again,
-/// and its indexes are built again.
-pub const EDITION: u32 = 3;
-
 /// Starts the last line of a source that has an inline source map.
 pub const MAP_COMMENT: &str = "//# sourceMappingURL=data:application/json;";
 

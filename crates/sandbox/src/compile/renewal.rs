@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use tidewell_model::program::{Code, EDITION};
+use tidewell_model::program::Code;
 use tidewell_model::{CodeHash, EventError, EventErrorCode, HashMap};
 
 use super::strip::Stripped;
@@ -22,9 +22,8 @@ const PATIENCE: Duration = Duration::from_millis(1);
 const PAUSE_WITHOUT_A_WORKER: Duration = Duration::from_millis(200);
 
 /// Ends the JavaScript that this release makes. No source can cause it, since comments are not printed.
-pub fn stamp() -> String {
-    format!("//# edition={EDITION}\n")
-}
+/// Raise its number whenever the compiler's output changes in meaning.
+pub const STAMP: &str = "//# edition=3\n";
 
 #[derive(Default)]
 pub struct Renewals {
@@ -39,7 +38,7 @@ impl Renewals {
         workers: &Arc<Workers>,
         code: Arc<Code>,
     ) -> Result<Arc<Code>, Box<EventError>> {
-        if code.javascript.ends_with(&stamp()) {
+        if code.javascript.ends_with(STAMP) {
             return Ok(code);
         }
         let result = poll_fn(|_| self.take(workers, &code).map_or(Poll::Pending, Poll::Ready)).await;

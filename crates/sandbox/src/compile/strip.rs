@@ -72,7 +72,7 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
 
     let output = print(&arena, &mut program)?;
     let map = origin.extend(output.map.expect("a source map was asked for"));
-    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + &renewal::stamp() })
+    Ok(Stripped { source_map: map.to_json_string(), javascript: output.code + renewal::STAMP })
 }
 
 fn first_error(source: &str, diagnostics: &Diagnostics) -> Result<(), CompileError> {

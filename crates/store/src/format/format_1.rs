@@ -106,7 +106,7 @@ impl Row for Header {
             change_weight,
             change_floor,
             derived_change,
-            stale_count,
+            stale_count: format_2::stale_count(deriving_programs, stale_count),
             deriving_programs,
             triggering_programs,
             outbox_rows,
@@ -174,6 +174,11 @@ impl Row for FailureRow {
         type Old = (OldEventId, Option<Name>, Name, Text, Json, u32, UnixMs, EventError, Again);
         let (id, target, program, stream, payload, attempt, failed_at, error, again) = whole::<Old>(bytes)?;
         let failure = Failure { id: id.into(), target, program, stream, payload, attempt, failed_at, error };
+        // It dropped a failure's `reply_to` as it sent the reply. Only effects and requests can have had one.
+        let again = match again {
+            Again::Event { ref source, .. } if !matches!(source, Source::Effect { .. }) => again,
+            again => Again::IfForced(Box::new(again)),
+        };
         Some(Self { failure, again })
     }
 }

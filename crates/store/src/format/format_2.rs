@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tidewell_model::backup::Restoring;
 use tidewell_model::storage::Period;
-use tidewell_model::wave::WaveFate;
+use tidewell_model::wave::{ALL_STALE, WaveFate};
 use tidewell_model::{Epoch, Leadership, Millis, Seq, UnixMs};
 
 use super::rows::Size;
@@ -47,6 +47,11 @@ struct OldHeader {
     deletion: Option<(Stage, Seq, Option<u64>, UnixMs)>,
 }
 
+/// Earlier releases computed some programs wrongly, so a space's next executor computes all its values and indexes anew.
+pub fn stale_count(deriving_programs: u64, marked: u64) -> u64 {
+    if deriving_programs > 0 { ALL_STALE } else { marked }
+}
+
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
     let header = Header {
@@ -59,7 +64,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         change_weight: old.change_weight,
         change_floor: old.change_floor,
         derived_change: old.derived_change,
-        stale_count: old.stale_count,
+        stale_count: stale_count(old.deriving_programs, old.stale_count),
         deriving_programs: old.deriving_programs,
         triggering_programs: old.triggering_programs,
         outbox_rows: old.outbox_rows,

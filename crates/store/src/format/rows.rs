@@ -145,6 +145,9 @@ pub enum Again {
     },
     /// The failure was its sender's one reply.
     Never,
+    /// From format 1, which did not record whether the sender had a reply. It is only ever read.
+    #[serde(skip)]
+    IfForced(Box<Again>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-use tidewell_model::event::{EventId, Source};
+use tidewell_model::event::{EventId, Failure, Source};
 use tidewell_model::outbox::{Effect, Letter, Place};
 use tidewell_model::request::{Request, Response};
 use tidewell_model::storage::Table;
@@ -60,6 +60,25 @@ fn effects_in_flight_in_format_1_arrive_once_under_their_old_ids_and_ahead_of_ne
         let ids = Vec::from_iter(world.pending("b").iter().map(|event| event.id.to_string()));
         assert_eq!(ids, ["a~b~3".into(), format!("a~b~4-{}", leadership(2))]);
         assert_eq!((world.status("a").pending_effects, world.rollbacks.len()), (0, 0));
+    });
+}
+
+#[test]
+fn a_failed_effect_of_format_1_is_retried_only_by_force_since_its_sender_may_have_had_a_reply() {
+    with_two_spaces(|world| {
+        world.emit("a", vec![send("b", letter("p", "1"))]);
+        world.drain("a", "b");
+        world.handle_next("b", failed(EventErrorCode::HandlerThrew), vec![]);
+        let Failure { id, program, stream, payload, error, .. } = world.failures("b").remove(0);
+        let again = (0u8, Source::Effect { space: name("a"), program: name("p") }, None::<()>);
+        let row = (1u8, (1u8, "a", "b", 1u8), None::<()>, program, stream, payload, 1u8, 0u8, error, again);
+        let key = world.keys(Table::Data, "b", 'f').remove(0);
+        world.disk.tables.0.insert(key, postcard::to_stdvec(&row).unwrap().into());
+        world.change_leader();
+        assert_eq!(code_of(world.call("b", Request::RetryFailure(id.clone()))), ErrorCode::AlreadyReplied);
+        assert_eq!((world.failures("b").len(), world.pending("b").len()), (1, 0));
+        world.ok("b", Request::ForceRetry(id));
+        assert_eq!((world.failures("b").len(), payloads(world, "b")), (0, vec!["1".to_owned()]));
     });
 }
 

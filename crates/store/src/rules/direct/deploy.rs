@@ -161,9 +161,9 @@ impl Edit<'_> {
         Ok(self.stored.get(&CODE_USES, &hash)?.ok_or_else(|| no_such_code(hash))?.manifest)
     }
 
-    /// Also mends a malformed copy.
+    /// Also replaces a malformed copy, and what an earlier release compiled.
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
-        if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.is_none() {
+        if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
         }
         Ok(())

@@ -39,8 +39,9 @@ impl Edit<'_> {
             Request::Upgrade { from, to } => FirstAnswer::Deployed(to.hash, self.upgrade(from, &to)?),
             Request::RemoveProgram(name) => FirstAnswer::Seq(self.remove_program(name)?),
             Request::SetSecret { name, value } => FirstAnswer::Seq(self.set_secret(&name, value.as_ref())?),
-            Request::RetryFailure(id) => {
-                let EventStatus { id, seq, .. } = self.retry_failure(&id)?;
+            ref retry @ (Request::RetryFailure(ref id) | Request::ForceRetry(ref id)) => {
+                let is_forced = matches!(retry, Request::ForceRetry(_));
+                let EventStatus { id, seq, .. } = self.retry_failure(id, is_forced)?;
                 FirstAnswer::Retried(id, seq)
             }
             Request::CancelTimer(due, number) => FirstAnswer::Seq(self.cancel_timer_at((due, number))?),

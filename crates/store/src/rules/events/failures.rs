@@ -125,16 +125,27 @@ impl Edit<'_> {
         Ok(self.next_seq())
     }
 
-    pub fn retry_failure(&mut self, id: &EventId) -> Result<EventStatus> {
+    pub fn retry_failure(&mut self, id: &EventId, is_forced: bool) -> Result<EventStatus> {
         let number = self.unlist(id)?;
         let FailureRow { failure, again } =
             self.stored.get(&FAILURES, &number)?.ok_or_else(|| FAILURES.malformed())?;
         let Failure { id, program, stream, payload, attempt, .. } = failure;
         let attempt = attempt.saturating_add(1);
+        let again = match again {
+            Again::IfForced(again) if is_forced => *again,
+            again => again,
+        };
         let seq = match again {
             Again::Never if program.as_str() == LOST && failure.target.is_some() => {
                 let message = format!("nothing is left of the effects that \"{id}\" tells of: dismiss it");
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
+            }
+            Again::IfForced(_) => {
+                let message = format!(
+                    "the failure \"{id}\" is from version 0.1.0, which did not record whether its sender had the error \
+                     as its reply: if it was sent without `replyTo`, retry it with `force`"
+                );
+                return Err(Problem::refused(ErrorCode::AlreadyReplied, message));
             }
             Again::Never => {
                 let message = format!(

@@ -83,6 +83,7 @@ impl Shard {
             | Request::CancelTimer(..)
             | Request::CancelRequest(_)
             | Request::RetryFailure(_)
+            | Request::ForceRetry(_)
             | Request::DismissFailure(_) => self.write_guarded(call, request, Guard::default()),
 
             Request::Post { program, stream, payload, user, key, wait } => {
