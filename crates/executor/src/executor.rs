@@ -81,11 +81,12 @@ impl<R: Runner> Executor<R> {
                 }
                 self.wake(id, |space, cx| space.on_feed(cx, feed));
             }
-            Message::Query { id: call, space, holder, selection } => {
+            Message::Query { id: call, space, holder, selection, patience } => {
                 let Some(id) = self.leased(&space, holder.boot, holder.epoch) else {
                     return self.cx.reply(from, call, Err(Refusal::Elsewhere(None)));
                 };
-                let query = Query { asker: from, call, min_seq: holder.seq, selection };
+                let deadline = now.mono.saturating_add(patience);
+                let query = Query { asker: from, call, min_seq: holder.seq, selection, deadline };
                 self.wake(id, |space, cx| space.on_query(cx, query));
             }
             Message::Inspect { id: call, space } => {

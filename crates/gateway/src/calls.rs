@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_model::caller::{Call, Caller};
+use tidewell_model::feed::Holder;
 use tidewell_model::message::{CallId, Issued};
 use tidewell_model::request::{Docs, Refusal, Request, Response, Selection};
 use tidewell_model::routing::Route;
@@ -27,6 +28,8 @@ use crate::{Backend, FIRST_LANE};
 pub const PATIENCE: Millis = 5_000;
 /// Before the store is asked again who holds the lease.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// The same while a holder has not answered.
+const HOLDER_CHECKS: Duration = Duration::from_millis(700);
 /// How many reads one space may have at the stores at once, whose reader threads all spaces share.
 const READS_OF_A_SPACE: usize = 64;
 const MAX_LANES: usize = 8;
@@ -99,36 +102,32 @@ impl Calls {
         }
     }
 
-    /// Asks the store, and the lease's holder if the store's derived values may be out of date. A holder
-    /// that does not answer may have lost the lease, so the store is asked anew. Or it may be busy with the very
-    /// reads that were given up, so it then gets longer.
+    /// Asks the store, and the lease's holder if the store's derived values may be out of date.
     pub async fn select(
         &self,
         space: &Name,
         selection: Selection,
         issued: Option<Issued>,
     ) -> Result<Docs, ApiError> {
-        let (deadline, mut holder_took) = (self.deadline() + selection.wait(), 0);
+        let deadline = self.deadline() + selection.wait();
+        let ask_store =
+            || self.read(space, Call::to_space(space, Request::Read(selection.clone()), issued), deadline);
+        let mut answer = Ok(ask_store().await?);
         loop {
-            let read = Call::to_space(space, Request::Read(selection.clone()), issued);
-            let response = self.read(space, read, deadline).await?;
-            let answer = match response {
-                Response::AskExecutor(holder) => {
-                    let (query, began) = (
-                        Call::Query(space.clone(), holder, selection.clone(), holder_took),
-                        self.backend.now().mono,
-                    );
-                    let answer = self.call(query, deadline).await;
-                    holder_took += self.backend.now().mono - began;
-                    answer
-                }
-                response => Ok(response),
-            };
-            match answer {
+            answer = match answer {
                 Ok(Response::Docs(docs)) => return Ok(docs),
+                Ok(Response::AskExecutor(holder)) => {
+                    let query = self.call(Call::Query(space.clone(), holder, selection.clone()), deadline);
+                    tokio::select! {
+                        biased;
+                        answer = query => answer,
+                        news = until_replaced(holder, selection.wait(), ask_store) => Ok(news),
+                    }
+                }
                 Ok(_) => return Err(wrong_response()),
                 Err(error) if error.code == ErrorCode::Unavailable && !self.is_past(deadline) => {
                     tokio::time::sleep(RETRY_PAUSE).await;
+                    Ok(ask_store().await?)
                 }
                 Err(error) => return Err(error),
             }
@@ -247,6 +246,24 @@ impl Calls {
             let _ = waiter.answer.send(result);
         }
         pending
+    }
+}
+
+/// A silent holder may be busy with this very read, so it is not asked twice. Or it may have lost the lease.
+/// Ends with the store's answer, once that is no longer to ask this holder.
+async fn until_replaced<F: Future<Output = Result<Response, ApiError>>>(
+    holder: Holder,
+    held_for: Millis,
+    ask_store: impl Fn() -> F,
+) -> Response {
+    tokio::time::sleep(Duration::from_millis(held_for)).await;
+    loop {
+        tokio::time::sleep(HOLDER_CHECKS).await;
+        match ask_store().await {
+            Ok(Response::AskExecutor(now)) if (Holder { seq: holder.seq, ..now }) == holder => {}
+            Ok(news) => return news,
+            Err(_) => {}
+        }
     }
 }
 

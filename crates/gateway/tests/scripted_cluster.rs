@@ -32,6 +32,8 @@ struct Cluster {
     received: Mutex<Vec<(NodeId, Message)>>,
     gateway: OnceLock<Weak<Gateway>>,
     first_loss: OnceLock<Instant>,
+    /// The place of a message that gets no answer, while the clock stands still.
+    unanswered: Mutex<Option<usize>>,
 }
 
 impl Backend for Cluster {
@@ -42,6 +44,9 @@ impl Backend for Cluster {
             panic!("a gateway sends only calls");
         };
         self.received.lock().push((to, message));
+        if *self.unanswered.lock() == Some(self.received.lock().len() - 1) {
+            return;
+        }
         let answer = self.script.lock().pop_front();
         if let Some(answer) = answer {
             self.gateway.get().unwrap().upgrade().unwrap().on_reply(id, answer);
@@ -269,4 +274,18 @@ async fn a_chunked_body_is_joined_and_bounded() {
 async fn a_huge_head_is_refused() {
     let rig = Rig::new(false, []).await;
     assert_has(&rig.exchange(POST, &format!("Padding: {}\r\n", "x".repeat(200_000))).await, &["431"]);
+}
+
+#[tokio::test]
+async fn a_silent_holder_is_asked_once_and_waited_for_until_the_store_names_another() {
+    let holder = |number| {
+        let epoch = Epoch { number, ..Epoch::default() };
+        Ok(Response::AskExecutor(Holder { node: EXECUTOR, boot: 1, epoch, seq: 3 }))
+    };
+    let docs = Ok(Response::Docs(Docs { seq: 3, docs: Vec::new(), more: false }));
+    let rig = Rig::new(false, [holder(1), holder(1), holder(2), docs]).await;
+    *rig.cluster.unanswered.lock() = Some(1);
+    assert_has(&rig.exchange("GET /v1/spaces/s/docs?prefix=@p/", "").await, &["200 OK"]);
+    let targets: Vec<_> = rig.received().into_iter().map(|(to, _)| to).collect();
+    assert_eq!(targets, [STORE, EXECUTOR, STORE, STORE, EXECUTOR]);
 }

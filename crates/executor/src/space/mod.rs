@@ -243,6 +243,7 @@ impl Space {
             self.contention.next_timer(),
             self.graph.retry_at,
             self.resting.next_timer(),
+            self.queries.line.next_timer(),
         ];
         timers.into_iter().flatten().fold(self.last_active.saturating_add(cx.config.idle_after), Millis::min)
     }
@@ -255,6 +256,7 @@ impl Space {
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
         self.end_rests(cx.now);
+        self.drop_abandoned_queries(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {
             self.retry_stuck_nodes();
         }
@@ -267,7 +269,7 @@ impl Space {
     /// Frees cached values, and is true once it has come to the end of them.
     pub fn evict(&mut self, cx: &mut Context, wanted: usize, visits: &mut usize) -> bool {
         let mut held = SpanSet::default();
-        self.jobs.values().flat_map(|job| &job.held_spans).for_each(|span| held.insert(span.clone()));
+        self.jobs.values().flat_map(|job| job.held_spans.iter()).for_each(|span| held.insert(span.clone()));
         *visits = visits.saturating_sub(1);
         let before = self.cache.bytes();
         let finished = self.cache.evict(wanted, visits, &held);

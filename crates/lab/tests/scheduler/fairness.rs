@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_executor::Config;
 use tidewell_model::Json;
 use tidewell_model::Message;
+use tidewell_model::caller::FOREVER;
 use tidewell_model::request::{LoadFault, Request, Response, Selection};
 use tidewell_model::wave::{DerivedUpdate, Wave};
 
@@ -90,7 +91,11 @@ fn reads_that_the_thread_cannot_keep_up_with_are_refused_before_the_line_grows_l
         for _ in 0..5 {
             let (id, space, selection) = (world.call_id(), name(SPACE), selection.clone());
             world.history.note_read(id.number, space.clone(), selection.clone(), holder.seq);
-            world.deliver(CLIENT, holder.node, Message::Query { id, space, holder, selection });
+            world.deliver(
+                CLIENT,
+                holder.node,
+                Message::Query { id, space, holder, selection, patience: FOREVER },
+            );
             reads.push(id.number);
         }
         world.step();

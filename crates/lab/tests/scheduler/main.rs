@@ -18,6 +18,7 @@ mod memory;
 mod metered;
 mod oracle;
 mod outbox;
+mod queries;
 mod random;
 mod reference;
 mod scale;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_executor::Stats;
 use tidewell_model::backlog::Waits;
+use tidewell_model::caller::FOREVER;
 use tidewell_model::event::{EventId, Outcome};
 use tidewell_model::index::IndexSpec;
 use tidewell_model::message::CallId;
@@ -12,7 +13,7 @@ use tidewell_model::request::{
     CodeRef, Commit, Docs, InjectedFault, LoadFault, Refusal, Request, Response, Selection, SpaceStatus,
 };
 use tidewell_model::wave::IdRange;
-use tidewell_model::{CodeHash, DocId, EventErrorCode, Json, Message, Name};
+use tidewell_model::{CodeHash, DocId, EventErrorCode, Json, Message, Millis, Name};
 
 use crate::language::{Op, id, name, number};
 use crate::world::{CLIENT, STORE, World};
@@ -188,12 +189,20 @@ impl World {
 
     /// Goes on to the holder if the store says so, and gives the number of the last call.
     pub fn start_read(&mut self, space: &str, selection: Selection) -> u64 {
+        self.start_read_within(space, selection, FOREVER)
+    }
+
+    pub fn start_read_within(&mut self, space: &str, selection: Selection, patience: Millis) -> u64 {
         let call = self.request(space, Request::Read(selection.clone()));
         self.run_until("the store answers", |world| world.answers.contains_key(&call));
         let Ok(Response::AskExecutor(holder)) = self.answers[&call] else { return call };
         let id = self.call_id();
         self.history.note_read(id.number, name(space), selection.clone(), holder.seq);
-        self.deliver(CLIENT, holder.node, Message::Query { id, space: name(space), holder, selection });
+        self.deliver(
+            CLIENT,
+            holder.node,
+            Message::Query { id, space: name(space), holder, selection, patience },
+        );
         id.number
     }
 

@@ -53,9 +53,9 @@ pub enum Call {
     Cut(SpaceHash, CutStep),
     /// To the store that keeps a snapshot.
     Pinned(NodeId, Option<Name>, PinnedRead),
-    /// Ends with `Unavailable` if the holder does not answer: ask the store again.
-    /// With how much longer than usual it waits for the answer.
-    Query(Name, Holder, Selection, Millis),
+    /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
+    /// holder still has the lease.
+    Query(Name, Holder, Selection),
     /// Ends with `Unavailable` if the holder does not answer.
     Inspect(Name, Holder),
 }
@@ -84,7 +84,7 @@ impl Call {
         }
     }
 
-    fn message(&self, id: CallId) -> Message {
+    fn message(&self, id: CallId, patience: Millis) -> Message {
         match self {
             Self::Space(space, request) => {
                 Message::Call { id, space: space.clone(), request: request.clone(), issued: None }
@@ -101,9 +101,13 @@ impl Call {
                 Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }
             }
             Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
-            Self::Query(space, holder, selection, _) => {
-                Message::Query { id, space: space.clone(), holder: *holder, selection: selection.clone() }
-            }
+            Self::Query(space, holder, selection) => Message::Query {
+                id,
+                space: space.clone(),
+                holder: *holder,
+                selection: selection.clone(),
+                patience,
+            },
         }
     }
 }
@@ -338,8 +342,7 @@ impl<T> Caller<T> {
             Call::Space(space, request) | Call::Issued(space, request, _) => {
                 (self.target(now, space.space_hash(), &pending), request.wait())
             }
-            Call::Query(_, holder, selection, wait) => (Some(holder.node), selection.wait() + wait),
-            Call::Inspect(_, holder) => (Some(holder.node), 0),
+            Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
             Call::ClearFaults(hash) | Call::Cut(hash, _) | Call::Survey(hash, _) => {
                 (self.target(now, *hash, &pending), 0)
             }
@@ -350,8 +353,8 @@ impl<T> Caller<T> {
             return self.retry(now, pending);
         };
         let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
-        let only_chance =
-            matches!(pending.call, Call::Space(..) | Call::Issued(..)) && !pending.call.may_resend();
+        let only_chance = matches!(pending.call, Call::Space(..) | Call::Issued(..) | Call::Query(..))
+            && !pending.call.may_resend();
         (pending.sent_to, pending.has_news) = (Some(target), false);
         pending.lost_at = now + wait + LOST_AFTER;
         pending.has_scouted = self.scout_at.contains_key(&target);
@@ -366,7 +369,7 @@ impl<T> Caller<T> {
         };
         pending.attempts += 1;
         let id = CallId { boot: self.boot, lane: self.lane, number: pending.attempt_number() };
-        self.outgoing.push((target, pending.call.message(id)));
+        self.outgoing.push((target, pending.call.message(id, pending.deadline.saturating_sub(now))));
         self.put(pending);
     }
 

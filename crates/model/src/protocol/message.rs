@@ -9,7 +9,7 @@ use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
 use crate::watch::Push;
-use crate::{BootId, Epoch, Name, NodeId, Seq, SpaceHash, UnixMs};
+use crate::{BootId, Epoch, Millis, Name, NodeId, Seq, SpaceHash, UnixMs};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -50,6 +50,8 @@ pub enum Message {
         space: Name,
         holder: Holder,
         selection: Selection,
+        /// How long the asker waits. The holder then drops the read.
+        patience: Millis,
     },
     /// To a lease holder, which answers with `Waits` at once.
     Inspect {

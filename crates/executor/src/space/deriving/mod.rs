@@ -8,4 +8,5 @@ pub mod graph;
 pub mod index;
 pub mod newborn;
 pub mod query;
+mod query_line;
 pub mod resting;

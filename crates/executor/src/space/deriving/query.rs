@@ -14,6 +14,7 @@ use tidewell_model::{
     ApiError, DocId, ErrorCode, EventError, EventErrorCode, HashSet, Millis, NodeId, Seq, limits, mark,
 };
 
+use super::query_line::{QUERIES_AT_ONCE, QueryLine};
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Value};
 use crate::context::Context;
@@ -21,17 +22,15 @@ use crate::size::{MIB, Size};
 use crate::space::Space;
 use crate::space::committing::footprint::{Footprint, Touched};
 use crate::space::committing::gate::Output;
-use crate::space::running::job::{Losses, Task, Wait};
+use crate::space::running::job::{HeldSpans, Losses, Task, Wait};
 use crate::space::running::view::View;
 
-const QUERIES_AT_ONCE: usize = 4096;
-/// New queries are refused while more jobs than this have been in line for this long without a break. An asker gives up
-/// after a while and asks again, so a longer line would soon hold only queries that nobody waits for.
-const SHORT_LINE: usize = 16;
-const STANDING_LINE: Millis = 200;
 /// How long a held query lets changes gather before it runs again.
 const CHANGES_GATHER: Millis = 50;
 const PAGE_BYTES: usize = 4 * MIB;
+/// How many values a page reads at a time.
+const LEAST_PART: usize = 16;
+const MOST_PART: usize = 128;
 pub const ANSWER_BYTES: usize = 32 * MIB;
 /// Stands for the seq of the wave that a query rides with.
 const UNCOMMITTED: Seq = Seq::MAX;
@@ -41,6 +40,8 @@ pub struct Query {
     pub call: CallId,
     pub min_seq: Seq,
     pub selection: Selection,
+    /// When the asker gives up.
+    pub deadline: Millis,
 }
 
 pub struct Riding {
@@ -53,40 +54,15 @@ pub struct Riding {
 #[derive(Default)]
 pub struct Queries {
     pub count: usize,
-    /// Since when every new query has found a long line.
-    crowded_since: Option<Millis>,
+    pub line: QueryLine,
     /// Those for a seq that the feed has not reached.
-    early: Vec<Query>,
+    pub(super) early: Vec<Query>,
     /// Jobs that wait for a wave to be cut.
     pub parked: Vec<JobId>,
     pub riding: Vec<Riding>,
 }
 
 impl Space {
-    pub fn on_query(&mut self, cx: &mut Context, query: Query) {
-        let is_crowded = self.queries.count > SHORT_LINE && self.ready_readers.len() > SHORT_LINE;
-        let since = is_crowded.then(|| self.queries.crowded_since.unwrap_or(cx.now));
-        self.queries.crowded_since = since;
-        if self.queries.count >= QUERIES_AT_ONCE || since.is_some_and(|since| cx.now >= since + STANDING_LINE)
-        {
-            mark!("a read is refused, as too many wait");
-            let error = ApiError::new(ErrorCode::Overloaded, "too many reads are waiting for derived values");
-            return cx.reply(query.asker, query.call, Err(error.into()));
-        }
-        self.last_active = cx.now;
-        self.queries.count += 1;
-        self.expect(query.min_seq, cx.now);
-        self.queries.early.push(query);
-        self.catch_up(cx);
-    }
-
-    pub(in crate::space) fn admit_queries(&mut self) {
-        let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
-        for query in due {
-            self.spawn(Task::Answer(Box::new(query)), Losses::default(), false);
-        }
-    }
-
     pub(in crate::space) fn finish_query(&mut self, cx: &mut Context, id: JobId, outcome: DerivedValue) {
         let is_call = matches!(&self.jobs[&id].task, Task::Answer(query) if matches!(query.selection, Selection::Query(_)));
         match outcome {
@@ -115,6 +91,8 @@ impl Space {
         let holds = is_old && has_room && now < until;
         if holds {
             job.losses = Losses::default();
+            // It needs only to hear of changes.
+            job.held_spans = HeldSpans::default();
             self.rest(id, until);
             self.lift_shield(id);
         }
@@ -177,18 +155,7 @@ impl Space {
             Selection::Ids(ids) => {
                 view.get_many(&ids).map(|values| (ids.into_iter().zip(values).collect(), false))
             }
-            Selection::List { range, limit } => {
-                view.list_range(range, limit as usize, false).map(|listing| {
-                    let (listed, mut bytes) = (listing.len(), 0);
-                    let page = listing.into_iter().take_while(|item| {
-                        bytes += item.size();
-                        bytes - item.size() < PAGE_BYTES
-                    });
-                    let page: Vec<_> = page.map(|(id, value)| (id, Some(value))).collect();
-                    let more = page.len() < listed || listed == limit as usize;
-                    (page, more)
-                })
-            }
+            Selection::List { range, limit } => page(&mut view, range, limit as usize),
             Selection::Targets(targets) => gather(&mut view, &targets),
             Selection::Query(call) => {
                 let id =
@@ -278,11 +245,7 @@ impl Space {
         for riding in self.queries.riding.extract_if(.., is_void).collect::<Vec<_>>() {
             riding.footprint.release(&mut self.cache);
             mark!("a riding read is withdrawn");
-            self.spawn(
-                Task::Answer(riding.query),
-                Losses { count: riding.losses.count + 1, to_clients: true },
-                false,
-            );
+            self.start_query(riding.query, Losses { count: riding.losses.count + 1, to_clients: true });
         }
     }
 
@@ -315,9 +278,10 @@ impl Space {
         }
     }
 
-    fn take_query(&mut self, id: JobId) -> (Box<Query>, Losses) {
+    pub(super) fn take_query(&mut self, id: JobId) -> (Box<Query>, Losses) {
         let job = self.remove_job(id);
         let Task::Answer(query) = job.task else { unreachable!("the job is a query's") };
+        self.queries.line.forget(id, &query);
         self.wake_all(job.waiters);
         (query, job.losses)
     }
@@ -333,6 +297,33 @@ impl Space {
             Output::Answer { asker: query.asker, call: query.call, docs: Err(error) },
         );
     }
+}
+
+/// A page of a listing, and whether more may follow. It is read in growing parts, since a value's size is known only once
+/// it is current, and all `limit` of them may be more than a run can read.
+fn page(
+    view: &mut View<'_>,
+    mut rest: IdRange,
+    limit: usize,
+) -> Result<(Vec<(DocId, Value)>, bool), Blocked> {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    while page.len() < limit {
+        let wanted = page.len().clamp(LEAST_PART, MOST_PART).min(limit - page.len());
+        let part = view.list_range(rest.clone(), wanted, false)?;
+        let is_last = part.len() < wanted;
+        rest.above = part.last().map(|(id, _)| id.as_str().into());
+        for item in part {
+            if bytes >= PAGE_BYTES {
+                return Ok((page, true));
+            }
+            bytes += item.size();
+            page.push((item.0, Some(item.1)));
+        }
+        if is_last {
+            return Ok((page, false));
+        }
+    }
+    Ok((page, true))
 }
 
 /// The state of a watch, and whether it has too many documents. All that it lacks is asked for at once.

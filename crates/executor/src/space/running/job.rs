@@ -100,6 +100,21 @@ pub struct Overlay {
     pub affected_at: Option<(u32, u64)>,
 }
 
+/// Where eviction spares a job's listings, and every new document with them.
+#[derive(Default)]
+pub struct HeldSpans {
+    /// Each as far as its limit took it.
+    pub listed: BTreeSet<Span>,
+    /// Those that wait for a load, so that their ends are not known yet.
+    pub loading: BTreeSet<Span>,
+}
+
+impl HeldSpans {
+    pub fn iter(&self) -> impl Iterator<Item = &Span> {
+        self.listed.iter().chain(&self.loading)
+    }
+}
+
 pub struct Job {
     pub task: Task,
     pub wait: Wait,
@@ -127,7 +142,7 @@ pub struct Job {
     pub to_index: Vec<(DocId, Json)>,
     /// What its attempts have loaded stays, so that each gets further than the last.
     pub held_cells: BTreeSet<CellIx>,
-    pub held_spans: BTreeSet<Span>,
+    pub held_spans: HeldSpans,
     pub has_waited: bool,
     /// When a query that waits for another outcome is answered with the same.
     pub held_until: Option<Millis>,
@@ -181,7 +196,7 @@ impl Space {
             code: None,
             to_index: Vec::new(),
             held_cells: BTreeSet::new(),
-            held_spans: BTreeSet::new(),
+            held_spans: HeldSpans::default(),
             has_waited: false,
             held_until: None,
             lone_misses: 0,
@@ -283,7 +298,7 @@ impl Space {
     pub(in crate::space) fn start_afresh(&mut self, id: JobId, keeps_losses: bool) {
         self.spoil(id);
         let job = self.job(id);
-        job.held_spans.clear();
+        job.held_spans = HeldSpans::default();
         std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| self.cache.unpin(ix));
         if !keeps_losses {
             self.job(id).losses = Losses::default();

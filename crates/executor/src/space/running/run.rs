@@ -315,6 +315,7 @@ impl Space {
                 job.slices += 1;
                 self.line_up_as_long(id);
                 self.preempted.push_back(id);
+                self.let_a_query_lead(id, cx.now);
                 return Progress::Preempted;
             }
             Step::Blocked(paused) => {

@@ -4,7 +4,6 @@
 //! other blocks the run and notes what it lacks. There is nothing else to return, so no placeholder
 //! can reach a program, directly or through a derived value.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewell_model::index::IndexQuery;
@@ -13,7 +12,7 @@ use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::{DerivedValue, IdRange};
 use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits};
 
-use super::job::{Attempt, Task};
+use super::job::{Attempt, HeldSpans, Task};
 use crate::cache::span::{Span, a_little_below, just_above, just_below};
 use crate::cache::{Cache, CellIx, Edge, JobId, Reader, Status, Value};
 use crate::loader::Want;
@@ -41,7 +40,7 @@ pub struct View<'a> {
     graph: &'a Graph,
     reader: Reader,
     pub attempt: &'a mut Attempt,
-    held_spans: &'a mut BTreeSet<Span>,
+    held_spans: &'a mut HeldSpans,
     stores_inputs: bool,
     pub lacks: Lacks,
 }
@@ -223,7 +222,7 @@ impl View<'_> {
         let span = Span::of(&range);
         let members = self.graph.members.range::<str, _>(span.bounds()).map(|(id, _)| id.clone());
         let ids: Vec<_> = in_direction(members, reverse).filter(|id| !id.is_index()).take(limit).collect();
-        self.record(range_read(range, ids.get(limit - 1), reverse));
+        self.record(Edge::Range(range_read(range, ids.get(limit - 1), reverse)));
         let values = self.get_many(&ids)?;
         Ok(ids.into_iter().zip(values).filter_map(|(id, value)| Some((id, value?))).collect())
     }
@@ -231,17 +230,20 @@ impl View<'_> {
     fn list_documents(&mut self, range: IdRange, limit: usize, reverse: bool) -> Result<Listing, Blocked> {
         let span = Span::of(&range);
         let known = self.cache.listable_part(&range.prefix, &span, reverse);
-        self.held_spans.insert(span.clone());
         let (listing, cells) = self.merge_own_writes(&range.prefix, &known, limit, reverse);
         let bytes = listing.size();
         if listing.len() == limit || known == span || bytes > limits::RUN_READ_BYTES {
-            if self.record(range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse)) {
+            let read = range_read(range, listing.get(limit - 1).map(|(id, _)| id), reverse);
+            self.held_spans.loading.remove(&span);
+            self.held_spans.listed.insert(Span::of(&read));
+            if self.record(Edge::Range(read)) {
                 self.count_once(cells);
             }
             // A listing that is cut short for its size must fail the run.
             self.attempt.value_bytes = self.attempt.value_bytes.max(bytes);
             return Ok(listing);
         }
+        self.held_spans.loading.insert(span);
         let rest = match (known.is_empty(), reverse) {
             (true, _) => range,
             (false, true) => IdRange { below: Some(known.from), ..range },
@@ -329,13 +331,13 @@ impl Host for View<'_> {
 }
 
 /// What a listing depends on: nothing beyond `last`, if it stopped there at its limit.
-fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Edge {
+fn range_read(mut range: IdRange, last: Option<&DocId>, reverse: bool) -> Arc<IdRange> {
     match last {
         Some(last) if reverse => range.above = range.above.max(Some(a_little_below(last))),
         Some(last) => range.below = Some(just_above(last)),
         None => {}
     }
-    Edge::Range(Arc::new(range))
+    Arc::new(range)
 }
 
 fn in_direction<I: DoubleEndedIterator>(mut items: I, reverse: bool) -> impl Iterator<Item = I::Item> {

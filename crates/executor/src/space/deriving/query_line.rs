@@ -1,0 +1,111 @@
+//! Which of clients' reads a space takes on, and for how long.
+//!
+//! A read is dropped when its asker gives up, so no time goes to answers that nobody awaits. Long queries that shared the
+//! thread evenly would all end together and too late, so one of them at a time gets every other slice.
+
+use std::collections::BTreeSet;
+
+use tidewell_model::{ApiError, ErrorCode, Millis, limits, mark};
+
+use super::query::Query;
+use crate::cache::JobId;
+use crate::context::Context;
+use crate::space::Space;
+use crate::space::running::job::{Losses, Task, Wait};
+
+pub const QUERIES_AT_ONCE: usize = 4096;
+/// New queries are refused while more jobs than this have been in line for this long without a break. A longer line would
+/// soon hold only queries that cannot end in time.
+const SHORT_LINE: usize = 16;
+const STANDING_LINE: Millis = 200;
+/// How many of the oldest reads a full space looks through for one to turn away.
+const OLDEST: usize = 256;
+
+#[derive(Default)]
+pub struct QueryLine {
+    /// Since when every new query has found a long line.
+    crowded_since: Option<Millis>,
+    /// All the reads that have a job.
+    deadlines: BTreeSet<(Millis, JobId)>,
+    leader: Option<JobId>,
+}
+
+impl QueryLine {
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub(super) fn forget(&mut self, id: JobId, query: &Query) {
+        self.deadlines.remove(&(query.deadline, id));
+    }
+}
+
+impl Space {
+    pub fn on_query(&mut self, cx: &mut Context, query: Query) {
+        let is_crowded = self.queries.count > SHORT_LINE && self.ready_readers.len() > SHORT_LINE;
+        let since = is_crowded.then(|| self.queries.line.crowded_since.unwrap_or(cx.now));
+        self.queries.line.crowded_since = since;
+        if since.is_some_and(|since| cx.now >= since + STANDING_LINE) || !self.make_room_for_a_query(cx) {
+            mark!("a read is refused, as too many wait");
+            return cx.reply(query.asker, query.call, Err(too_many().into()));
+        }
+        self.last_active = cx.now;
+        self.queries.count += 1;
+        self.expect(query.min_seq, cx.now);
+        self.queries.early.push(query);
+        self.catch_up(cx);
+    }
+
+    /// Reads that wait for one slow load or index must not keep out those that need neither.
+    fn make_room_for_a_query(&mut self, cx: &mut Context) -> bool {
+        if self.queries.count < QUERIES_AT_ONCE {
+            return true;
+        }
+        let mut oldest = self.queries.line.deadlines.iter().take(OLDEST).map(|(_, id)| *id);
+        let blocked = oldest.find(|id| matches!(self.jobs[id].wait, Wait::Job(_) | Wait::Loads { .. }));
+        blocked.map(|id| self.drop_query(cx, id, too_many())).is_some()
+    }
+
+    pub(in crate::space) fn admit_queries(&mut self) {
+        let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
+        due.into_iter().for_each(|query| self.start_query(Box::new(query), Losses::default()));
+    }
+
+    pub(super) fn start_query(&mut self, query: Box<Query>, losses: Losses) {
+        let deadline = query.deadline;
+        let id = self.spawn(Task::Answer(query), losses, false);
+        self.queries.line.deadlines.insert((deadline, id));
+    }
+
+    pub(in crate::space) fn drop_abandoned_queries(&mut self, cx: &mut Context) {
+        while let Some(&(_, id)) = self.queries.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
+            self.drop_query(cx, id, ApiError::new(ErrorCode::Unavailable, "the read did not end in time"));
+        }
+    }
+
+    /// The refusal tells nothing of the state, so it need not pass the gate.
+    fn drop_query(&mut self, cx: &mut Context, id: JobId, error: ApiError) {
+        self.queries.parked.retain(|parked| *parked != id);
+        let (query, _) = self.take_query(id);
+        self.queries.count -= 1;
+        cx.reply(query.asker, query.call, Err(error.into()));
+    }
+
+    /// For a job that has been preempted, and is last in line. The lead goes to the oldest that has time enough to end.
+    pub(in crate::space) fn let_a_query_lead(&mut self, id: JobId, now: Millis) {
+        let line = &mut self.queries.line;
+        if line.leader.is_none_or(|leader| !self.preempted.contains(&leader)) {
+            let earliest = (now + 2 * Millis::from(limits::RUN_CPU_MS), JobId(0));
+            let mut in_time = line.deadlines.range(earliest..).map(|(_, id)| *id);
+            line.leader = in_time.find(|id| self.jobs[id].slices > 0 && self.preempted.contains(id));
+        }
+        if line.leader == Some(id) {
+            self.ready_readers.pop_back();
+            self.ready_readers.insert(self.ready_readers.len().min(1), id);
+        }
+    }
+}
+
+fn too_many() -> ApiError {
+    ApiError::new(ErrorCode::Overloaded, "too many reads are waiting for derived values")
+}

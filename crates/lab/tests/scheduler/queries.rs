@@ -1,0 +1,94 @@
+//! Clients' reads that are slow, many or large.
+
+use tidewell_executor::Config;
+use tidewell_model::request::{LoadFault, QueryCall, Response, Selection};
+use tidewell_model::run::ListQuery;
+use tidewell_model::wave::IdRange;
+use tidewell_model::{Json, Millis};
+
+use crate::language::{Op, get, id, name, padded};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+const PATIENCE: Millis = 5_000;
+
+fn query(world: &World, ops: Vec<Op>, unless: Option<[u8; 32]>) -> Selection {
+    let args = world.library.steps(ops);
+    Selection::Query(Box::new(QueryCall {
+        program: name("p"),
+        name: name("ask"),
+        args,
+        user: "ada".into(),
+        unless,
+    }))
+}
+
+#[test]
+fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_rest_are_dropped() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    world.deploy_plain(&["p"]);
+    let slow = query(&world, vec![Op::Spin(700)], None);
+    let calls = [(); 14].map(|()| world.start_read_within(SPACE, slow.clone(), PATIENCE));
+    world.run_for(PATIENCE + 100);
+    assert!(
+        calls.iter().all(|call| world.answers.contains_key(call)),
+        "none runs for an asker that has gone"
+    );
+    let answered = calls.iter().filter(|call| world.answers[call].is_ok()).count();
+    assert!(answered >= 3, "{answered} were answered");
+    world.finish();
+}
+
+#[test]
+fn reads_that_wait_for_one_value_leave_room_for_a_read_of_another() {
+    let mut world = World::default();
+    world.fault("slow", LoadFault::Flaky(600_000));
+    world.deploy("p", vec![("late", vec![get("slow")]), ("ready", vec![Op::Add(7)])]);
+    for _ in 0..4_200 {
+        world.start_read(SPACE, Selection::Ids(vec![id("@p/late")]));
+        world.step();
+    }
+    let call = world.start_read(SPACE, Selection::Ids(vec![id("@p/ready")]));
+    assert!(matches!(world.answer(call), Ok(Response::Docs(_))));
+    world.finish();
+}
+
+#[test]
+fn a_listing_with_a_limit_keeps_no_document_beyond_it_in_the_cache() {
+    const BUDGET: usize = 1 << 20;
+    let first = Op::List(ListQuery { prefix: "files/".into(), after: None, limit: Some(1), reverse: false });
+    for is_watched in [true, false] {
+        let executor = Config { memory_budget: BUDGET, ..Config::new(0, 0) };
+        let mut world = World::new(Setup { executor, ..Setup::default() });
+        world.deploy_plain(&["p"]);
+        world.put("files/0", 1);
+        let unfinished = if is_watched {
+            let ops = vec![first.clone(), Op::Times(0)];
+            let watch = query(&world, ops, Some(QueryCall::digest(&Ok(Json::of(&0)))));
+            world.start_read(SPACE, watch)
+        } else {
+            world.fault("slow", LoadFault::Flaky(600_000));
+            world.start_read(SPACE, query(&world, vec![first.clone(), get("slow")], None))
+        };
+        world.run_for(50);
+        world.put_all((1..200).map(|n| (format!("files/{n}"), padded(n, 100_000))));
+        world.run_for(100);
+        assert!(!world.answers.contains_key(&unfinished));
+        let cached = world.holder_stats().cache_bytes;
+        assert!(cached < 2 * BUDGET as u64, "{cached} bytes are cached");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_page_of_stale_derived_values_ends_at_its_size_however_large_the_rest_are() {
+    let mut world = World::default();
+    world.fault("slow", LoadFault::Flaky(600_000));
+    let names: Vec<_> = (100..400).map(|n| format!("v{n}")).collect();
+    let large = names.iter().map(|name| (name.as_str(), vec![Op::Pad(1_000_000)]));
+    world.deploy("p", large.collect());
+    world.deploy("q", vec![("stale", vec![get("slow")])]);
+    let page = world.try_read(SPACE, Selection::List { range: IdRange::under("@p/"), limit: 1_000 }).unwrap();
+    let listed: Vec<_> = page.docs.iter().map(|(id, _)| id.as_str()).collect();
+    assert_eq!((listed, page.more), (vec!["@p/v100", "@p/v101", "@p/v102", "@p/v103", "@p/v104"], true));
+}
