@@ -228,6 +228,8 @@ pub(crate) fn divides(route: &Route, at: SpaceHash) -> bool {
 pub struct Activity {
     /// Orders the processes that have run as one store. An executor's is 0.
     pub start_number: u64,
+    /// A store's free disk beyond its reserve, in bytes, if that is known.
+    pub room: Option<u64>,
     /// The copies of shards that a store holds.
     pub copies: u64,
     /// The leases that an executor holds, or the spaces in the shards that a store leads.

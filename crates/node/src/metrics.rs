@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -10,6 +11,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use tidewell_net::Counters;
 
 use crate::cores::store_work::StoreReadings;
+use crate::store::inbox::StoreInbox;
 use crate::switchboard::{Duty, Switchboard};
 
 pub(crate) struct NodeMetrics(pub Arc<Switchboard>);
@@ -31,6 +33,7 @@ impl Collector for NodeMetrics {
         write_rows(out, "tick", &[], &[("period_microseconds", "The least time between two ticks", period)])?;
         let Duty { role, store: inbox, lanes } = &parts.duty;
         inbox.iter().try_for_each(|inbox| store(out, &inbox.readings()))?;
+        inbox.iter().try_for_each(|inbox| scrub(out, inbox))?;
         if role.executes() { executor(out, &lanes.stats()) } else { Ok(()) }
     }
 }
@@ -79,6 +82,24 @@ fn store(out: &mut DescriptorEncoder, readings: &StoreReadings) -> fmt::Result {
         ("cache_bytes", "Rows that leaders keep in memory", sum(|shard| shard.cache_bytes)),
     ];
     write_rows(out, "store", &readings.counters.named(), &gauges)
+}
+
+fn scrub(out: &mut DescriptorEncoder, inbox: &StoreInbox) -> fmt::Result {
+    let counts = &inbox.scrub;
+    let counters = [
+        ("passes", "Times that the store has read all its data", counts.passes.load(Relaxed)),
+        ("read_bytes", "Bytes read to find damage", counts.bytes.load(Relaxed)),
+        ("findings", "Damaged copies and files of the log that were found", counts.findings.load(Relaxed)),
+    ];
+    write_rows(out, "scrub", &counters, &[])?;
+    // Unlike a counter, it outlasts the restart that ends a repair.
+    let folders = inbox.folder.iter().flat_map(|folder| folder.count_set_aside()).sum::<usize>() as u64;
+    write_rows(
+        out,
+        "store",
+        &[],
+        &[("corrupt_folders", "Earlier data that was set aside as corrupt", folders)],
+    )
 }
 
 fn executor(out: &mut DescriptorEncoder, threads: &[tidewell_executor::Stats]) -> fmt::Result {

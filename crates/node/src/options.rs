@@ -73,6 +73,9 @@ pub struct Options {
     /// With less free disk than this, a store's shards refuse new data [default: a tenth of the disk, at most 4 GiB]
     #[arg(long, value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
+    /// How often a store reads all its data, to find damage early
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = period)]
+    pub scrub_every: Duration,
     /// How long idempotency keys and outcomes are kept
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
     pub retention: Duration,
@@ -100,6 +103,11 @@ fn host_and_port(text: &str) -> Result<String, &'static str> {
     let authority = text.parse::<http::uri::Authority>().ok().filter(|it| !it.as_str().contains('@'));
     let is_valid = authority.is_some_and(|it| !it.host().is_empty() && it.port_u16().is_some());
     is_valid.then(|| text.into()).ok_or("expected HOST:PORT, such as 10.0.0.1:7401")
+}
+
+fn period(text: &str) -> Result<Duration, String> {
+    let period = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    Some(period).filter(|it| it.as_secs() > 0).ok_or("it must be at least 1s".into())
 }
 
 /// With a stray carriage return, one machine would count as two.

@@ -1,6 +1,8 @@
 //! Starting a node's parts, and stopping them.
 
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use tidewell_gateway::{Gateway, TokenKey};
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, limits, wire};
 use tidewell_net::Transport;
+use tidewell_replica::WriteError;
 use tidewell_replica::disk::{DataFolder, Disk, OpenError};
 use tidewell_sandbox::Sandbox;
 use tokio::net::TcpSocket;
@@ -52,9 +55,19 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .on_thread_park(tidewell_gateway::rest_after_refusals)
         .enable_all()
         .build()?;
+    let data = options.data.clone();
     let result = runtime.block_on(Node::new(options)?.serve());
     runtime.shutdown_background();
-    result
+    match result {
+        Err(error)
+            if error.is::<WriteError>() && data.as_deref().is_some_and(DataFolder::is_noted_as_damaged) =>
+        {
+            tracing::error!(%error, "starting again, to set the data aside and get it from the other copies");
+            let failure = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+            Err(error.context(format!("cannot start again ({failure})")))
+        }
+        result => result,
+    }
 }
 
 /// Each time that a process with threads outgrows its table of files, the kernel stalls the thread that

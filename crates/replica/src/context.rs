@@ -91,6 +91,8 @@ pub(crate) struct Context<T> {
     pub draining: bool,
     /// One of the threads that write its groups has stopped.
     pub is_stalled: bool,
+    /// Its disk has no room for new copies.
+    pub is_nearly_full: bool,
     /// Until then, this node's disk counts as slower than its peers'.
     pub slow_until: Millis,
 }
@@ -122,6 +124,7 @@ impl<T> Context<T> {
             reshaped: true,
             draining: false,
             is_stalled: false,
+            is_nearly_full: false,
             slow_until: 0,
             config,
         }

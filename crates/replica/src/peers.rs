@@ -145,7 +145,7 @@ impl Peers {
         envelope.due = envelope.due.min(due);
         wire::encode(group, message, &mut envelope.bytes);
         if envelope.bytes.len() >= FULL_ENVELOPE_BYTES {
-            self.full.extend(self.open.remove(&to).map(|envelope| (to, wire::pack(envelope.bytes))));
+            self.full.extend(self.open.remove(&to).map(|envelope| (to, envelope.bytes.into())));
         }
     }
 
@@ -176,7 +176,7 @@ impl Peers {
         }
         let mut envelopes = std::mem::take(&mut self.full);
         let due = self.open.extract_if(.., |_, envelope| envelope.is_due(now));
-        envelopes.extend(due.map(|(to, envelope)| (to, wire::pack(envelope.bytes))));
+        envelopes.extend(due.map(|(to, envelope)| (to, envelope.bytes.into())));
         envelopes
     }
 }

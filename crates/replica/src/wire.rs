@@ -1,9 +1,8 @@
 //! What the replicas of two nodes say to each other.
 //!
 //! An envelope is a version, a [`Header`], and any number of messages, each for one group. An
-//! empty one is the heartbeat between a pair of nodes. A large one is compressed with LZ4, which about halves entries.
-
-use std::ops::Range;
+//! empty one is the heartbeat between a pair of nodes. None is compressed: it mixes spaces, and its size would tell one
+//! tenant of another's data.
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -18,11 +17,6 @@ use crate::window::Window;
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
-/// In place of the version.
-const COMPRESSED: u8 = 2;
-/// A shorter envelope takes one packet anyway. A longer one would hold up the thread.
-const WORTH_COMPRESSING: Range<usize> = 2 << 10..1 << 20;
-
 const HEADER_BYTES: usize = 5 * size_of::<u64>();
 
 #[derive(Clone, Copy, Debug)]
@@ -300,20 +294,6 @@ pub(crate) fn encode(group: ShardId, message: &Message, envelope: &mut Vec<u8>) 
     postcard::to_io(&(group, message), envelope).expect("encoding into memory");
 }
 
-pub(crate) fn pack(envelope: Vec<u8>) -> Bytes {
-    if !WORTH_COMPRESSING.contains(&envelope.len()) {
-        return envelope.into();
-    }
-    [&[COMPRESSED][..], &lz4_flex::block::compress_prepend_size(&envelope)].concat().into()
-}
-
-/// `None` if it is malformed.
-pub(crate) fn unpack(envelope: Bytes) -> Option<Bytes> {
-    let Some(block) = envelope.strip_prefix(&[COMPRESSED]) else { return Some(envelope) };
-    let (size, block) = lz4_flex::block::uncompressed_size(block).ok()?;
-    WORTH_COMPRESSING.contains(&size).then(|| lz4_flex::block::decompress(block, size).ok())?.map(Bytes::from)
-}
-
 /// The header and the well-formed messages. Whatever follows a malformed one is dropped.
 pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (ShardId, Message)>)> {
     let mut rest = envelope.strip_prefix(&[VERSION]).filter(|rest| rest.len() >= HEADER_BYTES)?;
@@ -328,19 +308,4 @@ pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (S
         message.is_valid(group).then_some((group, message))
     });
     Some((header, messages))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_envelope_of_any_size_comes_back_and_a_false_size_is_refused() {
-        for size in [9, WORTH_COMPRESSING.start, WORTH_COMPRESSING.end - 1, WORTH_COMPRESSING.end] {
-            let (envelope, is_packed) = (vec![VERSION; size], WORTH_COMPRESSING.contains(&size));
-            let packed = pack(envelope.clone());
-            assert_eq!((packed.len() < size, unpack(packed)), (is_packed, Some(envelope.into())));
-        }
-        assert_eq!(unpack(Bytes::from_static(&[COMPRESSED, 255, 255, 255, 255, 0])), None);
-    }
 }

@@ -15,13 +15,15 @@ pub(crate) struct LogQueue {
     writes: Vec<(ShardId, LogWrite)>,
     handed_out: u64,
     synced: u64,
+    /// For how long a batch has waited without any being synced.
+    pub unsynced_for: Millis,
     /// Where each group's log ends once a batch is synced.
     ends: VecDeque<(u64, ShardId, Position)>,
 }
 
 impl LogQueue {
     pub fn new(stamper: Stamper) -> Self {
-        Self { stamper, writes: Vec::new(), handed_out: 0, synced: 0, ends: VecDeque::new() }
+        Self { stamper, writes: Vec::new(), handed_out: 0, synced: 0, unsynced_for: 0, ends: VecDeque::new() }
     }
 
     /// The token of the batch that is being gathered.
@@ -62,9 +64,15 @@ impl LogQueue {
         })
     }
 
+    pub fn tick(&mut self, elapsed: Millis) {
+        if self.synced < self.handed_out {
+            self.unsynced_for += elapsed;
+        }
+    }
+
     pub fn set_synced(&mut self, token: u64) {
         assert!(token <= self.handed_out, "log batch {token} was never handed out");
-        self.synced = self.synced.max(token);
+        (self.synced, self.unsynced_for) = (self.synced.max(token), 0);
         self.stamper.mark_synced(self.synced);
     }
 

@@ -268,11 +268,17 @@ fn write_until_refused(mut engine: DiskEngine) -> WriteError {
 }
 
 #[test]
-fn damage_that_a_compaction_meets_stops_the_engine_and_is_known_at_the_next_start() {
+fn damage_that_a_compaction_meets_stops_the_engine_and_costs_the_next_start_its_state_but_not_its_log() {
     let folder = filled_folder();
     edit(largest_file(folder.path().join("state"), "sst"), |bytes| bytes[5_000] ^= 1);
     write_until_refused(open(folder.path()).unwrap().engine);
     assert!(matches!(open(folder.path()), Err(OpenError::Corrupt(_))));
+    for _ in 0..2 {
+        let disk = Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
+        assert_eq!(disk.log.groups().unwrap()[0].last_index, Some(ENTRIES));
+        assert_eq!(disk.engine.records().unwrap(), []);
+    }
+    assert!(folder.path().join("corrupt-1/state").exists() && !folder.path().join("corrupt-2").exists());
 }
 
 #[test]

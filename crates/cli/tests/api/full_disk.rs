@@ -30,8 +30,10 @@ fn a_nearly_full_leader_or_follower_refuses_new_data_and_serves_all_else() {
         }
         let refused =
             eventually("a refusal", || Some(space.send("PUT docs/new", 1)).filter(|it| it.status != 200));
-        assert_contains(refused.fails(413, "limit_exceeded"), "nearly full");
-        eventually("a post's refusal", || (space.post("add", 0).status == 413).then_some(()));
+        let error = &refused.is(429)["error"];
+        assert!(error["code"] == "overloaded" && error["retryable"] == true, "{error}");
+        assert_contains(error["message"].as_str().unwrap(), "nearly full");
+        eventually("a post's refusal", || (space.post("add", 0).status == 429).then_some(()));
         assert_eq!(space.doc("kept"), 1);
         space.delete("docs/spare").is(200);
         space.cluster.check_health().unwrap();

@@ -33,6 +33,7 @@ mod responses;
 mod retention;
 mod retries;
 mod rights;
+mod scrub;
 mod secrets;
 mod shell;
 mod socket;

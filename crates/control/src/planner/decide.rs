@@ -25,6 +25,10 @@ const LIGHT_BYTES: u64 = 8 << 20;
 const LIGHT_LOAD: u64 = 50;
 /// A store sends or takes two heavy groups at a time.
 const HEAVY_COST: u64 = 16;
+/// A new copy needs this many times its size on the disk, since compaction writes it again.
+const ROOM_FOR_A_REPAIR: u64 = 2;
+/// A move needs more, so that none goes back to a store that has just made room.
+const ROOM_FOR_A_MOVE: u64 = 4;
 /// The most shards that one order makes of one.
 const MAX_PIECES: u64 = 8;
 /// Load splits no more shards once a store has this many on average.
@@ -148,7 +152,11 @@ impl<'a> Subject<'a> {
         if self.id() == CONTROL_GROUP && fleet.machines() >= needed { LARGE_CONTROL_GROUP } else { COPIES }
     }
 
-    /// Replaces lost and draining members, and brings their number right.
+    fn fits_on(&self, fleet: &Fleet, node: NodeId, times: u64) -> bool {
+        fleet.has_room(node, times * self.report.bytes)
+    }
+
+    /// Replaces lost, draining and nearly full members, and brings their number right.
     pub fn repair(&self, fleet: &Fleet, waits_for_lost: bool) -> Option<Order> {
         let (members, wanted) = (&self.route.replicas, self.wanted_copies(fleet));
         let mut ranked = members.clone();
@@ -163,14 +171,20 @@ impl<'a> Subject<'a> {
             }
         }
         while kept.len() < wanted
-            && let Some(taker) = fleet.taker(&kept, |node| !members.contains(&node))
+            && let Some(taker) = fleet
+                .taker(&kept, |node| !members.contains(&node) && self.fits_on(fleet, node, ROOM_FOR_A_REPAIR))
         {
             kept.push(taker);
         }
-        // Members stay, whatever their state, until others can take their places.
+        let can_finish = kept.iter().all(|&node| fleet.is_staying(node));
+        // Members stay, whatever their state, until others can take their places. The lost are replaced first.
+        for &node in members.iter().filter(|node| self.report.caught_up.contains(node)) {
+            if kept.len() < COPIES && fleet.is_up(node) && !fleet.shares_machine(node, &kept) {
+                kept.push(node);
+            }
+        }
         let gains = kept.iter().any(|node| !members.contains(node));
         let is_enough = kept.len() >= COPIES.min(members.len()) && (gains || kept.len() < members.len());
-        let can_finish = kept.iter().all(|&node| fleet.is_staying(node));
         if !is_enough || !can_finish || !self.leader_has_budget(fleet) {
             return None;
         }
@@ -191,9 +205,14 @@ impl<'a> Subject<'a> {
         let for_growth = || self.even_split(self.pieces.min(MAX_PIECES));
         (self.relieving_split(fleet, policy))
             .or_else(|| for_growth().filter(|_| !self.is_light()))
-            .or_else(|| self.better_home(fleet, teams))
+            .or_else(|| self.better_home(fleet, teams).filter(|order| self.has_room_for(fleet, order)))
             .or_else(for_growth)
             .or_else(lead)
+    }
+
+    fn has_room_for(&self, fleet: &Fleet, order: &Order) -> bool {
+        let newcomers = without(self.after(Some(order)).0, &self.route.replicas);
+        newcomers.into_iter().all(|node| self.fits_on(fleet, node, ROOM_FOR_A_MOVE))
     }
 
     fn relieving_split(&self, fleet: &Fleet, policy: &Policy) -> Option<Order> {
@@ -280,10 +299,12 @@ impl<'a> Subject<'a> {
                 after < before || after == before && evens_out
             };
             // A move within a machine has two copies there for a moment, so it is the last choice.
-            let elsewhere = fleet.taker(&kept, |to| !fleet.shares_machine(to, old)).filter(is_better);
+            let fits = |to| self.fits_on(fleet, to, ROOM_FOR_A_MOVE);
+            let elsewhere =
+                fleet.taker(&kept, |to| fits(to) && !fleet.shares_machine(to, old)).filter(is_better);
             let next_door = || {
                 fleet.taker(&without(old, &[from]), |to| {
-                    !old.contains(&to) && !fleet.shares_machine(to, &kept)
+                    fits(to) && !old.contains(&to) && !fleet.shares_machine(to, &kept)
                 })
             };
             if let Some(to) = elsewhere.or_else(|| next_door().filter(is_better)) {

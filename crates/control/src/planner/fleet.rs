@@ -43,6 +43,7 @@ struct Store {
     dedicated: bool,
     /// It may be given more.
     open: bool,
+    room: u64,
     strain: u64,
     handicap: u64,
     weights: [u64; 2],
@@ -100,6 +101,7 @@ impl Fleet {
                 staying: open,
                 dedicated: false,
                 open,
+                room: activity.and_then(|it| it.room).unwrap_or(u64::MAX),
                 strain: activity.map_or(0, |it| it.strain.into()),
                 handicap: NO_HANDICAP,
                 weights: [0; 2],
@@ -187,7 +189,12 @@ impl Fleet {
 
     /// Whether it is to give up its shards.
     pub fn is_leaving(&self, node: NodeId) -> bool {
-        self.store(node).is_none_or(|store| store.draining || store.dedicated)
+        self.store(node).is_none_or(|store| store.draining || store.dedicated || store.room == 0)
+    }
+
+    /// Whether more than this is free on its disk, beyond the reserve.
+    pub fn has_room(&self, node: NodeId, bytes: u64) -> bool {
+        self.store(node).is_some_and(|store| store.room > bytes)
     }
 
     /// Whether it has less than half its share of copies.

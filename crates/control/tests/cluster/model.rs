@@ -66,6 +66,8 @@ pub struct Cluster {
     pub batches: u64,
     /// What each node reports of its machine.
     pub strains: BTreeMap<NodeId, u16>,
+    /// For each store that is short of disk.
+    pub rooms: BTreeMap<NodeId, u64>,
     pub start_numbers: BTreeMap<NodeId, u64>,
     transferred_at: BTreeMap<ShardId, Millis>,
     /// The bytes that each node has sent to members.
@@ -243,7 +245,15 @@ impl Cluster {
         let (member, stopping) = (self.members.get_mut(&node).unwrap(), self.draining.contains(&node));
         let strain = self.strains.get(&node).copied().unwrap_or(0);
         let start_number = self.start_numbers.get(&node).copied().unwrap_or(0);
-        member.tick(self.now, || Activity { start_number, led, stopping, strain, ..Activity::default() });
+        let room = self.rooms.get(&node).copied();
+        member.tick(self.now, || Activity {
+            start_number,
+            room,
+            led,
+            stopping,
+            strain,
+            ..Activity::default()
+        });
         member.take_actions().into_iter().for_each(|action| self.act(node, action));
         steps.into_iter().for_each(|(group, step)| self.take_step(node, group, step));
     }

@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, NodeInfo, Question};
+use tidewell_model::routing::Route;
 use tidewell_model::{ErrorCode, NodeId};
 
 use crate::model::{Cluster, Space, info};
@@ -217,4 +218,39 @@ fn a_store_that_is_retired_just_after_it_joined_stops_only_once_no_group_has_it(
         }
         assert_eq!(cluster.members.len(), 3);
     }
+}
+
+fn copies_on(cluster: &Cluster, number: usize) -> usize {
+    cluster.shards().filter(|route| route.replicas.contains(&store(number).id())).count()
+}
+
+#[test]
+fn a_nearly_full_store_gives_its_shards_away_and_gets_none_that_do_not_fit() {
+    let mut cluster = grown_to(4);
+    fill(&mut cluster, 64, Space { load: 0, bytes: 10 << 20 });
+    cluster.rooms.insert(store(3).id(), 0);
+    cluster.settle();
+    assert_eq!(copies_on(&cluster, 3), 0);
+    assert_whole(&mut cluster);
+
+    cluster.rooms.insert(store(3).id(), 1 << 20);
+    cluster.settle();
+    cluster.kill(store(0).id());
+    cluster.run(60_000);
+    assert_eq!(copies_on(&cluster, 3), 0);
+
+    cluster.rooms.clear();
+    cluster.settle();
+    assert_eq!(copies_on(&cluster, 0), 0);
+}
+
+#[test]
+fn a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_one() {
+    let mut cluster = grown_to(4);
+    cluster.ask(Question::Retire(store(3).name)).unwrap();
+    cluster.kill(store(2).id());
+    cluster.run(90_000);
+    let has_both = |route: &&Route| [2, 3].iter().all(|&number| route.replicas.contains(&store(number).id()));
+    assert_eq!(cluster.shards().find(has_both), None);
+    assert!(copies_on(&cluster, 3) > 0);
 }

@@ -64,6 +64,8 @@ pub struct StoreHost<E: Engine> {
     now: Duration,
     timers_at: Millis,
     stopping: bool,
+    /// See [`Activity::room`].
+    room: Option<u64>,
     reads: Vec<ReadJob>,
     work: Work<E::Snapshot>,
 }
@@ -85,6 +87,7 @@ impl<E: Engine> StoreHost<E> {
             now,
             timers_at: 0,
             stopping: false,
+            room: None,
             reads: Vec::new(),
             work: Work::default(),
         })
@@ -138,7 +141,12 @@ impl<E: Engine> StoreHost<E> {
     }
 
     /// A follower must store all that its leader takes, so it is the leaders that refuse new data.
-    pub fn warn_leaders_of_full_disk(&mut self) {
+    pub fn set_room(&mut self, room: Option<u64>) {
+        self.room = room;
+        self.replicas.set_nearly_full(room == Some(0));
+        if room != Some(0) {
+            return;
+        }
         let shards = self.replicas.status().into_iter().filter(|group| group.group != CONTROL_GROUP);
         let leaders = BTreeSet::from_iter(shards.filter_map(|group| group.route?.leader));
         self.work.messages.extend(leaders.into_iter().map(|leader| (leader, Message::NearlyFull)));
@@ -222,11 +230,13 @@ impl<E: Engine> StoreHost<E> {
                 led: groups.iter().filter(|group| group.role == Role::Leader).filter_map(report).collect(),
                 awaited: groups.iter().flat_map(|group| group.awaited.iter().copied()).collect(),
                 stopping: self.stopping,
+                room: self.room,
                 start_number: self.replicas.start_number(),
                 ..Activity::default()
             },
             counters: self.readings.iter().fold(own, |sum, lane| sum + lane.counters),
             shards,
+            is_disk_stuck: self.replicas.is_disk_stuck(),
             has_rejoined: self.steering.has_rejoined,
             recovering: count(|group| group.role == Role::Recovering),
             leaderless: count(|group| {

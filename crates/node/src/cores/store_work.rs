@@ -51,6 +51,7 @@ pub struct StoreReadings {
     pub counters: Counters,
     /// Since its start, it has saved a current map and recovered every copy which that gives it.
     pub has_rejoined: bool,
+    pub is_disk_stuck: bool,
     pub recovering: u64,
     pub leaderless: u64,
     pub damaged: u64,
@@ -65,6 +66,7 @@ impl StoreReadings {
             (self.leaderless, "know no leader"),
         ];
         match troubles.into_iter().find(|(count, _)| *count > 0) {
+            _ if self.is_disk_stuck => Err("this store's disk has finished no sync for seconds".into()),
             Some((count, trouble)) => Err(format!("{count} of this node's copies {trouble}")),
             None if self.has_rejoined => Ok(()),
             None => Err("this store has yet to check its copies against the cluster's current map".into()),

@@ -1,13 +1,14 @@
 //! What the rest of a node tells the store's Raft thread, and learns from it.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_control::Activity;
 use tidewell_model::cluster::MapChange;
-use tidewell_model::{Millis, NodeId};
-use tidewell_replica::{ChunkRead, WriteError};
+use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_replica::disk::{DataFolder, ScrubCounts};
+use tidewell_replica::{ChunkRead, GroupStatus, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
 
 use super::readers::Readers;
@@ -30,6 +31,8 @@ pub(super) enum Input {
     WriteFailed(WriteError),
     HttpDone(Box<(HttpTicket, HttpResult)>),
     HandOver,
+    ListCopies(mpsc::Sender<Vec<GroupStatus>>),
+    Damaged(ShardId),
 }
 
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub(crate) struct StoreInbox {
     pub held_copies: bool,
     /// As it was at the start.
     pub(super) start_number: u64,
+    pub scrub: Arc<ScrubCounts>,
+    pub folder: Option<Arc<DataFolder>>,
     pub(super) mailbox: Mailbox<Input>,
     pub readers: Readers,
     pub(super) time_in_syncs: Mutex<Duration>,

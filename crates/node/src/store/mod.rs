@@ -1,4 +1,4 @@
-//! The threads of a store beside its lanes: one drives Raft, one writes the log, one reads snapshots, and a few answer reads.
+//! The threads of a store beside its lanes: one drives Raft, one writes the log, one reads snapshots, one scrubs, and a few answer reads.
 
 pub mod inbox;
 mod readers;
@@ -6,13 +6,14 @@ mod requests;
 mod reserve;
 mod resolver;
 mod responses;
+mod scrub;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_replica::disk::{Disk, DiskEngine, DiskLog};
+use tidewell_replica::disk::{Disk, DiskEngine, DiskLog, Scrubber};
 use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 
 use self::inbox::{Input, StoreInbox};
@@ -40,10 +41,12 @@ pub(crate) fn start(
     options: &Options,
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let node = config.replica.node;
+    let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
+    let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
     let start_number = host.replicas().start_number();
-    let inbox = Arc::new(StoreInbox { held_copies, start_number, ..StoreInbox::default() });
+    let inbox = Arc::new(StoreInbox { held_copies, start_number, scrub, folder, ..StoreInbox::default() });
     // Readers mostly wait for the disk.
     readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock)?;
     let log_queue = Arc::new(Mailbox::default());
@@ -64,6 +67,8 @@ pub(crate) fn start(
     stop.spawn("snapshots", move || -> anyhow::Result<()> {
         read_snapshots(&snapshot_queue, &snapshot_inbox)
     })?;
+    let scrub_inbox = inbox.clone();
+    stop.spawn("scrub", move || scrub::keep_scrubbing(scrubber, period, &scrub_inbox))?;
     stop.spawn("raft", move || driver.run())?;
     Ok(inbox)
 }
@@ -127,8 +132,9 @@ impl Driver {
                 self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
-                if self.reserve.is_touched() {
-                    self.host.warn_leaders_of_full_disk();
+                let room = self.reserve.room();
+                self.host.set_room(room);
+                if room == Some(0) {
                     patience = Duration::ZERO;
                 }
                 let readings = self.host.readings();
@@ -155,6 +161,8 @@ impl Driver {
             Input::WriteFailed(error) => return Err(error),
             Input::HttpDone(done) => self.host.on_http(done.0, done.1),
             Input::HandOver => self.host.begin_stopping(),
+            Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
+            Input::Damaged(group) => self.host.replicas().report_corrupt(group),
         }
         Ok(())
     }

@@ -17,18 +17,18 @@ impl Reserve {
         Self { folder: folder.into(), bytes, is_touched: false }
     }
 
-    /// Whether less than the reserve is free. A disk that cannot be measured is left to fail a write.
-    pub fn is_touched(&mut self) -> bool {
-        let Ok(volume) = rustix::fs::statvfs(&self.folder) else { return self.is_touched };
+    /// The free bytes beyond the reserve. A disk that cannot be measured is left to fail a write.
+    pub fn room(&mut self) -> Option<u64> {
+        let Ok(volume) = rustix::fs::statvfs(&self.folder) else { return self.is_touched.then_some(0) };
         let (free, size) = (volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize);
         let reserve = self.bytes.map_or(MOST_BY_DEFAULT.min(size / 10), |bytes| bytes.as_u64());
-        match (std::mem::replace(&mut self.is_touched, free < reserve), self.is_touched) {
+        match (std::mem::replace(&mut self.is_touched, free <= reserve), self.is_touched) {
             (false, true) => {
                 tracing::error!(free, reserve, "the disk is nearly full, so its shards refuse new data")
             }
             (true, false) => tracing::info!(free, reserve, "the disk has room again"),
             _ => {}
         }
-        self.is_touched
+        Some(free.saturating_sub(reserve))
     }
 }

@@ -40,7 +40,7 @@ pub struct DiskEngine {
     /// Takes the spaces that have shrunk.
     compactor: Worker<Vec<SpaceHash>>,
     failure: Option<WriteError>,
-    rocks: Arc<Rocks>,
+    pub(super) rocks: Arc<Rocks>,
     _reclaimer: Reclaimer,
 }
 

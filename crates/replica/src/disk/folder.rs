@@ -37,6 +37,22 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Damage {
+    InLog,
+    InRows,
+}
+
+impl Damage {
+    /// How the note begins.
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::InLog => "log: ",
+            Self::InRows => "state: ",
+        }
+    }
+}
+
 /// Locked against other processes while it lives.
 pub struct DataFolder {
     path: PathBuf,
@@ -62,6 +78,39 @@ impl DataFolder {
 
     /// Moves the data into a new subfolder, which is returned, and leaves the folder fresh.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let aside = self.new_aside()?;
+        self.move_parts(&[LABEL, LOG, STATE, DAMAGE_NOTE], &aside)?;
+        Ok(aside)
+    }
+
+    /// The same for the state alone. The note goes last, so a start after a crash does it all again.
+    pub(super) fn set_state_aside(
+        &self,
+        create_empty: impl FnOnce() -> Result<(), OpenError>,
+    ) -> Result<PathBuf, OpenError> {
+        let aside = self.new_aside()?;
+        self.move_parts(&[STATE], &aside)?;
+        create_empty()?;
+        self.handle.sync_all()?;
+        self.move_parts(&[DAMAGE_NOTE], &aside)?;
+        Ok(aside)
+    }
+
+    pub(super) fn has_only_damaged_rows(&self) -> Result<bool, OpenError> {
+        let is_noted = self.read(DAMAGE_NOTE)?.is_some_and(|note| note.starts_with(Damage::InRows.prefix()));
+        Ok(is_noted && self.read_label()?.is_some() && self.has(LOG)?)
+    }
+
+    pub fn count_set_aside(&self) -> io::Result<usize> {
+        self.aside_numbers().map(|numbers| numbers.len())
+    }
+
+    /// Whether a store has stopped there because of corruption.
+    pub fn is_noted_as_damaged(path: &Path) -> bool {
+        path.join(DAMAGE_NOTE).exists()
+    }
+
+    fn new_aside(&self) -> io::Result<PathBuf> {
         let mut earlier = self.aside_numbers()?;
         let aside = self.aside_path(earlier.iter().max().map_or(1, |last| last.saturating_add(1)));
         // The smallest go first: a disk that goes bad at every start must not push out the one with the data.
@@ -71,13 +120,17 @@ impl DataFolder {
             fs::remove_dir_all(self.aside_path(number))?;
         }
         fs::create_dir(&aside)?;
-        for part in [LABEL, LOG, STATE, DAMAGE_NOTE] {
+        Ok(aside)
+    }
+
+    fn move_parts(&self, parts: &[&str], aside: &Path) -> io::Result<()> {
+        for part in parts {
             if self.has(part)? {
                 fs::rename(self.path.join(part), aside.join(part))?;
                 self.handle.sync_all()?;
             }
         }
-        Ok(aside)
+        Ok(())
     }
 
     fn aside_path(&self, number: u64) -> PathBuf {
@@ -134,8 +187,8 @@ impl DataFolder {
     }
 
     /// Makes the next start find the folder corrupt. Without that, the node would fail there again and again.
-    pub(super) fn note_damage(&self, damage: &str) {
-        if let Err(error) = self.write_durably(DAMAGE_NOTE, damage) {
+    pub(super) fn note_damage(&self, place: Damage, damage: &str) {
+        if let Err(error) = self.write_durably(DAMAGE_NOTE, &[place.prefix(), damage].concat()) {
             tracing::error!(%error, damage, "cannot note that the data folder is corrupt");
         }
     }

@@ -3,6 +3,8 @@
 //! Batches are joined into checksummed records, and each record is synced before the next is written. So a
 //! crash leaves a prefix of whole batches. After a failed write or sync, nothing more is written.
 
+mod scrub;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -15,6 +17,7 @@ use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
 use super::entries::Entries;
+use super::folder::Damage;
 use super::outline::Outline;
 use super::purge::Purges;
 use super::reclaim::Reclaimer;
@@ -99,6 +102,10 @@ impl DiskLog {
             self.purger.give(());
         }
         Ok(())
+    }
+
+    pub fn folder(&self) -> Arc<DataFolder> {
+        self.files.folder.clone()
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -191,7 +198,7 @@ impl Files {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(error)) => {
                 if let Error::Corruption(damage) = &error {
-                    self.folder.note_damage(damage);
+                    self.folder.note_damage(Damage::InLog, damage);
                 }
                 describe(&error)
             }

@@ -1,8 +1,8 @@
 //! The log and the engine on a real disk: raft-engine and RocksDB, in one data folder.
 //!
 //! Damage is found in one of three ways. What cannot be opened is [`OpenError::Corrupt`]. What fails its
-//! checksum later is a read error, never an absence. But a damaged end of the log or of RocksDB's manifest
-//! looks just like a write torn by a crash, and is cut off. The folder is then an older copy of itself,
+//! checksum later is a read error, never an absence, and the [`Scrubber`] looks for that in cold data. But a damaged end of the
+//! log or of RocksDB's manifest looks just like a write torn by a crash, and is cut off. The folder is then an older copy of itself,
 //! whose state may be ahead of its log or behind its start, and the replica's recovery must cover that.
 
 mod buffer;
@@ -18,6 +18,7 @@ mod panics;
 mod purge;
 mod reclaim;
 mod rocks;
+mod scrub;
 mod spares;
 mod tuning;
 mod worker;
@@ -30,6 +31,7 @@ pub use folder::{DataFolder, OpenError};
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
+pub use scrub::{Copies, ScrubCounts, Scrubber};
 
 /// The folder stays locked for as long as either part lives.
 pub struct Disk {
@@ -50,9 +52,15 @@ impl Disk {
         Ok(Disk { log, engine })
     }
 
-    /// Like [`Disk::open`], but sets a corrupt folder aside and starts empty.
+    /// Like [`Disk::open`], but sets aside what is corrupt, and starts without it.
     pub fn open_or_reset(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<Disk, OpenError> {
-        match Disk::open(folder, memory_bytes) {
+        let open = || {
+            if folder.has_only_damaged_rows()? {
+                Disk::reset_state(folder, memory_bytes)?;
+            }
+            Disk::open(folder, memory_bytes)
+        };
+        match open() {
             Err(error @ OpenError::Corrupt(_)) => {
                 let kept_in = folder.set_aside()?;
                 tracing::error!(%error, kept_in = %kept_in.display(), "starting empty");
@@ -60,5 +68,13 @@ impl Disk {
             }
             result => result,
         }
+    }
+
+    /// The log holds all that the store has promised. So any number of stores may do this at once, while one has the rows.
+    fn reset_state(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
+        folder.raise_format()?;
+        let kept_in = folder.set_state_aside(|| DiskEngine::open(folder, true, memory_bytes).map(drop))?;
+        tracing::error!(kept_in = %kept_in.display(), "the state is corrupt, and will be fetched from the other copies");
+        Ok(())
     }
 }

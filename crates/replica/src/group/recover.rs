@@ -275,7 +275,8 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
-        let may_take_more = !context.engine_is_full && (context.pace.has_room() || !self.is_learner(context));
+        let may_take_more = !context.engine_is_full
+            && (context.pace.has_room() && !context.is_nearly_full || !self.is_learner(context));
         let is_due = |recovery: &mut Recovery| {
             context.now >= recovery.resend_at && (may_take_more || matches!(recovery.step, Step::Probing))
         };

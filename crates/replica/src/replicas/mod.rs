@@ -116,7 +116,6 @@ impl<E: Engine, T> Replicas<E, T> {
 
     /// Takes a `Message::Replica`. Malformed input is dropped.
     pub fn receive(&mut self, from: NodeId, envelope: Bytes) {
-        let Some(envelope) = wire::unpack(envelope) else { return };
         let Some((header, messages)) = wire::decode(&envelope).filter(|_| from != self.context.me()) else {
             return;
         };
@@ -182,6 +181,7 @@ impl<E: Engine, T> Replicas<E, T> {
         let elapsed = now.saturating_sub(self.last_tick).min(2 * context.config.heartbeat_ms);
         self.last_tick = now;
         context.now += elapsed;
+        context.log.tick(elapsed);
         self.sources.tick(context, elapsed);
         context.pace.tick(&context.config, elapsed);
         for node in context.peers.newly_silent(context.now - context.config.election_ms) {
@@ -314,7 +314,7 @@ impl<E: Engine, T> Replicas<E, T> {
         let snapshot_jobs =
             fetches.chain(self.sources.jobs.drain(..).map(Job::Rows)).map(SnapshotJob).collect();
         let mut messages = self.context.peers.take_envelopes(self.context.now);
-        messages.retain(|_| self.ousted.is_none());
+        messages.retain(|_| self.ousted.is_none() && !self.is_disk_stuck());
         Ok(Output {
             messages,
             log: self.context.log.take_batch(),

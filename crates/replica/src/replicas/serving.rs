@@ -48,6 +48,16 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_stalled = is_stalled;
     }
 
+    /// While the disk is nearly full, learners take in no rows and fetch no entries.
+    pub fn set_nearly_full(&mut self, is_nearly_full: bool) {
+        self.context.is_nearly_full = is_nearly_full;
+    }
+
+    /// Then this node falls silent, since only a silent one is demoted and replaced.
+    pub fn is_disk_stuck(&self) -> bool {
+        self.context.log.unsynced_for > self.context.config.stall_ms()
+    }
+
     /// Changes whenever a [`Replicas::snapshot`] would.
     pub fn engine_writes(&self) -> u64 {
         self.context.engine.writes()

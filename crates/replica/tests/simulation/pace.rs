@@ -167,3 +167,15 @@ fn a_far_source_sends_several_chunks_for_each_round_trip() {
     assert!(took < 25_000, "{took} simulated ms");
     cluster.check();
 }
+
+#[test]
+fn a_nearly_full_store_takes_in_a_new_copy_only_once_it_has_room() {
+    let mut cluster = Cluster::new(1, 4, 1, tiny);
+    (0..10).for_each(|_| cluster.write_everywhere());
+    cluster.core(3).set_nearly_full(true);
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    cluster.run(30_000);
+    assert!(!cluster.status(3, 1).unwrap().has_state);
+    cluster.core(3).set_nearly_full(false);
+    cluster.check();
+}

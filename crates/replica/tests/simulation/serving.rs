@@ -244,3 +244,17 @@ fn malformed_messages_never_panic() {
         assert!(cluster.messages_sent > 500);
     }
 }
+
+#[test]
+fn the_size_of_messages_does_not_tell_whether_one_space_has_guessed_anothers_data() {
+    let bytes_sent = |guess: u8| {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        let text = |seed: u8| Vec::from_iter((0..4_000u32).map(|n| (n.pow(2) >> 3) as u8 ^ seed));
+        let mut leader = cluster.core(0).leader(1).unwrap();
+        leader.put(Table::Data, &key(0, 1), &text(0));
+        leader.put(Table::Data, &key(1, 1), &text(guess));
+        cluster.run(1_000);
+        cluster.bytes_sent
+    };
+    assert_eq!(bytes_sent(0), bytes_sent(77));
+}

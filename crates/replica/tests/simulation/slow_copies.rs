@@ -157,3 +157,16 @@ fn a_copy_whose_demotion_is_under_way_is_not_reported_as_sound() {
     let sound: Vec<_> = copies.iter().map(|copy| (copy.voter, copy.caught_up)).collect();
     assert_eq!(sound, [(true, true), (true, true), (true, false)]);
 }
+
+#[test]
+fn a_follower_whose_syncs_hang_is_demoted_so_that_another_can_reboot() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.nodes[2].disk_is_stuck = true;
+    cluster.write(0);
+    cluster.run(20_000);
+    assert!(cluster.core(0).copies(1).iter().any(|copy| !copy.voter && copy.silent_ms > 12_000));
+    cluster.restart(1);
+    cluster.write(0);
+    cluster.nodes[2].disk_is_stuck = false;
+    cluster.check();
+}

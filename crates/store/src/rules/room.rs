@@ -78,7 +78,7 @@ impl Edit<'_> {
     pub(super) fn check_room(&mut self) -> Result<()> {
         if self.setting.lacks_disk {
             let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
-            return Err(Problem::refused(ErrorCode::LimitExceeded, message));
+            return Err(Problem::refused(ErrorCode::Overloaded, message));
         }
         self.header.is_in_use = true;
         // A restore may shrink the space, and must not stop half-way.

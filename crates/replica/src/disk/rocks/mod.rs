@@ -4,6 +4,7 @@ mod emptied;
 mod keys;
 mod new_file;
 mod periods;
+mod scrub;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,8 @@ use tidewell_model::{ShardId, SpaceHash};
 pub use self::emptied::Shrinkage;
 use self::keys::{RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
+pub use self::scrub::Rereader;
+use super::folder::Damage;
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
@@ -229,7 +232,7 @@ impl Rocks {
     /// A compaction that meets a damaged block makes all later writes fail.
     fn write_error(&self, error: rocksdb::Error) -> WriteError {
         if error.kind() == ErrorKind::Corruption {
-            self.folder.note_damage(error.as_ref());
+            self.folder.note_damage(Damage::InRows, error.as_ref());
         }
         WriteError(format!("state: {error}"))
     }

@@ -1,0 +1,165 @@
+//! Damage to files that nothing reads.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use tidewell_lab::local::{LocalCluster, Options};
+
+use crate::support::{Space, eventually, options};
+use crate::watches::metric;
+
+const FINDINGS: &str = "tidewell_scrub_findings_total";
+const FOLDERS: &str = "tidewell_store_corrupt_folders";
+const DOCS: usize = 240;
+
+fn scrubbed(options: Options) -> Space {
+    let mut cluster = LocalCluster::start(options).unwrap();
+    cluster.kill_all().unwrap();
+    cluster.nodes.iter_mut().for_each(|node| node.command.push("--scrub-every=1s".into()));
+    cluster.restart_killed().unwrap();
+    Space::once_ready(cluster, "cold")
+}
+
+fn value(number: usize) -> String {
+    json!(format!("<{number:03}>").repeat(20_000)).to_string()
+}
+
+/// Enough to leave the write buffers.
+fn filled(options: Options) -> Space {
+    let space = scrubbed(options);
+    (0..DOCS).for_each(|number| _ = space.put(&format!("docs/{number:03}"), value(number)));
+    space
+}
+
+/// Flips a bit of the first `text` in a file of this kind, at `offset` from its start.
+fn damage(folder: &Path, extension: &str, text: &str, offset: usize) -> PathBuf {
+    eventually("a file with the text", || {
+        let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == extension)).find(|path| {
+            let bytes = fs::read(path).unwrap_or_default();
+            let Some(at) = bytes.windows(text.len()).position(|it| it == text.as_bytes()) else {
+                return false;
+            };
+            let file = File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[bytes[at + offset] ^ 1], (at + offset) as u64).unwrap();
+            file.sync_all().is_ok()
+        })
+    })
+}
+
+fn wait_for_passes(space: &Space, node: usize, count: u64) {
+    let passes = || metric(space, node, "tidewell_scrub_passes_total");
+    let before = passes();
+    eventually("the scrub's passes", || (passes() >= before + count).then_some(()));
+}
+
+fn log_of(space: &Space, node: usize) -> String {
+    fs::read_to_string(space.cluster.log_path(&space.cluster.nodes[node].name)).unwrap()
+}
+
+fn wait_until_whole(space: &Space, node: usize) {
+    wait_for_passes(space, node, 2);
+    eventually("the repair to end", || {
+        let is_whole = space.get("/v1/cluster").is(200)["underReplicated"] == 0;
+        (is_whole && metric(space, node, "tidewell_store_damaged_copies") == 0).then_some(())
+    });
+}
+
+#[test]
+fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
+    let mut space = filled(options("--memory 128MiB"));
+    // The rows of a small space bring on no compaction, which would meet the damage by itself.
+    let small = |space: &Space| Space::on(space.cluster.clone(), "small");
+    small(&space).put("doc", value(999));
+    (0..DOCS).for_each(|number| _ = space.put(&format!("more/{number:03}"), value(500 + number)));
+    for (node, text) in [(0, "<007><007>"), (1, "<007><007>"), (2, "<007><007>"), (0, "<999><999>")] {
+        wait_for_passes(&space, node, 2);
+        assert_eq!(metric(&space, node, FINDINGS), 0, "{}", log_of(&space, node));
+        let (folders, starts) =
+            (metric(&space, node, FOLDERS), log_of(&space, node).matches("started").count());
+        damage(&space.cluster.nodes[node].data.join("state"), "sst", text, 50_000);
+        eventually("the store to start anew", || {
+            (log_of(&space, node).matches("started").count() > starts).then_some(())
+        });
+        space = Space::once_ready(space.into_cluster(), "cold");
+        wait_until_whole(&space, node);
+        assert_eq!(metric(&space, node, FOLDERS), folders + 1);
+    }
+    assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
+    assert!(small(&space).get("docs/doc").text == value(999));
+    space.cluster.check_health().unwrap();
+}
+
+#[test]
+fn a_store_keeps_its_data_while_no_other_can_replace_it() {
+    for stores in [1, 3] {
+        let space = filled(Options { stores, ..options("--memory 128MiB") });
+        let (away, state) = (space.cluster.nodes.get(2), space.cluster.nodes[0].data.join("state"));
+        away.inspect(|node| space.cluster.pause(&node.name));
+        let file = damage(&state, "sst", "<007><007>", 50_000);
+        eventually("the finding", || (metric(&space, 0, FINDINGS) > 0).then_some(()));
+        wait_for_passes(&space, stores / 2, 5);
+        assert!(file.exists() && metric(&space, 0, FOLDERS) == 0, "{}", log_of(&space, 0));
+        if let Some(node) = away {
+            space.cluster.resume(&node.name);
+            eventually("the repair", || (!file.exists()).then_some(()));
+        }
+    }
+}
+
+#[test]
+fn a_copy_with_a_damaged_entry_in_its_log_is_rebuilt() {
+    let space = scrubbed(options(""));
+    space.put("doc", value(1));
+    damage(&space.cluster.nodes[1].data.join("log"), "raftlog", "<001><001>", 50_000);
+    eventually("the repair", || log_of(&space, 1).contains("installing a snapshot").then_some(()));
+    wait_until_whole(&space, 1);
+    let findings = metric(&space, 1, FINDINGS);
+    wait_for_passes(&space, 1, 2);
+    assert!(findings > 0 && space.get("docs/doc").text == value(1));
+    assert_eq!([0, 1, 2].map(|node| metric(&space, node, FINDINGS)), [0, findings, 0]);
+    space.cluster.check_health().unwrap();
+}
+
+#[test]
+fn a_log_that_would_fail_the_next_start_is_written_anew_even_by_an_only_store() {
+    let space = filled(Options { stores: 1, ..options("") });
+    let folder = space.cluster.nodes[0].data.join("log");
+    // The first record's length, behind the file's header. Then the same in what the repair has written.
+    for (findings, extension) in [(1, "raftlog"), (2, "rewrite")] {
+        let file = damage(&folder, extension, "RAFT-LOG-FILE-HEADER", 75);
+        eventually("the file to go", || (!file.exists()).then_some(()));
+        wait_for_passes(&space, 0, 2);
+        assert_eq!(metric(&space, 0, FINDINGS), findings, "{}", log_of(&space, 0));
+    }
+    space.put("after", 1);
+    let mut cluster = space.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "cold");
+    assert_eq!(space.doc("after"), 1);
+    assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
+}
+
+#[test]
+fn files_that_come_and_go_under_load_are_not_taken_for_damage() {
+    let space = scrubbed(Options { stores: 1, ..options("--memory 128MiB") });
+    // Enough for compactions, and for the log's files to be used again.
+    std::thread::scope(|scope| {
+        for writer in 0..4 {
+            let space = &space;
+            scope.spawn(move || {
+                for number in 0..200 {
+                    let (line, body) =
+                        (format!("PUT docs/{writer}/{}", number % 20), json!("x".repeat(900_000)));
+                    eventually("room", || (space.send(&line, &body).status == 200).then_some(()));
+                }
+            });
+        }
+    });
+    wait_for_passes(&space, 0, 2);
+    assert_eq!(metric(&space, 0, FINDINGS), 0, "{}", log_of(&space, 0));
+    assert!(!log_of(&space, 0).contains("the scrub skips"), "{}", log_of(&space, 0));
+}

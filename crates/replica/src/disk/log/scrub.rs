@@ -1,0 +1,133 @@
+//! Checks the log, and writes it anew without the files that fail.
+//!
+//! A record has two checksums. A read of its entries checks one. Only a start checks the other, in every file, and
+//! gives the whole folder up for a mismatch. But all that those parts say is in memory, so they can be written again.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use raft_engine::internals::{FileId, FileNameExt, LogQueue};
+use raft_engine::{Command, Engine, Error};
+use tidewell_model::ShardId;
+use tidewell_model::storage::ReadError;
+
+use super::DiskLog;
+use crate::disk::panics;
+use crate::{Log, WriteError};
+
+const STEP_BYTES: usize = 1 << 20;
+/// What raft-engine makes of the zeros that it allocates ahead of the last record.
+const ZEROS: &str = "offset is smaller than log batch header length";
+
+impl DiskLog {
+    /// Each with what is wrong. `pace` is told of the bytes as they are read.
+    pub(in crate::disk) fn damaged_files(
+        &self,
+        pace: &impl Fn(u64),
+    ) -> Result<Vec<(PathBuf, String)>, WriteError> {
+        let (engine, folder) = (&self.files.engine, self.files.folder.log_path());
+        let newest = |queue| FileId { queue, seq: engine.file_span(queue).1 };
+        let names = fs::read_dir(&folder).map_err(|error| tracing::warn!(%error, "the scrub skips the log"));
+        let names = names.into_iter().flatten().flatten();
+        let mut closed =
+            Vec::from_iter(names.filter_map(|it| FileId::parse_file_name(it.file_name().to_str()?)));
+        closed.retain(|file| file.seq < newest(file.queue).seq);
+
+        let mut damaged = Vec::new();
+        let mut check = |file: FileId, fence, may_end_in_zeros| {
+            let path = file.build_file_path(&folder);
+            let error =
+                read_records(&path, fence).filter(|error| !(may_end_in_zeros && error.contains(ZEROS)));
+            // One that has been used again meanwhile has another name.
+            let Ok(about) = fs::metadata(&path) else { return 0 };
+            damaged.extend(error.map(|error| (path, error)));
+            about.len()
+        };
+        closed.into_iter().for_each(|file| pace(check(file, None, false)));
+
+        let no_purge = self.files.purges.lock();
+        let bytes = check(newest(LogQueue::Rewrite), None, true);
+        drop(no_purge);
+        pace(bytes);
+
+        // Behind its last record, the newest file has whatever it held before. So a record that does nothing marks its end.
+        let (fence, mut record) = (rand::random(), self.files.record.lock());
+        record.add_command(fence, Command::Compact { index: 0 });
+        self.files.guard(|| engine.write(&mut record, true).map(drop))?;
+        let file = newest(LogQueue::Append);
+        drop(record);
+        pace(check(file, Some(fence), false));
+        Ok(damaged)
+    }
+
+    /// The first and the last index.
+    pub(in crate::disk) fn span(&self, group: ShardId) -> Option<(u64, u64)> {
+        self.files.engine.first_index(group).zip(self.files.engine.last_index(group))
+    }
+
+    pub(in crate::disk) fn reread_entries(
+        &self,
+        group: ShardId,
+        pace: &impl Fn(u64),
+    ) -> Result<(), ReadError> {
+        let span = || self.span(group);
+        let Some((mut next, last)) = span() else { return Ok(()) };
+        let mut has_failed = false;
+        while let Some((first, now_last)) = span()
+            && next.max(first) <= last.min(now_last)
+        {
+            match self.entries(group, next.max(first), last.min(now_last) + 1, STEP_BYTES) {
+                Ok(entries) => {
+                    (next, has_failed) = (next.max(first) + entries.len() as u64, false);
+                    pace(entries.iter().map(|entry| entry.data.len() as u64).sum());
+                }
+                // They may have been cut or moved during the read.
+                Err(error) if has_failed && span().is_some_and(|(now_first, _)| now_first == first) => {
+                    return Err(error);
+                }
+                Err(_) => has_failed = true,
+            }
+        }
+        Ok(())
+    }
+
+    /// All entries must be readable. Writes wait meanwhile, since this purge does not spare the file of one under way.
+    pub(in crate::disk) fn rewrite_without(&self, damaged: &[PathBuf]) -> Result<(), WriteError> {
+        let (_no_purge, _no_write) = (self.files.purges.lock(), self.files.record.lock());
+        let purger = self.files.engine.purge_manager();
+        self.files.guard(|| {
+            // A purged file keeps its name, and is replayed after a crash, until a rotation uses it again.
+            for _ in 0..fs::read_dir(self.files.folder.log_path())?.count() {
+                purger.must_rewrite_append_queue(None, None);
+                if damaged
+                    .iter()
+                    .all(|file| file.extension().is_some_and(|it| it == "rewrite") || !file.exists())
+                {
+                    break;
+                }
+            }
+            purger.must_rewrite_rewrite_queue();
+            Ok(())
+        })
+    }
+}
+
+/// Reads a file as a start would, up to a record of the group `fence`, and says what is wrong with it.
+fn read_records(path: &Path, fence: Option<ShardId>) -> Option<String> {
+    let read = || {
+        // Or the kernel would answer with what was written, and not with what the disk has kept.
+        rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(io::Error::from)?;
+        for item in Engine::dump(path)? {
+            if Some(item?.raft_group_id) == fence {
+                break;
+            }
+        }
+        Ok::<_, Error>(())
+    };
+    match panics::catch(read) {
+        Ok(result) => result.err().map(|error| super::describe(&error)),
+        Err(panic) => Some(panic),
+    }
+}

@@ -1,0 +1,122 @@
+//! Reads rows as the disk has them.
+//!
+//! The engine's own reads would be answered from its cache or the kernel's. So this opens the files a second time,
+//! read-only and with direct I/O. Every block that it reads is checked against its checksum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rocksdb::{DB, ErrorKind, ReadOptions};
+use tidewell_model::storage::ReadError;
+
+use super::keys::{bounded, end_key, row_key};
+use super::{Rocks, read_error};
+use crate::WriteError;
+use crate::command::Territory;
+use crate::disk::folder::Damage;
+use crate::disk::tuning::{self, Budget};
+
+const STEP_BYTES: u64 = 256 << 10;
+/// It then looks anew which files there are, and lets go of those that compaction has deleted.
+const BYTES_PER_OPENING: u64 = 64 << 20;
+const OPEN_FILES: i32 = 128;
+const ATTEMPTS: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+impl Rocks {
+    /// Has the next start set the state aside, unless the file that the error names has gone meanwhile.
+    pub fn give_up_if_still_there(&self, ReadError(error): &ReadError) -> Result<(), WriteError> {
+        if !self.db.live_files().unwrap_or_default().iter().any(|file| error.contains(&file.name)) {
+            return Ok(());
+        }
+        self.folder.note_damage(Damage::InRows, error);
+        Err(WriteError(format!("state: {error}")))
+    }
+}
+
+pub struct Rereader {
+    rocks: Arc<Rocks>,
+    /// With the bytes that have been read through it.
+    opened: Option<(DB, u64)>,
+}
+
+impl Rereader {
+    pub fn new(rocks: Arc<Rocks>) -> Self {
+        Self { rocks, opened: None }
+    }
+
+    /// Fails only for damage. `pace` is told of the bytes as they are read.
+    pub fn reread(&mut self, territory: Territory, pace: &impl Fn(u64)) -> Result<(), ReadError> {
+        for table in territory.tables(self.rocks.periods()) {
+            let (mut next, end) =
+                (row_key(table, territory.start()).to_vec(), end_key(table, territory.end()));
+            let mut errors = Vec::new();
+            loop {
+                let error = match self.read_on(&mut next, &end, pace) {
+                    Ok(true) => break,
+                    Ok(false) => {
+                        errors.clear();
+                        continue;
+                    }
+                    Err(error) => error,
+                };
+                // A file that compaction has just deleted fails too, but not after the next opening.
+                if errors.last() == Some(&error) && is_damage(&error) {
+                    return Err(read_error(error));
+                }
+                if errors.len() == ATTEMPTS {
+                    tracing::warn!(%error, ?table, "the scrub skips some rows");
+                    break;
+                }
+                errors.push(error);
+                std::thread::sleep(RETRY_PAUSE);
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether it has come to the end. Otherwise it leaves `next` at the row to go on from.
+    fn read_on(
+        &mut self,
+        next: &mut Vec<u8>,
+        end: &[u8],
+        pace: &impl Fn(u64),
+    ) -> Result<bool, rocksdb::Error> {
+        let (db, mut bytes) = self.opened.take().map_or_else(|| self.open().map(|db| (db, 0)), Ok)?;
+        let mut options = bounded(ReadOptions::default(), next, end);
+        options.fill_cache(false);
+        let (mut rows, mut paced) = (db.raw_iterator_opt(options), bytes);
+        rows.seek(&next);
+        while let Some((key, value)) = rows.item() {
+            if bytes - paced >= STEP_BYTES {
+                pace(bytes - std::mem::replace(&mut paced, bytes));
+                key.clone_into(next);
+                if bytes >= BYTES_PER_OPENING {
+                    return Ok(false);
+                }
+            }
+            bytes += (key.len() + value.len()) as u64;
+            rows.next();
+        }
+        rows.status()?;
+        drop(rows);
+        pace(bytes - paced);
+        self.opened = Some((db, bytes));
+        Ok(true)
+    }
+
+    fn open(&self) -> Result<DB, rocksdb::Error> {
+        let mut options = tuning::database(&Budget::of(0), false);
+        options.set_use_direct_reads(true);
+        options.set_max_open_files(OPEN_FILES);
+        // So that a damaged file fails the reads that need it, and not those of every copy.
+        options.set_paranoid_checks(false);
+        DB::open_for_read_only(&options, self.rocks.folder.state_path(), false)
+    }
+}
+
+/// As against a lack of memory or of file descriptors.
+fn is_damage(error: &rocksdb::Error) -> bool {
+    error.kind() == ErrorKind::Corruption
+        || ["Input/output error", "No such file"].iter().any(|words| error.as_ref().contains(words))
+}

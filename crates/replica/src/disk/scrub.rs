@@ -1,0 +1,123 @@
+//! Reads all that a store keeps, slowly, so that damage to cold data is found while the other copies are sound.
+//!
+//! It repairs no row itself. It names the copy, which its group then replaces as after any failed read. That leaves
+//! the damaged file, which RocksDB can neither drop nor compact. So the state is given up next, but only once the
+//! replacement has shown that the other copies are there and can be read. The log stays, so the store forgets nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use tidewell_model::ShardId;
+use tidewell_model::storage::{HashRange, ReadError};
+
+use super::rocks::{Rereader, Rocks};
+use super::{Disk, DiskLog};
+use crate::command::Territory;
+use crate::{GroupStatus, Role, WriteError};
+
+/// In bytes a second. A store that is too large for it goes as fast as its period needs.
+const LEAST_RATE: f64 = (8 << 20) as f64;
+const REPAIR_POLL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct ScrubCounts {
+    pub passes: AtomicU64,
+    pub bytes: AtomicU64,
+    pub findings: AtomicU64,
+}
+
+/// The store's groups, which another thread drives. Calls take effect in order.
+pub trait Copies {
+    fn list(&self) -> Vec<GroupStatus>;
+    fn replace(&self, group: ShardId);
+}
+
+pub struct Scrubber {
+    log: Arc<DiskLog>,
+    rocks: Arc<Rocks>,
+    counts: Arc<ScrubCounts>,
+    /// By group, where its log ended when it was reported. A new copy keeps those entries until they are cut, but
+    /// does not need them.
+    reported: BTreeMap<ShardId, u64>,
+}
+
+impl Scrubber {
+    pub fn new(disk: &Disk, counts: Arc<ScrubCounts>) -> Self {
+        Self { log: disk.log.clone(), rocks: disk.engine.rocks.clone(), counts, reported: BTreeMap::new() }
+    }
+
+    /// Reads everything once, in about `period` at most. After an error the store must stop.
+    pub fn pass(&mut self, copies: &impl Copies, period: Duration) -> Result<(), WriteError> {
+        let size = self.rocks.size(HashRange::ALL) + self.log.size_bytes();
+        let rate = LEAST_RATE.max(size as f64 / period.as_secs_f64());
+        let counts = self.counts.clone();
+        let pace = |bytes: u64| {
+            counts.bytes.fetch_add(bytes, Relaxed);
+            std::thread::sleep(Duration::from_secs_f64(bytes as f64 / rate));
+        };
+        self.scrub_log(copies, &pace)?;
+        self.scrub_state(copies, &pace)?;
+        self.counts.passes.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    fn scrub_log(&mut self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {
+        let mut damaged_files = Vec::new();
+        for (file, error) in self.log.damaged_files(pace)? {
+            tracing::error!(file = %file.display(), %error, "the scrub has found a damaged file of the log");
+            self.counts.findings.fetch_add(1, Relaxed);
+            damaged_files.push(file);
+        }
+        let mut can_rewrite = true;
+        for copy in copies.list() {
+            if let Err(error) = self.log.reread_entries(copy.group, pace) {
+                can_rewrite = false;
+                if let Some((first, last)) = self.log.span(copy.group)
+                    && self.reported.get(&copy.group).is_none_or(|&reported| reported < first)
+                {
+                    self.reported.insert(copy.group, last);
+                    self.report(copies, &copy, &error);
+                }
+            }
+        }
+        if can_rewrite && !damaged_files.is_empty() {
+            self.log.rewrite_without(&damaged_files)?;
+            tracing::info!("the log has been written anew, without its damaged files");
+        }
+        Ok(())
+    }
+
+    fn scrub_state(&self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {
+        let (mut listed, mut rereader) = (copies.list(), Rereader::new(self.rocks.clone()));
+        // A store that is restarted often still comes to each copy.
+        listed.shuffle(&mut rand::rng());
+        for copy in listed.iter().filter(|copy| copy.has_state && !copy.damaged) {
+            if let Some(route) = &copy.route
+                && let Err(error) = rereader.reread(Territory::of(copy.group, route.range), pace)
+                && self.report(copies, copy, &error)
+            {
+                while !copies.list().iter().all(is_one_of_three) {
+                    std::thread::sleep(REPAIR_POLL);
+                }
+                self.rocks.give_up_if_still_there(&error)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the copy is to be replaced. An only copy would wait for ever, and its node would not be ready.
+    fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) -> bool {
+        tracing::error!(group = copy.group, %error, "the scrub has found damage");
+        self.counts.findings.fetch_add(1, Relaxed);
+        (copy.voters.len() > 1).then(|| copies.replace(copy.group)).is_some()
+    }
+}
+
+fn is_one_of_three(copy: &GroupStatus) -> bool {
+    let takes_part = matches!(copy.role, Role::Follower | Role::Leader);
+    takes_part && !copy.damaged && copy.voters.len() >= 3
+}

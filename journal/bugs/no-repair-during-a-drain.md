@@ -1,0 +1,13 @@
+# A dead store was not replaced while another drained
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Of four stores, one was being removed and one died. Shards with both kept two copies, although a machine was free.
+
+**Cause.** The planner left both out, found one taker for two places, and ordered nothing.
+
+**Fix.** If takers are too few, members that are leaving but sound fill the remaining places. It costs nothing.
+
+**What is left.** A draining store is given no new copy. A shard whose only free machine is the draining one keeps two copies until a store is added.
+
+**Test.** `a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_one`.

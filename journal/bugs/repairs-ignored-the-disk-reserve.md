@@ -1,0 +1,16 @@
+# Repairs ignored the disk's reserve, and one full store refused data for good
+
+**Found by** a reading of the code; the manual warned of it.
+
+**How it showed.** A repair or a move could fill a store's disk, and the store then exited. One nearly full follower made all its shards answer 413, which clients do not repeat, until an operator acted.
+
+**Cause.** The controller knew nothing of disks.
+
+**Fix.** Each store reports its room beyond the reserve. The planner gives it only copies that fit, and moves the shards off a nearly full one. A nearly full store takes in no rows as a learner. The refusal is a 429,
+since it passes. A write of the state that meets a full disk, as while a compaction fails, is repeated for 30 s.
+
+**What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work. A failed write of the log still stops the store: what the disk then holds is unknown.
+
+**What it cost.** A repair now waits where it might just have fitted. Clients get 429 where they got 413.
+
+**Tests.** `a_nearly_full_store_gives_its_shards_away_and_gets_none_that_do_not_fit`, `a_nearly_full_store_takes_in_a_new_copy_only_once_it_has_room`, `only_a_lack_of_room_is_waited_out`, and `api/full_disk.rs`.

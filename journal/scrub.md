@@ -1,0 +1,50 @@
+# The scrub
+
+The fault model allows one damaged copy at a time. But damage was found only by a read or a compaction, and cold rows get neither, so
+nothing bounded "at a time". The log had a worse form of it: a start checks the records of every file, also long dead ones, and gives the whole
+folder up for one mismatch. Two such stores and one loss of power make two empty disks.
+
+## Reading the state
+
+| Option | |
+|---|---|
+| RocksDB's `VerifyChecksum` | The Rust binding lacks it. It would not name a copy either. |
+| A hash of each file, kept by us | Not built. It misses damage that comes before the first look. |
+| A scan through the engine | Not built. The block cache and the page cache answer, so it checks memory, and it would push hot rows out of the latter. |
+| A second, read-only opening with direct I/O, scanned copy by copy | Built. It checks what a snapshot of that copy would read. It does not check filters. |
+
+That opening holds no claim on its files, so compaction deletes them under it. An error counts only if the same one comes after opening
+again. 720 MB of writes through a store with 128 MiB, scrubbed every second, gave no finding.
+
+## Repairing the state
+
+The guess was that reporting the copy would do, since a failed read already has it replaced. In the first test the store exited 2 s after
+the finding. A replacement covers the old rows with a range tombstone; the compaction that then frees them reads the damaged block, and RocksDB
+refuses all later writes. Without such a compaction the file would have stayed, to stop the store at some later time, perhaps together with another.
+
+| Option | |
+|---|---|
+| Delete the file | Not built. RocksDB deletes no file of the first level, and a snapshot would take the missing rows for absent ones. |
+| Give the folder up at the finding | Not built. It would empty an only store, and two stores whose damage is in different rows. |
+| Replace the copy, and then give the folder up | Built first. Two stores that found damage in different groups within seconds of each other both started empty, and their groups waited for the operator. |
+| Have the controller or the groups allow one store at a time | Not built. The compaction that meets the block waits for nobody's leave. |
+| Replace the copy, and then give up the state but keep the log | Built. The replacement waits until the other two have synced an entry and its source has proved readable. A store with its log has forgotten no vote and no entry, so two may do this at once. |
+
+So one bad block costs a store the rows of all its copies, and of that one twice. A node now starts itself again after writing `DAMAGED`, so the repair
+needs no supervisor. That resets its counters, and hence the gauge of folders that are set aside. If all three stores of a group do it within the same seconds, the group waits, and its rows are in their `corrupt-N/`.
+
+## The log
+
+Entries are read as a follower's request would read them, and each file as a start would, after dropping it from the page cache.
+
+- The newest file may be a used one, with old records behind the new. Any error there could be its end. Rotating first would have needed a
+  call that also moves tombstones, on every pass. So the scrub appends a record that does nothing, and must get that far.
+- What only a start reads is all in memory, so a damaged file needs no other copy: raft-engine's forced rewrite replaces it. A purged file keeps its
+  name until it is used again, and is replayed after a crash, so the rewrite goes on until the name is gone. That call does not wait for writes under way, so they are locked out.
+- A replaced copy keeps its log. At first each pass therefore found the same entry and had the copy replaced again, 72 times reported in 75 s.
+  The new copy's state is flushed beyond those entries, and they are cut within two flushes, so they are now reported once.
+
+## Pace
+
+8 MiB a second is 700 GB a day. A larger store, or a shorter period, goes as fast as it must. The first pass waits an hour or two, so it meets neither
+the catching up after a start nor a benchmark; its cost under load has not been measured. No position is stored, and copies are taken in random order.
