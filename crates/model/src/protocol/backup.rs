@@ -173,7 +173,7 @@ pub enum PutBack {
         programs: BTreeSet<Name>,
         secrets: BTreeSet<Name>,
     },
-    /// Secrets, and what keeps the name's former tenants out.
+    /// Secrets, the header, and what keeps the name's former tenants out.
     Rows(Vec<StoredRow>),
     /// In order of id. They replace all from `after` through the last of them, or to the end.
     Documents {

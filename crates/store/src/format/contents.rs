@@ -50,7 +50,7 @@ pub struct Contents {
     pub programs: Vec<SavedProgram>,
     /// Still encrypted.
     pub secrets: BTreeMap<Name, StoredRow>,
-    /// Those that keep the requests and tokens of the name's former tenants out.
+    /// Its header, and the rows that keep the requests and tokens of the name's former tenants out.
     pub of_former_tenants: Vec<StoredRow>,
     /// Its events, effects, delayed sends and requests, in words.
     pub pending: Vec<String>,

@@ -4,9 +4,8 @@
 //! it waits at its source, and a restore that was cut short leaves nothing half in use.
 
 use tidewell_model::backup::{RestoreStep, Restoring, StoredRow};
-use tidewell_model::era::SEQ_LEAP;
 use tidewell_model::storage::Table;
-use tidewell_model::{ErrorCode, Millis, Name, Text};
+use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
@@ -101,9 +100,13 @@ impl Edit<'_> {
         self.writes.push_encoded(table, [self.stored.prefix.bytes(), key], value);
     }
 
+    /// Clients may hold versions that were given out after the backup, by its cluster or by another restore of it.
+    pub(super) fn leap_from(&self, saved: Seq) -> Seq {
+        self.setting.era.leap(saved, self.setting.era, self.setting.leadership)
+    }
+
     fn open(&mut self, saved: Header) -> Result<()> {
-        // Clients may hold versions that the old cluster gave out after the backup.
-        let seq = if saved.seq == 0 { 0 } else { saved.seq.saturating_add(SEQ_LEAP) };
+        let seq = if saved.seq == 0 { 0 } else { self.leap_from(saved.seq) };
         self.header = Header { seq, era: self.setting.era, periods: self.header.periods, ..saved };
         self.header.oldest_stamp = saved.oldest_stamp.map(|_| self.setting.age);
         *self.cache = Cache::default();

@@ -231,3 +231,35 @@ fn the_last_steps_of_a_restore_can_be_repeated_for_a_space_that_is_being_deleted
     new.pass(2_000);
     assert!(keys::delete(new, "a", "deletion") && new.get("a", "doc").is_none());
 }
+
+#[test]
+fn no_restore_gives_out_the_versions_of_another_or_of_the_old_cluster() {
+    let old = &mut World::new(Mode::Warm);
+    old.put("a", "doc", "1");
+    let rows = rows_of(old);
+    let whole = steps_for(rows.clone());
+    let alone = [PutBack::Close, PutBack::Rows(rows), PutBack::Open].map(RestoreStep::PutBack);
+    let mut versions = vec![old.put("a", "doc", "2")];
+    for (elections, steps) in [&whole[..], &whole, &alone, &alone].into_iter().enumerate() {
+        // Each cluster's leaders draw leaderships of their own.
+        let new = &mut World::new(Mode::Warm);
+        (0..elections).for_each(|_| new.change_leader());
+        steps.iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step.clone())));
+        versions.push(new.put("a", "doc", "3"));
+    }
+    versions.sort();
+    assert!(versions.is_sorted_by(|low, high| high - low > 1_000_000), "{versions:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a space that the backup lacks gives out its versions again")]
+fn known_issue_versions_of_a_space_that_the_backup_lacks() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    steps_for(rows_of(old)).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
+    let versions = [old.put("later", "doc", "1"), new.put("later", "doc", "2")];
+    assert!(
+        versions[0] != versions[1],
+        "known issue: a space that the backup lacks gives out its versions again"
+    );
+}

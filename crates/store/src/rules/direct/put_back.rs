@@ -12,7 +12,7 @@ use tidewell_model::storage::Table;
 use tidewell_model::{DocId, Json, Name, Text};
 
 use crate::format::rows::{DELETION_KEYS, DOCS, EARLY_TOKENS, PROGRAMS, SECRETS};
-use crate::format::{Deletion, Family, Span, name_in};
+use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::Claim;
 use crate::rules::restore::refusal;
@@ -118,15 +118,22 @@ impl Edit<'_> {
             self.put_scanned(&DELETION_KEYS, key, &0u64);
         } else if let Some(key) = EARLY_TOKENS.own_key(*table, key) {
             self.put_scanned(&EARLY_TOKENS, key, &0u64);
-        } else if *table == Table::Spaces
-            && let Some(saved) = self.saved_header(value)?.deletion
-        {
-            // In another cluster, the name may never have been deleted.
+        } else if *table == Table::Spaces {
+            self.go_on_from(self.saved_header(value)?);
+        }
+        Ok(())
+    }
+
+    /// In another cluster, the space may never have got as far, nor its name have been deleted.
+    fn go_on_from(&mut self, Header { seq, deletion, .. }: Header) {
+        if seq >= self.header.seq {
+            self.header.seq = self.leap_from(seq);
+        }
+        if let Some(saved) = deletion {
             let own = self.header.deletion.unwrap_or(Deletion { seq: self.header.seq, ..saved });
             self.header.deletion =
                 Some(Deletion { tokens_from: own.tokens_from.max(saved.tokens_from), ..own });
         }
-        Ok(())
     }
 
     /// Writes only what differs, so the other documents keep their versions.
