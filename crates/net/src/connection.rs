@@ -105,7 +105,7 @@ impl Connection {
         while let Some(frame) =
             frame::read(&mut &self.stream, max_bytes, || self.pulse.heard_messages()).await?
         {
-            self.pulse.heard_anything();
+            self.pulse.heard_frame();
             if !frame.is_empty() {
                 self.shared.counters.bytes_received.add(frame.len());
                 if !self.shared.handler.on_frame(self.peer.id, frame) {
@@ -152,7 +152,8 @@ impl Connection {
     }
 
     async fn watch(&self, round_trip: Duration) -> Error {
-        if let Verdict::Idle = self.pulse.watch(round_trip, self.shared.started_at).await {
+        let on_clogged = || self.shared.handler.on_clogged(self.peer.id);
+        if let Verdict::Idle = self.pulse.watch(round_trip, self.shared.started_at, on_clogged).await {
             self.close();
             tokio::time::sleep(CLOSE_TIMEOUT).await;
         }

@@ -73,6 +73,10 @@ pub trait Handler: Send + Sync + 'static {
     /// The machine at `peer`'s address says that nothing listens there. A process that is only slow or paused
     /// is never reported so. Repeated for each attempt to connect.
     fn on_absent(&self, _peer: PeerId) {}
+
+    /// The peer is alive, but messages to or from it wait behind others that take long to carry. Repeated several
+    /// times a second while that lasts.
+    fn on_clogged(&self, _peer: PeerId) {}
 }
 
 #[derive(Debug, thiserror::Error)]

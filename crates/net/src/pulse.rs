@@ -17,6 +17,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 const TICKS_TO_ANSWER: u8 = 3;
 /// A handshake that a partition or a pause held up says nothing of the distance, so answers correct it after this many.
 const TICKS_TO_LEARN: u8 = 10;
+/// A link that is in the middle of a frame or a write at so many ticks in a row is clogged.
+const TICKS_TO_CLOG: u8 = 3;
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(1);
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
@@ -31,6 +33,7 @@ pub struct Pulse {
     ticks_in_debt: AtomicU8,
     awaits_answer: AtomicBool,
     writing: AtomicBool,
+    reading: AtomicBool,
 }
 
 pub enum Verdict {
@@ -39,13 +42,19 @@ pub enum Verdict {
 }
 
 impl Pulse {
-    pub fn heard_anything(&self) {
+    pub fn heard_frame(&self) {
+        self.heard_anything();
+        self.reading.store(false, Relaxed);
+    }
+
+    fn heard_anything(&self) {
         self.heard_this_tick.store(true, Relaxed);
         self.awaits_answer.store(false, Relaxed);
     }
 
     pub fn heard_messages(&self) {
         self.heard_anything();
+        self.reading.store(true, Relaxed);
         self.owes_answer.store(true, Relaxed);
         self.wake_watchdog.notify_one();
     }
@@ -68,10 +77,10 @@ impl Pulse {
 
     /// Runs until the connection should end. `round_trip` makes allowance for a distant peer. Ticks are
     /// counted from `origin`, so that all connections of a node wake its threads together.
-    pub async fn watch(&self, round_trip: Duration, origin: Instant) -> Verdict {
+    pub async fn watch(&self, round_trip: Duration, origin: Instant, on_clogged: impl Fn()) -> Verdict {
         let (mut ticks_heard, mut slowest_answer) = (0, Duration::ZERO);
         while timeout(IDLE_LIMIT, self.wake_watchdog.notified()).await.is_ok() {
-            let mut silence = Duration::ZERO;
+            let (mut silence, mut ticks_busy) = (Duration::ZERO, 0);
             loop {
                 let ticks_past = origin.elapsed().as_millis() / TICK.as_millis();
                 sleep_until(origin + Duration::from_millis(((ticks_past + 1) * TICK.as_millis()) as u64))
@@ -85,8 +94,13 @@ impl Pulse {
                     ticks_heard = TICKS_TO_LEARN.min(ticks_heard + 1);
                     slowest_answer = slowest_answer.max(silence);
                 }
+                let is_busy = self.reading.load(Relaxed) || self.writing.load(Relaxed);
+                ticks_busy = if is_busy { TICKS_TO_CLOG.min(ticks_busy + 1) } else { 0 };
+                if heard && ticks_busy == TICKS_TO_CLOG {
+                    on_clogged();
+                }
                 let is_waiting = self.awaits_answer.load(Relaxed) || self.writing.load(Relaxed);
-                if !is_waiting && !owes_answer {
+                if !is_waiting && !owes_answer && !(heard && is_busy) {
                     break;
                 }
                 silence = if heard || !is_waiting { Duration::ZERO } else { silence + TICK };
@@ -126,7 +140,36 @@ mod tests {
             write();
             Instant::now()
         };
-        tokio::join!(converse, pulse.watch(handshake, origin)).0.elapsed()
+        tokio::join!(converse, pulse.watch(handshake, origin, || ())).0.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_is_clogged_only_while_a_frame_or_a_write_lasts_and_bytes_come() {
+        let (pulse, reports) = (Pulse::default(), std::cell::Cell::new(0));
+        let reports_during = async |step: &dyn Fn()| {
+            for _ in 0..20 {
+                step();
+                pulse.take_debt();
+                sleep(TICK / 2).await;
+            }
+            reports.take()
+        };
+        let converse = async {
+            let whole_frame = || {
+                pulse.heard_messages();
+                pulse.heard_frame();
+            };
+            assert_eq!(reports_during(&whole_frame).await, 0);
+            assert!(reports_during(&|| pulse.heard_messages()).await >= 7, "a frame that goes on");
+            assert!(reports_during(&|| ()).await <= 1, "a frame that has stopped");
+            pulse.began_writing();
+            assert!(reports_during(&|| pulse.heard_frame()).await >= 7, "a write that goes on");
+        };
+        let watch = pulse.watch(TICK, Instant::now(), || reports.set(reports.get() + 1));
+        tokio::select! {
+            () = converse => {}
+            _ = watch => panic!("the link was given up"),
+        }
     }
 
     #[tokio::test(start_paused = true)]

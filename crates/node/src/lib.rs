@@ -24,6 +24,7 @@ mod store;
 mod strain;
 mod switchboard;
 mod time_slice;
+mod timekeeping;
 mod usage;
 
 pub use allocator::Allocator;

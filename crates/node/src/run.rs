@@ -31,6 +31,7 @@ use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
 use crate::stop::{Stop, abort_on_panic};
 use crate::switchboard::{Duty, Parts, Switchboard};
+use crate::timekeeping::{Timekeeper, keep_time};
 use crate::{Options, https, lanes, marker, store};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
@@ -112,10 +113,12 @@ impl Node {
             MembershipTask::new(self.info.clone(), self.boot, &options.seeds, saved, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
         let transport = self.start_transport(membership.badge().to_bytes())?;
-        switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty });
+        let timekeeper = Timekeeper::new(self.info.clone(), self.clock);
+        switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty, timekeeper });
 
         let serving = tokio::spawn(gateway.clone().serve(listener, self.max_connections()?, tls));
         let membership_task = tokio::spawn(membership_task.run(switchboard.clone(), self.clock));
+        tokio::spawn(keep_time(switchboard.clone()));
         tokio::spawn(keep_pace(switchboard.clone(), self.clock, options.cores()));
         tracing::info!(name = %self.info.name, url = %self.info.url, "started");
         tokio::select! {

@@ -13,6 +13,7 @@ use crate::cores::routing::{is_for_duty, route};
 use crate::lanes::inbox::Lanes;
 use crate::membership::inbox::Membership;
 use crate::store::inbox::StoreInbox;
+use crate::timekeeping::Timekeeper;
 
 /// The threads that do this node's own job.
 pub(crate) struct Duty {
@@ -70,6 +71,7 @@ pub(crate) struct Parts {
     pub gateway: Arc<Gateway>,
     pub membership: Arc<Membership>,
     pub duty: Duty,
+    pub timekeeper: Timekeeper,
 }
 
 pub(crate) struct Switchboard {
@@ -129,6 +131,7 @@ impl Switchboard {
         let parts = self.parts();
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
         change.routes.iter().for_each(|route| parts.gateway.learn(route));
+        parts.timekeeper.on_map(change, |to, question| self.send(to, question));
         parts.duty.lanes.on_map(change);
         parts.duty.store.iter().for_each(|store| store.on_map(change));
     }
@@ -136,7 +139,7 @@ impl Switchboard {
     /// Each thread is woken once, for all of its mail. `bytes` are what the mail holds together.
     /// False if one of them had no room.
     fn deliver(&self, from: NodeId, mail: impl Iterator<Item = Mail>, bytes: usize) -> bool {
-        let Some(Parts { gateway, membership, duty, .. }) = self.parts.get() else { return true };
+        let Some(Parts { gateway, membership, duty, timekeeper, .. }) = self.parts.get() else { return true };
         let (mut for_lanes, mut for_store, mut count) = (Vec::new(), Vec::new(), 0);
         for mail in mail {
             count += 1;
@@ -154,6 +157,10 @@ impl Switchboard {
                     self.send(from, Message::Beat(duty.lanes.beat()))
                 }
                 _ => match mail.open(from) {
+                    Some(Message::Time(message)) => timekeeper
+                        .receive(from, message)
+                        .into_iter()
+                        .for_each(|answer| self.send(from, answer)),
                     Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
                     Some(message) => {
                         route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))
@@ -164,6 +171,7 @@ impl Switchboard {
         }
         let mut has_room = true;
         if let Some(store) = duty.store.as_ref().filter(|_| !for_store.is_empty()) {
+            timekeeper.on_contact(from).into_iter().for_each(|question| self.send(from, question));
             let share = bytes * for_store.len() / count;
             has_room = store.deliver(from, for_store, share);
         }
@@ -202,6 +210,12 @@ impl Handler for Switchboard {
         }
         parts.gateway.on_unreachable(NodeId(peer));
         parts.duty.lanes.on_unreachable(NodeId(peer));
+    }
+
+    fn on_clogged(&self, peer: PeerId) {
+        if let Some(Parts { duty: Duty { store: Some(store), .. }, .. }) = self.parts.get() {
+            store.on_clogged(NodeId(peer));
+        }
     }
 
     fn on_absent(&self, peer: PeerId) {

@@ -95,6 +95,10 @@ impl Peers {
         }
     }
 
+    pub fn excuse_silence(&mut self, node: NodeId, now: Millis) {
+        self.peers.entry(node).and_modify(|peer| peer.heard = now);
+    }
+
     pub fn note_absent(&mut self, node: NodeId) -> Option<PeerChange> {
         let peer = self.peers.get_mut(&node)?;
         (!std::mem::replace(&mut peer.silent, true)).then_some(PeerChange::Ended)

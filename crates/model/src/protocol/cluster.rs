@@ -199,3 +199,11 @@ pub enum ClusterMessage {
     /// For the part of a store that carries out the controller's orders.
     ToForeman(bytes::Bytes),
 }
+
+/// A question for a machine's wall clock, or its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeMessage {
+    /// By the asker's monotonic clock.
+    pub asked_at: crate::Millis,
+    pub wall: Option<crate::UnixMs>,
+}

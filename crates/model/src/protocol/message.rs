@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{CutStep, PinnedRead};
-use crate::cluster::ClusterMessage;
+use crate::cluster::{ClusterMessage, TimeMessage};
 use crate::feed::{Beat, Feed, Holder};
 use crate::request::{Refusal, Request, Response, Selection};
 use crate::roster::Filter;
@@ -84,6 +84,7 @@ pub enum Message {
     /// Consensus, snapshots and recovery, in the replica crate's own encoding.
     Replica(Bytes),
     Cluster(ClusterMessage),
+    Time(TimeMessage),
 }
 
 /// When the right to ask was given. A deletion of the space since then ends it.

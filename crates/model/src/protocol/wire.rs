@@ -73,7 +73,7 @@ impl Label {
             Message::Reply { id, .. } => Self::Reply(id.lane),
             Message::Probe => Self::Probe,
             Message::Push(_) => Self::Push,
-            Message::Cluster(ClusterMessage::ToMember(_)) => Self::Member,
+            Message::Cluster(ClusterMessage::ToMember(_)) | Message::Time(_) => Self::Member,
             Message::NearlyFull | Message::Reread(_) | Message::Pinned { .. } | Message::Cluster(_) => {
                 Self::Store
             }

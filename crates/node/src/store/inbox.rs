@@ -25,6 +25,7 @@ pub(super) enum Input {
     Report(Report),
     Map(Arc<MapChange>),
     Absent(NodeId),
+    Clogged(NodeId),
     LogSynced(u64),
     EngineFlushed,
     ChunkRead(ChunkRead),
@@ -69,6 +70,10 @@ impl StoreInbox {
 
     pub fn on_absent(&self, node: NodeId) {
         self.mailbox.offer([Input::Absent(node)], 0, Urgency::Now);
+    }
+
+    pub fn on_clogged(&self, node: NodeId) {
+        self.mailbox.offer([Input::Clogged(node)], 0, Urgency::Later);
     }
 
     /// Passes the leadership of every group to another copy.

@@ -151,6 +151,7 @@ impl Driver {
                 self.has_map = true;
                 self.host.on_map(&change);
             }
+            Input::Clogged(node) => self.host.replicas().on_clogged(node),
             Input::Absent(node) => self.host.replicas().on_absent(node),
             Input::LogSynced(token) => self.host.replicas().log_synced(token),
             Input::EngineFlushed => {

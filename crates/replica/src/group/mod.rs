@@ -5,6 +5,7 @@
 
 mod apply;
 mod birth;
+mod clogging;
 mod fetch;
 mod follow;
 mod install;

@@ -220,6 +220,12 @@ impl<E: Engine, T> Replicas<E, T> {
         }
     }
 
+    /// The link to the node is busy with long messages, so its silence says nothing.
+    pub fn on_clogged(&mut self, node: NodeId) {
+        self.context.peers.excuse_silence(node, self.context.now);
+        self.groups.values_mut().for_each(|group| group.on_clogged(&self.context, node));
+    }
+
     /// How long the next tick can wait: until the next heartbeat if no group needs one sooner, or else not at all.
     pub fn quiet_for(&self) -> Millis {
         let has_mail = self.context.peers.has_envelopes(Millis::MAX);

@@ -16,6 +16,7 @@ mod restores;
 mod revival;
 mod serving;
 mod slow_copies;
+mod slow_links;
 mod spare;
 mod twins;
 

@@ -300,3 +300,15 @@ fn a_longer_retention_does_not_let_a_forgotten_key_run_again() {
     }
     seq_of(world, &later_key);
 }
+
+#[test]
+fn a_key_that_outlives_its_outcome_does_not_call_the_event_pending() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let key = uuid_v7(world.now.wall + RETENTION);
+    seq_of(world, &key);
+    world.handle_next("a", Ok(json("1")), vec![]);
+    world.pass(RETENTION * 3 / 2);
+    assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
+    assert_eq!(world.pending("a"), []);
+}

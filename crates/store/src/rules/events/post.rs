@@ -29,8 +29,12 @@ impl Edit<'_> {
                 _ => return Err(STAMPED_KEYS.malformed()),
             };
             let id = EventId::Local { space: self.space().clone(), seq, leadership };
-            let status = find_event(self.stored, &id, None)?;
-            return Ok(status.unwrap_or(EventStatus { id, seq, finished: None }));
+            // The key of a client whose clock is ahead outlives the outcome.
+            let expired = || {
+                let message = format!("this key's event \"{id}\" has finished, and its outcome has expired");
+                Problem::refused(ErrorCode::KeyExpired, message)
+            };
+            return find_event(self.stored, &id, None)?.ok_or_else(expired);
         }
         self.check_stream(&program, &stream)?;
         self.check_backlog(&user, key.as_ref())?;

@@ -1,0 +1,49 @@
+//! A machine whose wall clock is wrong.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::json;
+use tidewell_lab::local::LocalCluster;
+
+use crate::support::{Space, eventually, options};
+
+const DAY_MS: u64 = 86_400_000;
+
+fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
+}
+
+#[test]
+fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys() {
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let name = cluster.nodes[0].name.clone();
+    let faked = [
+        "env",
+        "FAKETIME=+3d",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
+    ];
+    cluster.nodes[0].command.splice(0..0, faked.map(String::from));
+    let first = Space::once_ready(cluster, "first");
+    let program =
+        "on: { later: (ctx, delayMs) => (ctx.send('p/_due', 1, { delayMs }), Date.now()), _due() {} }";
+    let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
+    for name in &spaces {
+        let space = Space::on(first.cluster.clone(), name);
+        space.deploy("p", program);
+        space.run("later", DAY_MS);
+    }
+    let mut cluster = first.into_cluster();
+    cluster.restart(&name).unwrap();
+    let first = Space::once_ready(cluster, "first");
+
+    let spaces = Vec::from_iter(spaces.iter().map(|name| Space::on(first.cluster.clone(), name)));
+    let is_led_by_it = |space: &&Space| space.send("GET", "").is(200)["leader"] == name;
+    let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
+    let key = format!("{:08x}-{:04x}-7000-8000-000000000000", now() >> 16, now() & 0xffff);
+    let path = "POST programs/p/streams/later?wait=90";
+    let answer = space.send_with(path, &[("idempotency-key", &key)], json!(DAY_MS).to_string()).is(200);
+    assert!(answer["result"].as_u64().unwrap().abs_diff(now()) < DAY_MS / 2, "{answer}");
+    assert_eq!(space.send("GET timers", "").is(200)["timers"].as_array().unwrap().len(), 2);
+    eventually("the warning", || first.cluster.logs().contains("clock is wrong").then_some(()));
+}
