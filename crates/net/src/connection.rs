@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::frame::Frames;
 use crate::handshake::Session;
 use crate::peer::Peer;
-use crate::pulse::{Pulse, Verdict};
+use crate::pulse::{Pulse, SILENCE_LIMIT, TICK, Verdict};
 use crate::stream::Stream;
 use crate::transport::{Shared, Timing};
 use crate::{Admission, Error, frame};
@@ -140,7 +140,11 @@ impl Connection {
         {}
     }
 
+    /// A silent peer is sent nothing more, so one that is only behind can catch up.
     fn take_queue(&self) -> Frames {
+        if self.pulse.is_silent() {
+            return Frames::default();
+        }
         let (frames, counters) = (self.peer.take(&self.shared, self), &self.shared.counters);
         if !frames.is_empty() {
             counters.writes.add(1);
@@ -153,7 +157,16 @@ impl Connection {
 
     async fn watch(&self, round_trip: Duration) -> Error {
         let on_clogged = || self.shared.handler.on_clogged(self.peer.id);
-        if let Verdict::Idle = self.pulse.watch(round_trip, self.shared.started_at, on_clogged).await {
+        let bears_with = |overdue: Duration| {
+            let bears = overdue + TICK <= self.peer.leeway(&self.shared);
+            if bears && overdue.as_millis().is_multiple_of(SILENCE_LIMIT.as_millis()) {
+                self.peer.lapse(&self.shared, Some(self));
+            }
+            bears
+        };
+        if let Verdict::Idle =
+            self.pulse.watch(round_trip, self.shared.started_at, on_clogged, bears_with).await
+        {
             self.close();
             tokio::time::sleep(CLOSE_TIMEOUT).await;
         }

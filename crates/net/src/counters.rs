@@ -23,7 +23,7 @@ impl Counter {
     }
 }
 
-/// Totals since the start, except for the last two, which tell the present.
+/// Totals since the start, except for the last three, which tell the present.
 #[derive(Debug, Default)]
 pub struct Counters {
     pub messages_sent: Counter,
@@ -41,6 +41,8 @@ pub struct Counters {
     /// Incoming connections that failed their handshake or found no room.
     pub connections_refused: Counter,
     pub open_connections: Counter,
+    /// The peers that are being dialled.
+    pub wanted_links: Counter,
     pub queued_bytes: Counter,
 }
 

@@ -3,15 +3,17 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::handshake::{Session, Side, shake_hands};
+use crate::accept::Standing;
+use crate::handshake::{self, Session, Side, shake_hands};
 use crate::peer::Peer;
 use crate::transport::Shared;
-use crate::{Error, PeerId, connection};
+use crate::{Error, connection};
 
 /// TCP repeats a lost SYN after one second and then ever more rarely. Starting afresh after two keeps the
 /// attempts a second apart, however long a partition lasts.
@@ -19,32 +21,47 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
 
 /// Tries to connect for as long as messages wait and no connection carries them.
 pub async fn reach(shared: Arc<Shared>, peer: Arc<Peer>) {
+    shared.counters.wanted_links.add(1);
     while let Some(not_before) = peer.next_attempt() {
-        sleep_until(not_before).await;
-        let session = match peer.address() {
-            Some(address) => dial(&shared, &address, Some(peer.id)).await,
-            None => Err(Error::NoAddress),
+        let attempt = async {
+            sleep_until(not_before).await;
+            dial(&shared, &peer.address().ok_or(Error::NoAddress)?, Some(&peer)).await
         };
-        match session {
-            Ok(session) => connection::start(&shared, session),
-            Err(error) => peer.fail(&shared, None, &error),
+        let lapses = async {
+            loop {
+                sleep(handshake::TIMEOUT).await;
+                peer.lapse(&shared, None);
+            }
+        };
+        tokio::select! {
+            biased;
+            session = attempt => match session {
+                Ok(session) => connection::start(&shared, session),
+                Err(error) => peer.fail(&shared, None, &error),
+            },
+            never = lapses => never,
         }
     }
+    shared.counters.wanted_links.subtract(1);
 }
 
-pub async fn dial(shared: &Shared, address: &str, wanted: Option<PeerId>) -> Result<Session, Error> {
+/// Only a seed is dialled without knowing the peer, and it counts as a mate.
+pub async fn dial(shared: &Shared, address: &str, peer: Option<&Peer>) -> Result<Session, Error> {
+    let standing =
+        if peer.is_none_or(|it| it.is_mate.load(Relaxed)) { Standing::Mate } else { Standing::Known };
+    let leeway = peer.map_or(Duration::ZERO, |peer| peer.leeway(shared));
+    let side = Side::Dialling { wanted: peer.map(|peer| peer.id), leeway };
     let own_ip = Some(shared.config.listen.ip()).filter(|ip| !ip.is_unspecified());
     let targets = lookup_host(address).await?;
     let mut failure = Error::Io(io::Error::other(format!("{address} is not of this node's IP version")));
     for target in targets.filter(|target| own_ip.is_none_or(|ip| ip.is_ipv4() == target.is_ipv4())) {
-        shared.dialled.write().insert(target.ip().to_canonical());
+        let ip = target.ip().to_canonical();
+        shared.dialled.write().entry(ip).and_modify(|old| *old = standing.min(*old)).or_insert(standing);
         match connect(own_ip, target).await {
             Ok(socket) => {
-                return shake_hands(shared, socket, Side::Dialling { wanted }).await.map_err(|error| {
-                    match error {
-                        Error::Io(_) | Error::Silent => Error::Busy(error.into()),
-                        refusal => refusal,
-                    }
+                return shake_hands(shared, socket, side).await.map_err(|error| match error {
+                    Error::Io(_) | Error::Silent => Error::Busy(error.into()),
+                    refusal => refusal,
                 });
             }
             Err(error) => failure = error,

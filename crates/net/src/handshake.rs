@@ -15,6 +15,8 @@ use crate::transport::Shared;
 use crate::{Admission, Error, PeerId};
 
 pub const TIMEOUT: Duration = Duration::from_secs(3);
+/// The dialling side decides when to give up. A busy node that did so first would finish no handshake.
+const ACCEPTING_TIMEOUT: Duration = Duration::from_secs(10);
 const GREETING_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +42,7 @@ pub struct Session {
 
 #[derive(Clone, Copy)]
 pub enum Side {
-    Dialling { wanted: Option<PeerId> },
+    Dialling { wanted: Option<PeerId>, leeway: Duration },
     Accepting,
 }
 
@@ -55,7 +57,9 @@ pub async fn shake_hands(shared: &Shared, socket: TcpStream, side: Side) -> Resu
         let peer = greet(shared, &mut stream, side, shown).await?;
         Ok(Session { stream, peer, badge, handshake_time: started.elapsed() })
     });
-    timeout(TIMEOUT, handshake).await?
+    let patience =
+        if let Side::Dialling { leeway, .. } = side { TIMEOUT + leeway } else { ACCEPTING_TIMEOUT };
+    timeout(patience, handshake).await?
 }
 
 async fn encrypt(shared: &Shared, socket: TcpStream, side: Side) -> Result<TlsStream<Socket>, Error> {
@@ -82,7 +86,7 @@ async fn greet(
         id: shared.config.id,
         boot: shared.config.boot,
         address: shared.advertised.clone(),
-        wanted: if let Side::Dialling { wanted } = side { wanted } else { None },
+        wanted: if let Side::Dialling { wanted, .. } = side { wanted } else { None },
         badge,
     };
     let encoded = postcard::to_stdvec(&ours)?;

@@ -1,7 +1,7 @@
 //! Authenticated, batched transport between nodes.
 //!
 //! Peers are ids and messages are bytes. A message arrives whole, at most once, and in order with the
-//! others on its connection. It is lost only with that connection, which is reported. No sender ever
+//! others on its connection. It is lost only while the link is broken or silent, which is reported. No sender ever
 //! blocks: a connection whose queue overflows, at either end, is reset.
 
 mod accept;
@@ -10,6 +10,7 @@ mod counters;
 mod dial;
 mod frame;
 mod handshake;
+mod leeway;
 mod peer;
 mod pulse;
 mod socket;
@@ -66,7 +67,7 @@ pub trait Handler: Send + Sync + 'static {
     /// False if there was no room for some of it, which resets the connection.
     fn on_frame(&self, from: PeerId, frame: Vec<u8>) -> bool;
 
-    /// The connection to `peer` broke or could not be made, so messages may have been lost. Repeated a few
+    /// The connection to `peer` broke, is silent or could not be made, so messages may have been lost. Repeated a few
     /// times a second at most while sends keep failing. Closing an idle connection is not reported.
     fn on_link_down(&self, peer: PeerId);
 

@@ -4,6 +4,7 @@
 //! carrier, which alone takes from the queue; a spare one falls idle and closes. Whenever messages wait,
 //! there is a carrier or a task that dials.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::connection::Connection;
 use crate::frame::Frames;
+use crate::leeway::leeway;
 use crate::pulse::SILENCE_LIMIT;
 use crate::transport::{Shared, Timing};
 use crate::{Error, PeerId, dial};
@@ -30,6 +32,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Peer {
     pub id: PeerId,
+    pub is_mate: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -61,7 +64,12 @@ struct Outage {
 
 impl Peer {
     pub fn new(id: PeerId) -> Peer {
-        Peer { id, state: Mutex::default() }
+        Peer { id, is_mate: false.into(), state: Mutex::default() }
+    }
+
+    pub fn leeway(&self, shared: &Shared) -> Duration {
+        let links = shared.counters.open_connections.get() + shared.counters.wanted_links.get();
+        leeway(links, self.is_mate.load(Relaxed))
     }
 
     pub fn address(&self) -> Option<String> {
@@ -168,7 +176,7 @@ impl Peer {
     /// `connection` broke, or none could be made. That matters only if no other carries the queue.
     pub fn fail(&self, shared: &Shared, connection: Option<&Connection>, error: &Error) {
         let mut state = self.state.lock();
-        if !connection.map_or(state.carrier.is_none(), |connection| state.is_carrier(connection)) {
+        if !state.depends_on(connection) {
             return;
         }
         state.carrier = None;
@@ -176,8 +184,8 @@ impl Peer {
         shared.counters.link_failures.add(1);
         shared.counters.messages_dropped.add(state.take_queue(shared).messages());
         let address = state.outage.is_none().then(|| state.address.clone().unwrap_or_default());
-        let report =
-            state.back_off(if matches!(error, Error::Busy(_)) { MAX_BUSY_BACKOFF } else { MAX_BACKOFF });
+        let most = if matches!(error, Error::Busy(_)) { MAX_BUSY_BACKOFF } else { MAX_BACKOFF };
+        let report = state.back_off(most.max(self.leeway(shared)));
         drop(state);
         if let Some(address) = address {
             tracing::info!(peer = self.id, address, %error, "the link to a node is down");
@@ -187,6 +195,17 @@ impl Peer {
         }
         if error.is_absence() {
             shared.handler.on_absent(self.id);
+        }
+    }
+
+    /// `connection` is silent, or none has been made yet, but it is too soon to give up. The senders turn elsewhere, and
+    /// the peer is spared their stale messages.
+    pub fn lapse(&self, shared: &Shared, connection: Option<&Connection>) {
+        let mut state = self.state.lock();
+        if state.depends_on(connection) {
+            shared.counters.messages_dropped.add(state.take_queue(shared).messages());
+            drop(state);
+            shared.handler.on_link_down(self.id);
         }
     }
 
@@ -209,6 +228,11 @@ impl Peer {
 impl State {
     fn is_carrier(&self, connection: &Connection) -> bool {
         self.carrier.as_ref().is_some_and(|carrier| std::ptr::eq(carrier.connection.as_ptr(), connection))
+    }
+
+    /// Whether the queue waits for `connection`, or for a dial if that is `None`.
+    fn depends_on(&self, connection: Option<&Connection>) -> bool {
+        connection.map_or(self.carrier.is_none(), |connection| self.is_carrier(connection))
     }
 
     fn reset_if_overflowed(&self) {

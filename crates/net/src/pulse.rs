@@ -1,8 +1,9 @@
 //! Tells a live connection from an idle one and from a dead one.
 //!
 //! Whoever receives messages writes something back within three ticks, an empty frame if it has nothing
-//! to say. So a side that has written and then hears nothing for a second may give the connection up,
-//! where TCP would back off for minutes. That answer needs none in return, since the other side is watching for it.
+//! to say. So a side that has written and then hears nothing for a second reports the link, and after its
+//! leeway gives the connection up, where TCP would back off for minutes.
+//! That answer needs none in return, since the other side is watching for it.
 //! So a call and its reply are two writes, and without messages there is neither traffic nor ticking. Silence is
 //! counted in ticks, so a node that was itself paused blames nobody.
 
@@ -34,6 +35,7 @@ pub struct Pulse {
     awaits_answer: AtomicBool,
     writing: AtomicBool,
     reading: AtomicBool,
+    silent: AtomicBool,
 }
 
 pub enum Verdict {
@@ -50,6 +52,17 @@ impl Pulse {
     fn heard_anything(&self) {
         self.heard_this_tick.store(true, Relaxed);
         self.awaits_answer.store(false, Relaxed);
+        self.end_silence();
+    }
+
+    fn end_silence(&self) {
+        if self.silent.swap(false, Relaxed) {
+            self.wake_writer.notify_one();
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent.load(Relaxed)
     }
 
     pub fn heard_messages(&self) {
@@ -76,11 +89,18 @@ impl Pulse {
     }
 
     /// Runs until the connection should end. `round_trip` makes allowance for a distant peer. Ticks are
-    /// counted from `origin`, so that all connections of a node wake its threads together.
-    pub async fn watch(&self, round_trip: Duration, origin: Instant, on_clogged: impl Fn()) -> Verdict {
+    /// counted from `origin`, so that all connections of a node wake its threads together. `bears_with` is asked at each
+    /// tick of a silence, with how long ago that passed the limit.
+    pub async fn watch(
+        &self,
+        round_trip: Duration,
+        origin: Instant,
+        on_clogged: impl Fn(),
+        bears_with: impl Fn(Duration) -> bool,
+    ) -> Verdict {
         let (mut ticks_heard, mut slowest_answer) = (0, Duration::ZERO);
         while timeout(IDLE_LIMIT, self.wake_watchdog.notified()).await.is_ok() {
-            let (mut silence, mut ticks_busy) = (Duration::ZERO, 0);
+            let (mut silence, mut overdue, mut ticks_busy) = (Duration::ZERO, Duration::ZERO, 0);
             loop {
                 let ticks_past = origin.elapsed().as_millis() / TICK.as_millis();
                 sleep_until(origin + Duration::from_millis(((ticks_past + 1) * TICK.as_millis()) as u64))
@@ -100,6 +120,9 @@ impl Pulse {
                     on_clogged();
                 }
                 let is_waiting = self.awaits_answer.load(Relaxed) || self.writing.load(Relaxed);
+                if !is_waiting {
+                    self.end_silence();
+                }
                 if !is_waiting && !owes_answer && !(heard && is_busy) {
                     break;
                 }
@@ -109,7 +132,10 @@ impl Pulse {
                     _ => round_trip,
                 };
                 if silence >= SILENCE_LIMIT + distance.min(round_trip) {
-                    return Verdict::Silent;
+                    overdue = if self.silent.swap(true, Relaxed) { overdue + TICK } else { Duration::ZERO };
+                    if !bears_with(overdue) {
+                        return Verdict::Silent;
+                    }
                 }
             }
         }
@@ -140,7 +166,7 @@ mod tests {
             write();
             Instant::now()
         };
-        tokio::join!(converse, pulse.watch(handshake, origin, || ())).0.elapsed()
+        tokio::join!(converse, pulse.watch(handshake, origin, || (), |_| false)).0.elapsed()
     }
 
     #[tokio::test(start_paused = true)]
@@ -165,7 +191,7 @@ mod tests {
             pulse.began_writing();
             assert!(reports_during(&|| pulse.heard_frame()).await >= 7, "a write that goes on");
         };
-        let watch = pulse.watch(TICK, Instant::now(), || reports.set(reports.get() + 1));
+        let watch = pulse.watch(TICK, Instant::now(), || reports.set(reports.get() + 1), |_| false);
         tokio::select! {
             () = converse => {}
             _ = watch => panic!("the link was given up"),

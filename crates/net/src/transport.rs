@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
+use crate::accept::Standing;
 use crate::frame::Frames;
 use crate::peer::Peer;
 use crate::tls::Tls;
@@ -34,7 +35,7 @@ pub struct Shared {
     pub counters: Counters,
     pub started_at: Instant,
     /// The addresses that this node has itself wanted to reach. Those at any other are strangers.
-    pub dialled: RwLock<HashSet<IpAddr>>,
+    pub dialled: RwLock<HashMap<IpAddr, Standing>>,
     period_nanos: AtomicU64,
     bound: SocketAddr,
     peers: RwLock<HashMap<PeerId, Arc<Peer>>>,
@@ -101,6 +102,11 @@ impl Transport {
     /// Where to dial `peer` from now on, as `host:port`. A peer that connects tells its address itself.
     pub fn set_address(&self, peer: PeerId, address: &str) {
         self.0.peer(peer).set_address(address);
+    }
+
+    /// Marks a peer that shares a Raft group with this node. Its link is mended sooner than others, and through any crowd.
+    pub fn set_mate(&self, peer: PeerId) {
+        self.0.peer(peer).is_mate.store(true, Relaxed);
     }
 
     /// Has every open connection judged again.

@@ -1,4 +1,4 @@
-//! Paces the handshakes of strangers, so that a crowd of newcomers cannot take a node from the peers that it works with.
+//! Paces incoming handshakes, so that a crowd cannot take a node from the peers that it works with.
 //!
 //! This is a leaky bucket with a bounded wait. One that would wait longer is refused before it has cost anything, since
 //! it would give up first.

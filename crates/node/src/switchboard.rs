@@ -130,6 +130,7 @@ impl Switchboard {
     pub fn publish(&self, change: &Arc<MapChange>) {
         let parts = self.parts();
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
+        change.mates_of(self.me).for_each(|mate| parts.transport.set_mate(mate.0));
         change.routes.iter().for_each(|route| parts.gateway.learn(route));
         parts.timekeeper.on_map(change, |to, question| self.send(to, question));
         parts.duty.lanes.on_map(change);

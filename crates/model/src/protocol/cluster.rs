@@ -106,6 +106,14 @@ pub struct MapChange {
     pub is_genesis: bool,
 }
 
+impl MapChange {
+    /// The members of the groups that `node` is in.
+    pub fn mates_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let groups = self.routes.iter().map(|route| &route.replicas).chain(&self.control);
+        groups.filter(move |members| members.contains(&node)).flatten().copied()
+    }
+}
+
 /// The cluster as the control group last heard of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {

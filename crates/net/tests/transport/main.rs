@@ -1,5 +1,7 @@
 //! The transport on real loopback sockets.
 
+mod crowd;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -408,8 +410,9 @@ async fn other_secrets_and_versions_are_refused_with_the_reason() {
 #[tokio::test]
 async fn noise_and_idle_sockets_are_closed_and_keep_no_member_out() {
     let (one, two) = pair();
+    crowd::make_room_for_sockets();
     let mut sockets = Vec::new();
-    for number in 0..300 {
+    for number in 0..600 {
         let mut socket = TcpStream::connect(two.address()).await.unwrap();
         if number % 30 == 0 {
             socket.write_all(&rand::random::<[u8; 32]>()).await.unwrap();
