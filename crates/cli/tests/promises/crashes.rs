@@ -7,14 +7,14 @@ use tidewell_lab::chaos::{self, Fault, until};
 use tidewell_lab::local::Role;
 
 use crate::Layout::{self, Apart, Together};
-use crate::under_load::keeps_every_promise;
+use crate::under_load::{keeps_every_promise, keeps_every_promise_in_both_layouts};
 
 const AT_ONCE: Duration = Duration::ZERO;
 const TWO_SECONDS: Duration = Duration::from_secs(2);
 
 #[test]
 fn killing_the_executor_that_holds_a_lease_breaks_no_promise() {
-    keeps_every_promise(Apart, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         for hold in [TWO_SECONDS, AT_ONCE] {
             let executor = scene.busy_space().await?.executor.unwrap();
             scene.play(hold, [Fault::Kill(executor)]).await?;
@@ -25,7 +25,7 @@ fn killing_the_executor_that_holds_a_lease_breaks_no_promise() {
 
 #[test]
 fn killing_a_store_leader_breaks_no_promise() {
-    keeps_every_promise(Together, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         for hold in [TWO_SECONDS, AT_ONCE] {
             let leader = scene.busy_space().await?.leader;
             scene.play(hold, [Fault::Kill(leader)]).await?;
@@ -36,7 +36,7 @@ fn killing_a_store_leader_breaks_no_promise() {
 
 #[test]
 fn killing_all_nodes_at_once_breaks_no_promise() {
-    keeps_every_promise(Together, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         scene.play(AT_ONCE, [Fault::KillAll]).await?;
         scene.play(TWO_SECONDS, [Fault::KillAll]).await
     });
@@ -45,7 +45,7 @@ fn killing_all_nodes_at_once_breaks_no_promise() {
 /// Shards could come back accepting events and looking healthy, and never run one.
 #[test]
 fn events_run_again_after_two_of_three_stores_restart() {
-    keeps_every_promise(Apart, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         let replicas = scene.busy_space().await?.replicas;
         scene.play(TWO_SECONDS, [0, 1].map(|at| Fault::Kill(replicas[at].clone()))).await
     });
@@ -53,7 +53,7 @@ fn events_run_again_after_two_of_three_stores_restart() {
 
 #[test]
 fn pausing_an_executor_or_a_store_leader_breaks_no_promise() {
-    keeps_every_promise(Apart, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         let executor = scene.busy_space().await?.executor.unwrap();
         scene.play(TWO_SECONDS, [Fault::Pause(executor)]).await?;
         let leader = scene.busy_space().await?.leader;

@@ -6,8 +6,7 @@ use anyhow::Result;
 use tidewell_lab::chaos::{Damage, Fault, until};
 use tokio::time::sleep;
 
-use crate::Layout::{Apart, Together};
-use crate::under_load::{Scene, keeps_every_promise};
+use crate::under_load::{Scene, keeps_every_promise_in_both_layouts};
 
 const TIME_TO_ELECT: Duration = Duration::from_secs(4);
 
@@ -30,7 +29,7 @@ async fn damage_the_leader_while_a_follower_lags(scene: &mut Scene<'_>, damage: 
 
 #[test]
 fn a_wiped_disk_loses_nothing() {
-    keeps_every_promise(Together, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         damage_the_leader_while_a_follower_lags(scene, Damage::Wipe).await
     });
 }
@@ -38,18 +37,22 @@ fn a_wiped_disk_loses_nothing() {
 #[test]
 fn a_disk_that_comes_back_old_loses_nothing() {
     let damage = Damage::RollBack { afresh: true };
-    keeps_every_promise(Apart, async |scene| damage_the_leader_while_a_follower_lags(scene, damage).await);
+    keeps_every_promise_in_both_layouts(async |scene| {
+        damage_the_leader_while_a_follower_lags(scene, damage).await
+    });
 }
 
 #[test]
 fn a_corrupt_disk_loses_nothing() {
     let damage = Damage::Corrupt { seed: 1, files: usize::MAX };
-    keeps_every_promise(Together, async |scene| damage_the_leader_while_a_follower_lags(scene, damage).await);
+    keeps_every_promise_in_both_layouts(async |scene| {
+        damage_the_leader_while_a_follower_lags(scene, damage).await
+    });
 }
 
 #[test]
 fn every_store_can_be_wiped_in_turn() {
-    keeps_every_promise(Apart, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         for store in scene.busy_space().await?.replicas {
             scene.play(Duration::ZERO, [Fault::Disk(store, Damage::Wipe)]).await?;
         }
@@ -59,7 +62,7 @@ fn every_store_can_be_wiped_in_turn() {
 
 #[test]
 fn a_store_whose_disk_is_full_stops_and_the_others_go_on() {
-    keeps_every_promise(Together, async |scene| {
+    keeps_every_promise_in_both_layouts(async |scene| {
         let leader = scene.busy_space().await?.leader;
         scene.injector.cluster.fill_disk(&leader)?;
         until("the store to stop", async || Ok(!scene.injector.cluster.is_running(&leader))).await?;

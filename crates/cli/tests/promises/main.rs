@@ -18,8 +18,7 @@ use tidewell_lab::local::{LocalCluster, Options};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewell");
 
-/// Each test names one, so that both are covered without running all tests twice.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Layout {
     /// Three nodes, each a store and an executor.
     Together,

@@ -44,6 +44,13 @@ impl Scene<'_> {
     }
 }
 
+pub fn keeps_every_promise_in_both_layouts(faults: impl AsyncFn(&mut Scene) -> Result<()>) {
+    for layout in [Layout::Together, Layout::Apart] {
+        println!("{layout:?}");
+        keeps_every_promise(layout, &faults);
+    }
+}
+
 /// Plays the faults, then demands that everything drains and that the checker finds nothing.
 pub fn keeps_every_promise(layout: Layout, faults: impl AsyncFnOnce(&mut Scene) -> Result<()>) {
     crate::with_cluster(layout, async |cluster| {

@@ -35,6 +35,8 @@ struct Spell {
 #[derive(Debug, Default)]
 pub struct Gauge {
     closed_at: Millis,
+    /// The part of this interval that was without work.
+    idle: Millis,
     pub delays: Mean,
     spell: Option<Spell>,
     stands_until: Millis,
@@ -52,7 +54,8 @@ impl Gauge {
 
     /// Ends an interval. A queue goes on standing while its limit is needed in most of them.
     pub fn close(&mut self, now: Millis, delay: Millis, long_delay: Millis, backlog: u64, needs_limit: bool) {
-        let length = now - std::mem::replace(&mut self.closed_at, now);
+        let passed = now - std::mem::replace(&mut self.closed_at, now);
+        let length = passed.saturating_sub(std::mem::take(&mut self.idle));
         let latest_release = now + SETTINGS.release.max(delay);
         self.spell.take_if(|spell| now > spell.ends_at);
         if self.stands(now) {
@@ -71,6 +74,16 @@ impl Gauge {
                 *spell = Spell { ends_at: spell.ends_at, ..fresh() };
             }
         }
+    }
+
+    /// A queue that runs empty gets bursts, however long each of them waits.
+    pub fn on_empty(&mut self, now: Millis) {
+        self.spell.iter_mut().for_each(|spell| (spell.began_at, spell.peak_backlog) = (now, 0));
+    }
+
+    /// A limit is not needed while there is no work.
+    pub fn leave_out(&mut self, idle: Millis) {
+        self.idle += idle;
     }
 
     pub fn stands(&self, now: Millis) -> bool {

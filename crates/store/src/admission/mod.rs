@@ -52,6 +52,8 @@ struct Laggard {
     waves: f32,
     last_wave_at: Millis,
     has_events: bool,
+    /// When it last ran out of events.
+    emptied_at: Option<Millis>,
     was_refused: bool,
 }
 
@@ -91,6 +93,9 @@ impl Admission {
         let run_delay = self.turn_delay.max(if is_widespread { above_base(event_delay) } else { 0 });
         let whole = std::mem::take(&mut self.queue_delay) + run_delay + log_delay;
         let backlog = burden.pending_events + self.new_work.weight as u64;
+        if backlog < SETTINGS.least_backlog {
+            self.gauge.on_empty(now);
+        }
         let needs_limit = was_overloaded && whole >= SETTINGS.target;
         self.gauge.close(now, whole, SETTINGS.long_delay(backlog), backlog, needs_limit);
         // The lane's room does not shorten what a space waits behind itself.
@@ -220,6 +225,7 @@ impl Admission {
                     waves: 0.0,
                     last_wave_at: now,
                     has_events: true,
+                    emptied_at: None,
                     was_refused: false,
                 };
                 self.laggards.entry(space.clone()).or_insert(laggard)
@@ -231,11 +237,19 @@ impl Admission {
             (kept * laggard.events + wave.events as f32, kept * laggard.waves + 1.0);
         laggard.has_events = pending > 0;
         let Some(wait) = wave.longest_wait else { return };
+        if laggard.emptied_at == Some(now - gap) {
+            laggard.gauge.leave_out(gap.saturating_sub(wait));
+        }
+        if pending == 0 {
+            laggard.emptied_at = Some(now);
+            laggard.gauge.on_empty(now);
+        }
         laggard.gauge.delays.add(wait);
         if let Some(delay) = laggard.gauge.delay_if_due(now) {
             // Where a crowd of spaces lags, the lane is judged in their place.
             let backlog = if self.busy_laggards >= SETTINGS.crowd { 0 } else { pending };
-            let needs_limit = std::mem::take(&mut laggard.was_refused) || is_full;
+            let stays_full = is_full && laggard.emptied_at.is_none_or(|at| now > at + SETTINGS.release);
+            let needs_limit = std::mem::take(&mut laggard.was_refused) || stays_full;
             laggard.gauge.close(now, delay, long_delay, backlog, needs_limit);
         }
     }

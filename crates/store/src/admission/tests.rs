@@ -231,6 +231,31 @@ fn bursts_hiccups_and_backlogs_that_shrink_are_not_refused() {
 }
 
 #[test]
+fn bursts_are_let_in_again_soon_after_a_flood() {
+    for spaces in [1, 30, 9_000] {
+        for (burst, between) in [(200, 70), (800, 0)] {
+            let load = |now| match now {
+                ..10_000 => 200,
+                _ if now % 1_000 < 100 => burst,
+                _ => between,
+            };
+            let seconds = Lane::new(spaces, 20).play(load, |_| 100);
+            assert!(refusals(&seconds[..10]) > 0);
+            assert_eq!(refusals(&seconds[13..]), 0, "{spaces}, {burst}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: refusals outlast the flood")]
+fn known_issue_spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
+    let far = || Lane { distance: 80, ..Lane::new(300, 20) };
+    assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
+    let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
+    assert_eq!(refusals(&seconds[23..]), 0, "known issue: refusals outlast the flood");
+}
+
+#[test]
 fn a_slow_disk_is_no_overload_and_does_not_choke_a_lane_that_is_overloaded() {
     assert_eq!(refusals(&Lane::new(9_000, 400).play(|_| 80, |_| 100)), 0);
     let seconds = Lane::new(9_000, 400).play(|now| if now < 30_000 { 200 } else { 80 }, |_| 100);
@@ -310,7 +335,7 @@ fn overloaded(pending_events: u64, wait_at: impl Fn(Millis) -> Millis) -> Option
 #[test]
 fn a_wait_that_grows_or_stands_overloads_a_space_until_it_is_short_again() {
     let overload = |now| if now < 20_000 { now / 2 } else { 5 };
-    let flood_then_bursts = |now: Millis| if now < 10_000 { 400 } else { (now % 1_000).saturating_sub(700) };
+    let flood_then_bursts = |now: Millis| if now < 10_000 { 400 } else { (now % 1_000).min(300) };
     let seconds = |span: Option<(Millis, Millis)>| span.map(|(first, last)| (first, last / 1_000));
     assert_eq!(seconds(overloaded(256, overload)), Some((3_400, 29)));
     assert_eq!(seconds(overloaded(256, |_| 400)), Some((3_000, 59)));

@@ -19,6 +19,7 @@ mod random;
 mod room;
 mod secrets;
 mod shorthand;
+mod splits;
 mod timers;
 mod tokens;
 mod triggers;
