@@ -123,7 +123,7 @@ impl Pulse {
                 if !is_waiting {
                     self.end_silence();
                 }
-                if !is_waiting && !owes_answer && !(heard && is_busy) {
+                if !(is_waiting || owes_answer || (heard && is_busy)) {
                     break;
                 }
                 silence = if heard || !is_waiting { Duration::ZERO } else { silence + TICK };
