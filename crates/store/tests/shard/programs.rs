@@ -80,3 +80,32 @@ fn an_event_queued_before_an_upgrade_still_gets_an_outcome() {
         assert_eq!((world.failures("a").remove(0).id, world.pending("a")), (second.id, vec![]));
     });
 }
+
+fn upgrade_programs_with_config(count: usize, config_bytes: usize) -> Answer {
+    let world = &mut World::new(Mode::Warm);
+    let (old, config) = (code("old", &[], &[]), json(&format!("\"{}\"", "x".repeat(config_bytes))));
+    for number in 0..count {
+        let (program, code) = (name(&format!("p{number}")), Some(CodeRef::New(old.clone())));
+        let config = Some(config.clone());
+        world.ok("a", Request::Deploy { program, code, config, accept_from: None, annotation: None });
+    }
+    // With a holder, a change row names each program again.
+    world.ok("a", deploy("p", old.clone()));
+    world.post("a");
+    world.call("a", Request::Upgrade { from: old.hash, to: code("new", &[], &[]) })
+}
+
+#[test]
+fn an_upgrade_moves_four_thousand_programs_with_some_kilobytes_of_config_each() {
+    upgrade_programs_with_config(4_000, 9_000).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upgrade is refused for its size")]
+fn known_issue_an_upgrade_moves_programs_with_over_forty_megabytes_of_config() {
+    let answer = upgrade_programs_with_config(200, 250_000);
+    assert!(
+        answer.is_ok() || code_of(answer) != ErrorCode::LimitExceeded,
+        "known issue: an upgrade is refused for its size"
+    );
+}

@@ -10,7 +10,7 @@ use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS};
 use crate::format::{Span, decode, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
-use crate::rules::{Edit, MAX_WRITTEN_BYTES};
+use crate::rules::Edit;
 
 /// A program's name, its old row and what it becomes, with its annotation.
 type Replacement = (Name, Option<Arc<Installed>>, Option<(Program, Text)>);
@@ -100,9 +100,7 @@ impl Edit<'_> {
         }
         self.check_room()?;
         self.store_code(to)?;
-        let seq = self.replace_programs(replacements)?;
-        self.check_size(MAX_WRITTEN_BYTES)?;
-        Ok(seq)
+        self.replace_programs(replacements)
     }
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
