@@ -45,8 +45,7 @@ other work kept overloaded, with a release build of 37e8533 and a development bu
 | Lanes, `--scale 0.02` | 512 | 31 ms | 22 ms | 23 ms |
 | Lanes | 25,600 | 39 ms | 28 ms | 30 ms |
 
-Left as it is: a request stays in the lane that it joined, so after a secret URL is mended, those already waiting need up to one timeout.
-And 512 distinct hosts or ports that all hang do fill a shard.
+Left as it is: a request changes its lane only at its turn, so after a secret URL is mended, those already waiting need up to one timeout.
 
 ## A slow name
 

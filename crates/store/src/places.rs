@@ -1,43 +1,87 @@
-//! Shares a bounded number of attempts in flight among hosts, so that those which hang cannot take all.
+//! Shares a bounded number of attempts in flight among hosts and among spaces, so that none that hangs can take all.
 //!
-//! By dynamic thresholds, as switches share their buffers (Choudhury and Hahne): a host may take a place while it
-//! holds fewer than are free. Hosts that hang one after another would still halve the rest down to nothing until
-//! their attempts time out, so a host's first place is granted beyond the bound, to as many hosts as there are places.
+//! By dynamic thresholds, as switches share their buffers (Choudhury and Hahne): an attempt may take a place while both
+//! its host and its space hold fewer than are free. Those that hang one after another would still halve the rest down
+//! to nothing until their attempts time out, so a host's first place is granted beyond the bound, within bounds of its own.
 
 use std::collections::BTreeMap;
 
+use tidewell_model::Name;
+
 use crate::Host;
+
+/// One space gets a first place for so small a part of the hosts that may have one.
+const PART_OF_THE_HOSTS: usize = 8;
 
 #[derive(Debug)]
 pub struct Places {
     total: usize,
-    taken: usize,
+    all: Held,
+    by_space: BTreeMap<Name, Held>,
+}
+
+#[derive(Debug, Default)]
+struct Held {
+    count: usize,
     by_host: BTreeMap<Host, usize>,
+}
+
+impl Held {
+    fn by(&self, host: Host) -> usize {
+        self.by_host.get(&host).copied().unwrap_or(0)
+    }
+
+    fn take(&mut self, host: Host) {
+        *self.by_host.entry(host).or_default() += 1;
+        self.count += 1;
+    }
+
+    fn give_back(&mut self, host: Host) {
+        let held = self.by_host.get_mut(&host).expect("the host holds a place");
+        *held -= 1;
+        self.count -= 1;
+        if *held == 0 {
+            self.by_host.remove(&host);
+        }
+    }
 }
 
 impl Places {
     pub fn new(total: usize) -> Self {
-        Self { total, taken: 0, by_host: BTreeMap::new() }
+        Self { total, all: Held::default(), by_space: BTreeMap::new() }
     }
 
-    /// How many the host may take now.
-    pub fn room(&self, host: Host) -> usize {
-        let held = self.by_host.get(&host).copied().unwrap_or(0);
-        let first = usize::from(held == 0 && self.by_host.len() < self.total);
-        self.total.saturating_sub(self.taken + held).div_ceil(2).max(first)
+    /// How many the space may take now for the host.
+    pub fn room(&self, space: &Name, host: Host) -> usize {
+        self.room_of(self.by_space.get(space), host)
     }
 
-    pub fn take(&mut self, host: Host) {
-        *self.by_host.entry(host).or_default() += 1;
-        self.taken += 1;
+    /// If not, no space may take one for it.
+    pub fn has_room_for(&self, host: Host) -> bool {
+        self.room_of(None, host) > 0
     }
 
-    pub fn give_back(&mut self, host: Host) {
-        let held = self.by_host.get_mut(&host).expect("the host holds a place");
-        *held -= 1;
-        self.taken -= 1;
-        if *held == 0 {
-            self.by_host.remove(&host);
+    fn room_of(&self, space: Option<&Held>, host: Host) -> usize {
+        let gets_first = self.by_space.len() < self.total
+            && space.is_none_or(|own| {
+                own.by_host.len() < self.total / PART_OF_THE_HOSTS && self.all.by_host.len() < self.total
+            });
+        let first = usize::from(gets_first && self.all.by(host) == 0);
+        let held = self.all.by(host).max(space.map_or(0, |own| own.count));
+        self.total.saturating_sub(self.all.count + held).div_ceil(2).max(first)
+    }
+
+    pub fn take(&mut self, space: &Name, host: Host) {
+        self.all.take(host);
+        self.by_space.entry(space.clone()).or_default().take(host);
+    }
+
+    pub fn give_back(&mut self, space: &Name, host: Host) {
+        self.all.give_back(host);
+        let own = self.by_space.get_mut(space).expect("the space holds a place");
+        own.give_back(host);
+        if own.count == 0 {
+            self.by_space.remove(space);
         }
     }
 }
@@ -46,18 +90,30 @@ impl Places {
 mod tests {
     use super::*;
 
+    fn lane(space: u16, port: u16) -> (Name, Host) {
+        (Name::new(&format!("s{space}")).unwrap(), Host::of(&format!("http://hooks.test:{port}")))
+    }
+
+    fn take_all(places: &mut Places, (space, host): (Name, Host)) -> usize {
+        let room = places.room(&space, host);
+        (0..room).for_each(|_| places.take(&space, host));
+        assert_eq!(places.room(&space, host), 0);
+        room
+    }
+
     #[test]
     fn greedy_hosts_leave_a_place_for_the_next_up_to_a_bound() {
-        let (mut places, host) = (Places::new(16), |port| Host::of(&format!("http://hooks.test:{port}")));
-        let mut take_all = |host| {
-            let room = places.room(host);
-            (0..room).for_each(|_| places.take(host));
-            assert_eq!(places.room(host), 0);
-            room
-        };
-        let taken: Vec<_> = (1..=18).map(host).map(&mut take_all).collect();
+        let places = &mut Places::new(16);
+        let taken: Vec<_> = (1..=18).map(|number| take_all(places, lane(number, number))).collect();
         assert_eq!(taken, [8, 4, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0]);
-        places.give_back(host(5));
-        assert_eq!(places.room(host(17)), 1);
+        places.give_back(&lane(5, 5).0, lane(5, 5).1);
+        assert_eq!(take_all(places, lane(17, 17)), 1);
+    }
+
+    #[test]
+    fn a_greedy_space_leaves_places_for_others() {
+        let places = &mut Places::new(32);
+        let taken: Vec<_> = (1..=6).map(|port| take_all(places, lane(1, port))).collect();
+        assert_eq!((taken, take_all(places, lane(2, 7))), (vec![16, 1, 1, 1, 0, 0], 7));
     }
 }

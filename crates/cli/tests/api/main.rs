@@ -6,6 +6,7 @@ mod bad_input;
 mod clocks;
 mod cluster_up;
 mod commands;
+mod connections;
 mod copies;
 mod deletion;
 mod derived;

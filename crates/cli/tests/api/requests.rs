@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex};
 use serde_json::json;
 use tidewell_lab::local::LocalCluster;
 
-use crate::https::write_certificate;
 use crate::support::{Space, assert_contains, eventually, options};
 
 pub const CALLER: &str = "on: {
@@ -205,27 +204,6 @@ fn a_request_that_was_failing_when_all_nodes_died_goes_on_under_its_key() {
     assert_eq!(space.doc("replies").as_array().unwrap().len(), 1);
     let requests = server.requests();
     assert!(requests.iter().all(|request| key_of(request) == key_of(&requests[0])));
-}
-
-#[test]
-fn a_node_that_could_not_load_the_systems_certificates_tries_again() {
-    let (server, trusted) = (Server::start(vec!["200 OK".into()]), tempfile::tempdir().unwrap());
-    let (mut cluster, dir) = (cluster_that_may_reach(&server), trusted.path().display());
-    cluster.kill_all().unwrap();
-    for node in &mut cluster.nodes {
-        let with_variables =
-            ["env".into(), format!("SSL_CERT_DIR={dir}"), format!("SSL_CERT_FILE={dir}/all.crt")];
-        node.command.splice(..0, with_variables);
-    }
-    cluster.restart_killed().unwrap();
-    let space = Space::once_ready(cluster, "caller");
-    space.deploy("p", CALLER);
-    space.run("poke", json!(server.url()));
-    eventually("a failed attempt", || space.cluster.logs().contains("cannot make requests").then_some(()));
-    assert!(server.requests().is_empty());
-
-    write_certificate(trusted.path(), "all");
-    assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 200);
 }
 
 #[test]

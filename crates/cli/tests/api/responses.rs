@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use flate2::Compression;
-use flate2::write::{GzEncoder, ZlibEncoder};
+use flate2::write::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
@@ -140,20 +140,55 @@ fn a_body_that_is_cut_off_is_asked_for_again() {
 }
 
 #[test]
-fn a_removed_programs_requests_are_listed_and_its_successor_hears_nothing_of_them() {
+fn a_removed_programs_request_goes_on_and_its_successor_gets_the_reply_only_by_a_retry() {
     let server = Server::start(vec!["503 Busy".into()]);
     let space = caller_on(cluster_that_may_reach(&server));
     space.run("poke", json!(server.url()));
     eventually("the first attempt", || server.requests().pop());
     space.delete("programs/p").is(200);
     space.deploy("p", CALLER);
+    server.go_on_with("200 OK");
     let [failure] = failures_once_drained(&space).try_into().unwrap();
     assert_contains(&failure["error"]["message"], "was removed");
     space.get("docs/replies").is(404);
 
-    server.go_on_with("200 OK");
     space.send(&format!("POST failures/{}/retry", failure["id"].as_str().unwrap()), "").is(202);
-    assert!(failures_once_drained(&space).is_empty());
+    assert_eq!(space.wait_for_items("replies", 1)[0]["status"], 200);
+}
+
+#[test]
+fn a_compressed_body_is_whole_or_an_error_however_its_coding_is_named() {
+    let coded = |coding: &str, body: &[u8]| {
+        response(&format!("200 OK\r\ncontent-type: a/b; charset=latin1\r\ncontent-encoding: {coding}"), body)
+    };
+    let (mut zlib, mut bare) = (
+        ZlibEncoder::new(Vec::new(), Compression::default()),
+        DeflateEncoder::new(Vec::new(), Compression::default()),
+    );
+    zlib.write_all(b"one two").and(bare.write_all(b"one two")).unwrap();
+    let zlib = zlib.finish().unwrap();
+    let replies = replies_to([
+        coded("gzip", &[gzip("one"), gzip(""), gzip(" two")].concat()),
+        coded("GZip", &gzip("one two")),
+        coded("deflate , x-gzip", &gzip(&zlib)),
+        coded("deflate", &bare.finish().unwrap()),
+        coded("gzip", &[&gzip("one")[..], &gzip(" two")[..15]].concat()),
+        coded("deflate", &zlib[..6]),
+        coded("deflate", &zlib.repeat(2)),
+        coded("br", &IN_BROTLI[..20]),
+        coded("br", &IN_BROTLI.repeat(2)),
+        coded("zstd", b"\x28\xb5\x2f\xfd\x04"),
+    ]);
+    replies[..4].iter().for_each(|reply| assert_eq!(reply["body"], "one two"));
+    replies[4..].iter().for_each(|reply| assert_eq!(reply["error"]["code"], "undeliverable", "{reply}"));
+}
+
+#[test]
+fn a_charset_is_found_in_any_valid_spelling_of_the_type() {
+    let types = ["a/b ;\tCharset=latin1", r#"a/b; c=""; charset="latin1""#, r#"a/b;c="é;";;charset=latin1"#];
+    for reply in replies_to(types.map(|it| response(&format!("200 OK\r\ncontent-type: {it}"), b"caf\xe9"))) {
+        assert_eq!(reply["body"], "café");
+    }
 }
 
 #[test]

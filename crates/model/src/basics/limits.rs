@@ -13,6 +13,8 @@ pub const DOC_BYTES: usize = MIB;
 /// Payloads, results, reply contexts and a program's config.
 pub const PAYLOAD_BYTES: usize = 256 * KIB;
 pub const SECRET_BYTES: usize = 8 * KIB;
+/// Of the URL and the headers of a program's request together, with the values of its secrets.
+pub const REQUEST_HEAD_BYTES: usize = 32 << 10;
 pub const VALUE_NESTING: usize = 64;
 /// Not counting its source map.
 pub const SOURCE_BYTES: usize = 8 * MIB;

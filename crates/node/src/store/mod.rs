@@ -1,5 +1,6 @@
 //! The threads of a store beside its lanes: one drives Raft, one writes the log, one reads snapshots, one scrubs, and a few answer reads.
 
+mod codings;
 pub mod inbox;
 mod readers;
 mod requests;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::header::CONTENT_LENGTH;
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue};
 use reqwest::{Client, Method, Url, redirect};
 use tidewell_store::{HttpJob, HttpResult, Places};
 use tokio::runtime::Handle;
@@ -15,10 +15,11 @@ use tokio::sync::OnceCell;
 
 use super::inbox::{Input, StoreInbox};
 use super::resolver::Resolver;
-use super::responses;
+use super::{codings, responses};
 
-const TIMEOUT: Duration = Duration::from_secs(30);
-/// For all shards. One host gets half of them at most.
+const SILENCE: Duration = Duration::from_secs(30);
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(10 * 60);
+/// For all shards. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
 const RESPONSE_HEADERS: usize = 1_000;
 
@@ -55,7 +56,9 @@ impl AllowedHost {
 pub(super) struct Requester {
     allowed: Vec<AllowedHost>,
     /// Made at the first request, because loading the system's certificates is slow.
-    client: OnceCell<Client>,
+    secure: OnceCell<Client>,
+    /// Needs no certificates, which a machine may lack.
+    plain: OnceCell<Client>,
     places: Mutex<Places>,
     runtime: Handle,
 }
@@ -63,20 +66,28 @@ pub(super) struct Requester {
 impl Requester {
     pub fn new(allowed: Vec<AllowedHost>) -> Arc<Self> {
         let places = Mutex::new(Places::new(PLACES));
-        Arc::new(Self { allowed, client: OnceCell::new(), places, runtime: Handle::current() })
+        Arc::new(Self {
+            allowed,
+            secure: OnceCell::new(),
+            plain: OnceCell::new(),
+            places,
+            runtime: Handle::current(),
+        })
     }
 
     pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
-        let (host, mut places) = (job.ticket.host, self.places.lock());
-        if places.room(host) == 0 {
-            let result = HttpResult::Failed("the node has too many requests in flight to that host".into());
+        let (space, host, mut places) = (&job.ticket.space, job.ticket.host, self.places.lock());
+        if places.room(space, host) == 0 {
+            let result = HttpResult::Failed(
+                "the node has too many requests in flight to that host or for that space".into(),
+            );
             return inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         }
-        places.take(host);
+        places.take(space, host);
         let (requester, inbox) = (self.clone(), inbox.clone());
         self.runtime.spawn(async move {
             let result = requester.attempt(&job).await.unwrap_or_else(responses::missing);
-            requester.places.lock().give_back(host);
+            requester.places.lock().give_back(&job.ticket.space, host);
             inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });
     }
@@ -89,7 +100,9 @@ impl Requester {
             return Ok(HttpResult::Refused("the URL's host is not among the nodes' --allow-host".into()));
         }
         let expects_body = [Method::POST, Method::PUT, Method::PATCH].contains(&method);
-        let mut request = match self.client.get_or_try_init(async || new_client()).await {
+        let is_secure = url.scheme() == "https";
+        let client = if is_secure { &self.secure } else { &self.plain };
+        let mut request = match client.get_or_try_init(async || new_client(is_secure)).await {
             Ok(client) => client.request(method, url),
             Err(error) => {
                 let cause = format!("the node cannot make requests: {:#}", anyhow::Error::new(error));
@@ -118,13 +131,19 @@ impl Requester {
     }
 }
 
-fn new_client() -> reqwest::Result<Client> {
+fn new_client(is_secure: bool) -> reqwest::Result<Client> {
     crate::install_cryptography();
-    Client::builder()
+    let builder = if is_secure { Client::builder() } else { Client::builder().tls_certs_only([]) };
+    builder
         .redirect(redirect::Policy::none())
         .no_proxy()
         .http1_only()
-        .timeout(TIMEOUT)
+        .read_timeout(SILENCE)
+        .timeout(LONGEST_ATTEMPT)
+        .default_headers(HeaderMap::from_iter([(
+            ACCEPT_ENCODING,
+            HeaderValue::from_static(codings::ACCEPTED),
+        )]))
         .dns_resolver(Resolver::of_the_system())
         // A head that cannot be read is final, so take all that browsers do.
         .http1_max_headers(RESPONSE_HEADERS)

@@ -1,22 +1,39 @@
 //! Reads the response to a program's HTTP request as text.
 
+use std::io;
+
+use data_url::mime::Mime;
 use encoding_rs::{Encoding, UTF_8};
 use reqwest::Response;
-use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::header::{
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
+};
 use tidewell_model::limits;
 use tidewell_store::{HttpBody, HttpResult};
 
+use super::codings;
+
+/// Leaves room for a body within the limit that compression has made larger.
+const CODED_BYTES: usize = 2 * limits::PAYLOAD_BYTES;
+
 pub(super) async fn read(mut response: Response) -> HttpResult {
-    let headers = response.headers().iter().map(|(name, value)| (name.to_string(), text_of(value))).collect();
-    let body = body(&mut response).await.unwrap_or_else(|error| {
-        let is_timeout = error.is_timeout();
-        let error = anyhow::Error::new(error.without_url());
-        if is_timeout || error.chain().any(|cause| cause.is::<hyper::Error>()) {
-            HttpBody::CutOff(format!("{error:#}"))
-        } else {
-            HttpBody::Unusable(format!("that cannot be decompressed: {}", error.root_cause()))
-        }
-    });
+    let mut headers = std::mem::take(response.headers_mut());
+    let named = [CONTENT_ENCODING, TRANSFER_ENCODING].into_iter().flat_map(|name| headers.get_all(name));
+    let named = named.map(text_of).collect::<Vec<_>>().join(",").to_ascii_lowercase();
+    let mut codings: Vec<_> =
+        named.split([',', ' ', '\t']).filter(|it| !it.is_empty()).map(String::from).collect();
+    let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
+    let is_framed = is_chunked || headers.contains_key(CONTENT_LENGTH);
+    let bytes = bytes(&mut response, is_framed).await;
+    let body = match bytes.and_then(|bytes| codings::undo(&codings, bytes).map_err(HttpBody::Unusable)) {
+        Ok(bytes) => HttpBody::Text(charset(&headers).unwrap_or(UTF_8).decode(&bytes).0.into_owned()),
+        Err(none) => none,
+    };
+    // They tell of bytes that the program does not get.
+    if headers.remove(CONTENT_ENCODING).is_some() {
+        headers.remove(CONTENT_LENGTH);
+    }
+    let headers = headers.iter().map(|(name, value)| (name.to_string(), text_of(value))).collect();
     HttpResult::Response { status: response.status().as_u16(), headers, body }
 }
 
@@ -33,29 +50,30 @@ pub(super) fn missing(error: reqwest::Error) -> HttpResult {
     }
 }
 
-/// The chunks come decompressed, so the limit also bounds what a small body can unpack to.
-async fn body(response: &mut Response) -> reqwest::Result<HttpBody> {
+/// A body that is not framed by a length or by chunks ends with its connection.
+async fn bytes(response: &mut Response, is_framed: bool) -> Result<Vec<u8>, HttpBody> {
     let mut bytes = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if bytes.len() + chunk.len() > limits::PAYLOAD_BYTES {
-            return Ok(HttpBody::Unusable(format!("over the limit of {} bytes", limits::PAYLOAD_BYTES)));
+    let error = loop {
+        match response.chunk().await {
+            Ok(Some(chunk)) if bytes.len() + chunk.len() > CODED_BYTES => {
+                return Err(HttpBody::Unusable(codings::too_large()));
+            }
+            Ok(Some(chunk)) => bytes.extend_from_slice(&chunk),
+            Ok(None) => return Ok(bytes),
+            Err(error) => break anyhow::Error::new(error.without_url()),
         }
-        bytes.extend_from_slice(&chunk);
-    }
-    let (text, _, is_malformed) = charset(response.headers()).unwrap_or(UTF_8).decode(&bytes);
-    // reqwest removes the header if it knows the coding. Some servers put nonsense there, before plain text.
-    Ok(
-        match response.headers().get(CONTENT_ENCODING).filter(|&coding| is_malformed && coding != "identity")
-        {
-            Some(coding) => HttpBody::Unusable(format!("in the unsupported encoding {}", text_of(coding))),
-            None => HttpBody::Text(text.into_owned()),
-        },
-    )
+    };
+    // Many servers close without TLS's `close_notify`, which rustls reports so.
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    let is_closed = causes.any(|cause| cause.kind() == io::ErrorKind::UnexpectedEof);
+    if is_closed && !is_framed { Ok(bytes) } else { Err(HttpBody::CutOff(format!("{error:#}"))) }
 }
 
 fn charset(headers: &HeaderMap) -> Option<&'static Encoding> {
-    let media_type: mime::Mime = headers.get(CONTENT_TYPE)?.to_str().ok()?.parse().ok()?;
-    Encoding::for_label_no_replacement(media_type.get_param(mime::CHARSET)?.as_str().as_bytes())
+    headers.get_all(CONTENT_TYPE).iter().rev().find_map(|value| {
+        let media_type: Mime = text_of(value).parse().ok()?;
+        Encoding::for_label_no_replacement(media_type.get_parameter("charset")?.as_bytes())
+    })
 }
 
 /// UTF-8, or else Latin-1, which HTTP once prescribed.

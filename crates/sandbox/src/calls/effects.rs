@@ -3,7 +3,7 @@
 use tidewell_model::event::ReplyTo;
 use tidewell_model::hops::Hops;
 use tidewell_model::ids::excerpt;
-use tidewell_model::limits::{PAYLOAD_BYTES, RUN_EFFECTS};
+use tidewell_model::limits::{PAYLOAD_BYTES, REQUEST_HEAD_BYTES, RUN_EFFECTS};
 use tidewell_model::outbox::{Effect, HttpRequest, Letter, MaybeSecret};
 use tidewell_model::{EventErrorCode, Json, Millis, Name, Text};
 
@@ -11,8 +11,6 @@ use super::{Refusal, Run, short_text, within};
 use crate::abi::Tag;
 use crate::value::{Arguments, Bound, Views};
 
-/// Of a request's URL and headers together.
-const REQUEST_HEAD_BYTES: usize = 32 << 10;
 /// Those that decide where a request goes, where it ends, and which effect it is.
 const RESERVED_HEADERS: [&str; 6] =
     ["host", "content-length", "transfer-encoding", "connection", "upgrade", "idempotency-key"];

@@ -15,9 +15,11 @@ use crate::rules::Due;
 use crate::{Action, Context, Host, HttpResult, HttpTicket, Places};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
-/// One host gets half of them at most.
+/// One host, or one space, gets half of them at most.
 const PLACES: usize = 512;
 const TURNS_PER_TICK: usize = 64;
+/// A request that is put off or given up is written anew, and takes no place.
+const WRITTEN_PER_TICK: u64 = 1 << 20;
 const FOUND_PER_TURN: usize = 64;
 
 #[derive(Debug)]
@@ -91,21 +93,38 @@ impl Outbound {
         value
     }
 
+    fn line_up(&mut self, space: &Name, requests: Vec<(RequestKey, Host)>) {
+        for (key, host) in requests {
+            self.with_lane(space, host, |lane, known, _| {
+                known.insert(key);
+                lane.waiting.push_back(key);
+            });
+        }
+    }
+
+    /// The first of a host's ready lanes that may take a place.
+    fn first_with_room(&self, host: Host) -> Option<usize> {
+        let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host))?;
+        spaces.iter().take(PLACES + 1).position(|space| self.places.room(space, host) > 0)
+    }
+
     /// Whose turn it is, and the requests that it may start. They stay in their lane.
     fn next_turn(&mut self) -> Option<(Name, Host, Vec<RequestKey>)> {
-        // If this many have no room, so many hold a place that no other gets one.
-        let index = self.hosts.iter().take(PLACES + 1).position(|&host| self.places.room(host) > 0)?;
-        self.hosts.rotate_left(index);
+        let mut hosts = self.hosts.iter().take(PLACES).enumerate();
+        let found = hosts.find_map(|(index, &host)| Some((index, self.first_with_room(host)?)));
+        // The next look goes on where this one ended.
+        self.hosts.rotate_left(found.map_or(self.hosts.len().min(PLACES), |(index, _)| index));
+        let (_, lane) = found?;
         let host = self.hosts.pop_front()?;
         let spaces = self.ready.get_mut(&host).expect("a host with a turn has ready lanes");
-        let space = spaces.pop_front()?;
+        let space = spaces.remove(lane)?;
         if spaces.is_empty() {
             self.ready.remove(&host);
         } else {
             self.hosts.push_back(host);
         }
         let lane = &self.spaces[&space].by_host[&host];
-        let room = self.places.room(host).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
+        let room = self.places.room(&space, host).min(IN_FLIGHT_FOR_A_LANE - lane.in_flight.len());
         Some((space, host, lane.waiting.iter().take(room).copied().collect()))
     }
 }
@@ -116,16 +135,23 @@ impl Shard {
             let Some(space) = self.outbound.agenda.first_due(context.now.mono) else { break };
             self.line_up_requests(context, &space);
         }
+        let full_at = self.written_bytes + WRITTEN_PER_TICK;
         for _ in 0..TURNS_PER_TICK {
+            if self.written_bytes >= full_at {
+                break;
+            }
             let Some((space, host, keys)) = self.outbound.next_turn() else { break };
-            let jobs = self.chore(context, &space, |edit| edit.start_requests(host, &keys));
+            let (jobs, moved) = self.chore(context, &space, |edit| edit.start_requests(host, &keys)).unzip();
+            self.outbound
+                .with_lane(&space, host, |_, known, _| keys.iter().for_each(|key| _ = known.remove(key)));
+            self.outbound.line_up(&space, moved.unwrap_or_default());
             self.outbound.with_lane(&space, host, |lane, known, places| {
                 lane.is_ready = false;
-                lane.waiting.drain(..keys.len()).for_each(|key| _ = known.remove(&key));
+                lane.waiting.drain(..keys.len());
                 for key in jobs.iter().flatten().map(|job| job.ticket.key) {
                     known.insert(key);
                     lane.in_flight.insert(key);
-                    places.take(host);
+                    places.take(&space, host);
                 }
             });
             match jobs {
@@ -155,12 +181,7 @@ impl Shard {
         if !lanes.known.is_empty() || !due.requests.is_empty() {
             self.outbound.spaces.insert(space.clone(), lanes);
         }
-        for (key, host) in due.requests {
-            self.outbound.with_lane(space, host, |lane, known, _| {
-                known.insert(key);
-                lane.waiting.push_back(key);
-            });
-        }
+        self.outbound.line_up(space, due.requests);
     }
 
     /// Takes the end of an attempt that this shard, or an earlier leadership of it, has started.
@@ -172,7 +193,7 @@ impl Shard {
         self.outbound.with_lane(&space, host, |lane, known, places| {
             if lane.in_flight.remove(&key) {
                 known.remove(&key);
-                places.give_back(host);
+                places.give_back(&space, host);
             }
         });
         if self.range.contains(space.space_hash()) {

@@ -1,4 +1,5 @@
 use tidewell_model::EventErrorCode;
+use tidewell_model::event::EventId;
 use tidewell_model::outbox::{Effect, HttpRequest, MaybeSecret};
 use tidewell_model::request::{Request, Response, Secret};
 use tidewell_model::storage::Table;
@@ -255,7 +256,7 @@ fn a_listed_refusal_shows_no_part_of_a_secret_where_its_body_is_cut() {
 }
 
 #[test]
-fn a_removed_programs_requests_are_not_sent_again_and_bring_no_reply() {
+fn a_removed_programs_requests_are_all_sent_and_their_replies_listed() {
     for is_deployed_again in [false, true] {
         let world = &mut requesting(20);
         world.ok("a", Request::RemoveProgram(name("p")));
@@ -266,9 +267,114 @@ fn a_removed_programs_requests_are_not_sent_again_and_bring_no_reply() {
             answer(world, job, status);
         }
         world.pass(1_000);
-        assert_eq!((world.http.len(), world.pending("a").len(), world.failures("a").len()), (0, 0, 12));
-        assert_eq!(world.status("a").pending_effects, 0);
+        assert_eq!(world.http.len(), 12);
+        std::mem::take(&mut world.http).into_iter().for_each(|job| answer(world, job, 200));
+        let failures = world.failures("a");
+        assert_eq!((world.pending("a").len(), failures.len(), world.status("a").pending_effects), (0, 20, 0));
+        world.install("a");
+        world.ok("a", Request::RetryFailure(failures[0].id.clone()));
+        assert!(only_reply(world).ends_with(r#""body":"got [secret]"}"#));
     }
+}
+
+/// A request that was refused, and whose failure has been retried with another value of its secret.
+fn retried() -> (World, EventId) {
+    let mut world = requesting(0);
+    world.emit("a", vec![request_without_reply()]);
+    world.pass(10);
+    answer_with(&mut world, 403, &[], HttpBody::Text("not hunter2".into()));
+    replace_secret(&mut world, "another");
+    let id = world.failures("a")[0].id.clone();
+    world.ok("a", Request::RetryFailure(id.clone()));
+    world.pass(10);
+    (world, id)
+}
+
+#[test]
+fn the_failure_of_a_retry_shows_no_secret_of_the_attempts_before_it() {
+    let (world, _) = &mut retried();
+    answer_with(world, 403, &[], HttpBody::Text("not hunter2".into()));
+    let message = &world.failures("a")[0].error.message;
+    assert!(message.contains("403") && !message.contains("hunter2"), "{message}");
+}
+
+#[test]
+fn a_retried_request_is_pending_under_its_id_and_then_has_its_outcome() {
+    for status in [Some(200), Some(400), None] {
+        let (world, id) = &mut retried();
+        assert_eq!(world.outcome("a", id), None);
+        match status {
+            Some(status) => answer_with(world, status, &[], HttpBody::Text(String::new())),
+            None => _ = world.ok("a", Request::CancelRequest(id.clone())),
+        }
+        assert_eq!(world.outcome("a", id).unwrap().is_ok(), status == Some(200));
+        assert_eq!(world.keys(Table::History, "a", 'r'), []);
+    }
+}
+
+#[test]
+fn a_request_whose_secrets_make_its_head_too_large_is_given_up() {
+    let world = &mut requesting(0);
+    replace_secret(world, &"x".repeat(8_000));
+    let request = crate::expect!(Effect::Request, request());
+    let with = |count| {
+        let headers = vec![request.headers[0].clone(); count];
+        Effect::Request(Box::new(HttpRequest { headers, ..*request.clone() }))
+    };
+    world.emit("a", vec![with(4), with(5)]);
+    world.pass(10);
+    assert_eq!(world.http.len(), 1);
+    assert!(world.failures("a")[0].error.message.contains("over 32768 bytes"));
+}
+
+#[test]
+fn large_requests_that_cannot_start_are_given_up_a_few_in_each_tick() {
+    let world = &mut requesting(0);
+    let request = crate::expect!(Effect::Request, request_without_reply());
+    let large = Effect::Request(Box::new(HttpRequest { body: Some("x".repeat(100_000)), ..*request }));
+    (0..10).for_each(|_| world.emit("a", vec![large.clone(); 10]));
+    world.pass(100);
+    world.ok("a", Request::SetSecret { name: name("token"), value: None });
+    std::mem::take(&mut world.http).into_iter().for_each(|job| answer(world, job, 200));
+    world.pass(10);
+    assert_eq!(world.status("a").pending_effects, 100 - 16 - 16);
+    world.pass(100);
+    assert_eq!(world.status("a").pending_effects, 0);
+}
+
+#[test]
+fn requests_to_a_secret_url_follow_it_to_the_lane_of_its_new_host() {
+    let world = &mut requesting(0);
+    for host in ["old.test", "new.test"] {
+        let value = Some(Secret(format!("http://{host}/")));
+        world.ok("a", Request::SetSecret { name: name("hook"), value });
+        world.emit("a", vec![request_to(MaybeSecret::Secret(name("hook"))); 40]);
+        world.pass(100);
+    }
+    let mut rounds = Vec::new();
+    world.http.drain(..16).collect::<Vec<_>>().into_iter().for_each(|job| answer(world, job, 200));
+    while !world.http.is_empty() {
+        world.pass(100);
+        rounds.push(world.http.len());
+        std::mem::take(&mut world.http).into_iter().for_each(|job| answer(world, job, 200));
+        world.pass(10);
+    }
+    assert_eq!(rounds, [16; 4]);
+}
+
+#[test]
+fn a_space_with_many_hosts_that_hang_leaves_places_for_other_spaces() {
+    let world = &mut requesting(0);
+    let to = |port| request_to(MaybeSecret::Plain(format!("http://hooks.test:{port}/")));
+    world.emit("a", (1..=1_500).map(to).collect());
+    world.pass(1_000);
+    world.http.clear();
+    world.install("b");
+    world.ok("b", Request::SetSecret { name: name("token"), value: Some(Secret("hunter2".into())) });
+    // One of the hosts for which the first space waits.
+    world.emit("b", vec![to(1_400); 16]);
+    world.pass(100);
+    assert_eq!(world.http.len(), 16);
 }
 
 #[test]

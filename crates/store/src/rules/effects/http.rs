@@ -10,7 +10,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{HttpRequest, MaybeSecret};
 use tidewell_model::request::Secret;
-use tidewell_model::{EventError, EventErrorCode, Leadership, Millis, Name, Seq};
+use tidewell_model::{ErrorCode, EventError, EventErrorCode, Leadership, Millis, Name, Seq, limits};
 
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::format::{Span, pair_in};
@@ -35,6 +35,8 @@ pub struct Due {
     pub cursor: RequestKey,
     pub next_in: Option<Millis>,
 }
+
+type Moved = Vec<(RequestKey, Host)>;
 
 impl Edit<'_> {
     /// The seq and leadership name the request for good: they are in its idempotency key, and in the id of its failure.
@@ -92,11 +94,13 @@ impl Edit<'_> {
             })
             .ok_or_else(|| Problem::not_found(format!("the space has no pending request \"{id}\"")))?;
         self.remove_request(key, Some(&pending.request));
+        let error =
+            Box::new(EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request"));
+        self.conclude_retry(key.1, &pending, Err(error.clone()))?;
         if let Some(reply_to) = pending.request.reply_to.clone()
             && !self.is_orphan(key, &pending)?
         {
-            let error = EventError::new(EventErrorCode::Undeliverable, "an operator cancelled the request");
-            self.accept_reply(None, pending.hops, pending.program, reply_to, &Err(Box::new(error)))?;
+            self.accept_reply(None, pending.hops, pending.program, reply_to, &Err(error))?;
         }
         Ok(self.next_seq())
     }
@@ -136,21 +140,23 @@ impl Edit<'_> {
         self.header.request_floor = floor.map_or(self.header.request_floor, |key| key.0);
         for (key, url) in found {
             // Whatever is wrong with one is dealt with when it is started.
-            let host = match url {
-                Some(MaybeSecret::Plain(url)) => Some(Host::of(&url)),
-                Some(MaybeSecret::Secret(name)) => self.secret(&name).ok().map(|url| Host::of(&url.0)),
-                None => None,
-            };
-            due.requests.push((key, host.unwrap_or_default()));
+            due.requests.push((key, url.and_then(|url| self.host_of(&url)).unwrap_or_default()));
         }
         Ok(due)
     }
 
-    /// Prepares an attempt at each of these that is still to be made.
-    pub fn start_requests(&mut self, host: Host, keys: &[RequestKey]) -> Result<Vec<HttpJob>> {
-        let mut jobs = Vec::new();
+    fn host_of(&self, url: &MaybeSecret) -> Option<Host> {
+        match url {
+            MaybeSecret::Plain(url) => Some(Host::of(url)),
+            MaybeSecret::Secret(name) => self.secret(name).ok().map(|url| Host::of(&url.0)),
+        }
+    }
+
+    /// Prepares an attempt at each of these that is still to be made, but for those whose secret URL now names another host.
+    pub fn start_requests(&mut self, host: Host, keys: &[RequestKey]) -> Result<(Vec<HttpJob>, Moved)> {
+        let (mut jobs, mut moved) = (Vec::new(), Vec::new());
         if self.header.is_being_deleted() {
-            return Ok(jobs);
+            return Ok((jobs, moved));
         }
         for &key in keys {
             let pending = match self.stored.get(&REQUESTS, &key) {
@@ -160,12 +166,9 @@ impl Edit<'_> {
                 }
                 row => row?,
             };
-            let Some(mut pending) = pending else { continue };
-            if self.is_orphan(key, &pending)? {
-                pending.request.reply_to = None;
-                let cause =
-                    format!("the program {:?} was removed before its request succeeded", pending.program);
-                self.give_up_request(key, pending, cause)?;
+            let Some(pending) = pending else { continue };
+            if let Some(now) = self.host_of(&pending.request.url).filter(|&now| now != host) {
+                moved.push((key, now));
                 continue;
             }
             match self.prepare(host, key, &pending) {
@@ -174,15 +177,23 @@ impl Edit<'_> {
                 Err(problem) => self.give_up_unless_disk_failed(key, pending, problem)?,
             }
         }
-        Ok(jobs)
+        Ok((jobs, moved))
     }
 
     fn prepare(&mut self, host: Host, key: RequestKey, pending: &PendingRequest) -> Result<HttpJob> {
         let request = &pending.request;
         let mut secrets = Vec::new();
-        let mut fill = |part: &MaybeSecret| match part {
-            MaybeSecret::Plain(text) => Ok(Secret(text.clone())),
-            MaybeSecret::Secret(name) => self.secret(name).inspect(|secret| secrets.push(secret.clone())),
+        // The run has counted a secret by its name.
+        let mut room = limits::REQUEST_HEAD_BYTES;
+        let mut fill = |part: &MaybeSecret| -> Result<Secret> {
+            let value = match part {
+                MaybeSecret::Plain(text) => Secret(text.clone()),
+                MaybeSecret::Secret(name) => {
+                    self.secret(name).inspect(|secret| secrets.push(secret.clone()))?
+                }
+            };
+            room = room.checked_sub(value.0.len()).ok_or_else(head_too_large)?;
+            Ok(value)
         };
         let id = EventId::Local { space: self.space().clone(), seq: key.1, leadership: pending.leadership };
         let mut headers = vec![(IDEMPOTENCY_KEY.into(), Secret(id.to_string()))];
@@ -256,9 +267,12 @@ impl Edit<'_> {
     pub(super) fn give_up_request(
         &mut self,
         key: RequestKey,
-        pending: PendingRequest,
+        mut pending: PendingRequest,
         cause: String,
     ) -> Result<()> {
+        if self.is_orphan(key, &pending)? {
+            pending.request.reply_to = None;
+        }
         let error = EventError::new(EventErrorCode::Undeliverable, cause);
         let (reply_to, program, hops) =
             (pending.request.reply_to.clone(), pending.program.clone(), pending.hops);
@@ -267,4 +281,11 @@ impl Edit<'_> {
         let Some(reply_to) = reply_to else { return Ok(()) };
         self.accept_reply(None, hops, program, reply_to, &Err(Box::new(error)))
     }
+}
+
+fn head_too_large() -> Problem {
+    let limit = limits::REQUEST_HEAD_BYTES;
+    let message =
+        format!("with the values of its secrets, the request's URL and headers have over {limit} bytes");
+    Problem::refused(ErrorCode::LimitExceeded, message)
 }

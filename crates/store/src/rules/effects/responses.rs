@@ -7,8 +7,9 @@ use serde::Serialize;
 use tidewell_model::event::Source;
 use tidewell_model::ids::excerpt;
 use tidewell_model::outbox::MaybeSecret;
-use tidewell_model::{Json, Millis, UnixMs};
+use tidewell_model::{EventError, EventErrorCode, Json, Millis, UnixMs};
 
+use super::secrets::has_secret;
 use crate::format::rows::{PendingRequest, REQUESTS, RequestKey};
 use crate::problem::Result;
 use crate::rules::Edit;
@@ -18,10 +19,7 @@ impl Edit<'_> {
     /// Records how an attempt ended, unless another's end has been recorded first.
     pub fn finish_request(&mut self, key: RequestKey, result: HttpResult) -> Result<()> {
         let pending = self.stored.get(&REQUESTS, &key)?.filter(|_| !self.header.is_being_deleted());
-        let Some(mut pending) = pending else { return Ok(()) };
-        if self.is_orphan(key, &pending)? {
-            pending.request.reply_to = None;
-        }
+        let Some(pending) = pending else { return Ok(()) };
         let redactor = match self.redactor(key.1, &pending.request) {
             Ok(redactor) => redactor,
             Err(problem) => return self.give_up_unless_disk_failed(key, pending, problem),
@@ -47,14 +45,16 @@ impl Edit<'_> {
         }
         match (pending.request.reply_to.is_some(), body) {
             (true, HttpBody::Text(body)) => {
-                let mut joined = BTreeMap::<String, String>::new();
-                for (name, value) in headers {
-                    let all = joined.entry(redact(name).to_ascii_lowercase()).or_default();
+                let mut texts: Vec<_> = headers.into_iter().flat_map(<[_; 2]>::from).chain([body]).collect();
+                redactor.redact_all(&mut texts);
+                let (body, mut joined) = (texts.pop().unwrap_or_default(), BTreeMap::<String, String>::new());
+                for [name, value] in texts.as_chunks().0 {
+                    let all = joined.entry(name.to_ascii_lowercase()).or_default();
                     *all += if all.is_empty() { "" } else { ", " };
-                    *all += &redact(value);
+                    *all += value;
                 }
                 self.remove_request(key, Some(&pending.request));
-                self.answer_request(&pending, status, &joined, &redact(body))
+                self.answer_request(key, &pending, status, &joined, &body)
             }
             (true, HttpBody::CutOff(message)) => {
                 let cause = network_error(&pending, message);
@@ -65,7 +65,13 @@ impl Edit<'_> {
             }
             (false, _) if (200..300).contains(&status) => {
                 self.remove_request(key, Some(&pending.request));
-                Ok(())
+                self.conclude_retry(key.1, &pending, Ok(Json::of(&())))
+            }
+            // The record of what it carried before has ended with its first failure.
+            (false, _) if pending.attempt > 1 && has_secret(&pending.request) => {
+                let cause =
+                    format!("{}; its body is not shown, since it may quote an earlier secret", answered());
+                self.give_up_request(key, pending, cause)
             }
             // Redacted before it is cut, since the start of a secret would not be found.
             (false, HttpBody::Text(body)) if !body.trim().is_empty() => self.give_up_request(
@@ -79,6 +85,7 @@ impl Edit<'_> {
 
     fn answer_request(
         &mut self,
+        key: RequestKey,
         pending: &PendingRequest,
         status: u16,
         headers: &BTreeMap<String, String>,
@@ -97,6 +104,11 @@ impl Edit<'_> {
         let mut event =
             self.new_event(pending.program.clone(), reply_to.stream.as_str().into(), payload, Source::Reply);
         event.hops = pending.hops;
+        if self.is_orphan(key, pending)? {
+            let message =
+                format!("the program {:?} was removed before its request was answered", pending.program);
+            return self.fail_unqueued(event, EventError::new(EventErrorCode::Undeliverable, message));
+        }
         self.accept(event)
     }
 }

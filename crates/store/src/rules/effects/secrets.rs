@@ -18,6 +18,7 @@ use crate::rules::Edit;
 
 /// Bounds the record, and the work of redacting. It is more than an hour's attempts.
 const MAX_CARRIED: usize = 128;
+const MAX_CARRIED_BYTES: usize = 128 << 10;
 
 pub enum Reencryption {
     Done,
@@ -26,7 +27,7 @@ pub enum Reencryption {
     Lacks(KeyId),
 }
 
-fn has_secret(request: &HttpRequest) -> bool {
+pub(super) fn has_secret(request: &HttpRequest) -> bool {
     let mut parts = request.headers.iter().map(|(_, value)| value).chain([&request.url]);
     parts.any(|part| matches!(part, MaybeSecret::Secret(_)))
 }
@@ -85,8 +86,11 @@ impl Edit<'_> {
             if carried.contains(&secret) {
                 continue;
             }
-            if carried.len() == MAX_CARRIED {
-                let message = format!("a request's attempts carry at most {MAX_CARRIED} values of secrets");
+            let bytes: usize = carried.iter().chain([&secret]).map(|secret| secret.0.len()).sum();
+            if carried.len() == MAX_CARRIED || bytes > MAX_CARRIED_BYTES {
+                let message = format!(
+                    "a request's attempts carry at most {MAX_CARRIED} values of secrets, of {MAX_CARRIED_BYTES} bytes in all"
+                );
                 return Err(Problem::refused(ErrorCode::LimitExceeded, message));
             }
             carried.push(secret);
@@ -101,9 +105,9 @@ impl Edit<'_> {
     /// Fails if the record is lost, since no answer can then be shown.
     pub(super) fn redactor(&self, seq: Seq, request: &HttpRequest) -> Result<Redactor> {
         if !has_secret(request) {
-            return Ok(Redactor::new(&[]));
+            return Ok(Redactor::new(Vec::new()));
         }
-        Ok(Redactor::new(&self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?))
+        Ok(Redactor::new(self.carried(seq)?.ok_or_else(|| CARRIED.malformed())?))
     }
 
     /// `request` is `None` if it cannot be read.

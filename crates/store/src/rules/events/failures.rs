@@ -3,7 +3,7 @@
 //! A sender gets one reply, and acts on it. So whatever failed with a `reply_to` can only be dismissed.
 
 use serde::Serialize;
-use tidewell_model::event::{Event, EventId, EventStatus, Failure};
+use tidewell_model::event::{Event, EventId, EventStatus, Failure, Outcome};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::{Letter, Parcel, Place};
 use tidewell_model::{ErrorCode, EventError, EventErrorCode, Json, Millis, Name, Seq, Text};
@@ -85,6 +85,9 @@ impl Edit<'_> {
         let PendingRequest { leadership, program, request, attempt, .. } = pending;
         let payload = Json::of(&Shown { method: &request.method, url: request.url.shown() });
         let id = EventId::Local { space: self.space().clone(), seq, leadership };
+        if attempt > 1 {
+            self.delete(&RECEIPTS, &id);
+        }
         let (stream, failed_at) = (Text::default(), self.setting.now.wall);
         let failure = Failure { id, target: None, program, stream, payload, attempt, failed_at, error };
         let again = match request.reply_to {
@@ -171,10 +174,29 @@ impl Edit<'_> {
                 self.forget_outcome(&id)?;
                 let EventId::Local { leadership, .. } = id else { return Err(FAILURES.malformed()) };
                 self.add_request((seq, leadership), program, *request, Hops::NONE, attempt);
-                self.next_seq()
+                let seq = self.next_seq();
+                self.put(&RECEIPTS, &id, &Receipt { stamp: Millis::MAX, seq, user: None, finished: None });
+                seq
             }
         };
         Ok(EventStatus { id, seq, finished: None })
+    }
+
+    /// Gives a request an outcome that is no failure, if it is a retry. No other's id has been given out as an event's.
+    pub(in crate::rules) fn conclude_retry(
+        &mut self,
+        seq: Seq,
+        request: &PendingRequest,
+        outcome: Outcome,
+    ) -> Result<()> {
+        if request.attempt > 1 {
+            let id = EventId::Local { space: self.space().clone(), seq, leadership: request.leadership };
+            let now = self.next_seq();
+            let retried_at = self.stored.get(&RECEIPTS, &id)?.map_or(now, |receipt| receipt.seq);
+            self.delete(&RECEIPTS, &id);
+            self.write_receipt(id, retried_at, None, (outcome, now));
+        }
+        Ok(())
     }
 
     /// Its id no longer tells where it is in the queue, so a receipt does until it has an outcome.

@@ -1,0 +1,109 @@
+//! The connections of programs' HTTP requests: how long they may last, how they may end, and what they need.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use serde_json::{Value, json};
+use tidewell_lab::local::LocalCluster;
+
+use crate::https::write_certificate;
+use crate::requests::{CALLER, response};
+use crate::support::{Space, eventually, options};
+
+/// Makes one request, from nodes that trust the certificates in `trusted`. `serve` gets each attempt, with its number.
+fn request_to(scheme: &str, trusted: &Path, serve: impl Fn(TcpStream, usize) + Send + 'static) -> Space {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        listener.incoming().zip(0..).for_each(|(it, number)| serve(it.unwrap(), number))
+    });
+    let mut cluster = LocalCluster::start(options(&format!("--allow-host {address}"))).unwrap();
+    cluster.kill_all().unwrap();
+    for node in &mut cluster.nodes {
+        let setting = format!("SSL_CERT_FILE={}", trusted.display());
+        node.command.splice(..0, ["env", "-u", "SSL_CERT_DIR", &setting].map(String::from));
+    }
+    cluster.restart_killed().unwrap();
+    let space = Space::once_ready(cluster, "caller");
+    space.deploy("p", CALLER);
+    space.run("poke", json!(format!("{scheme}://{address}/")));
+    space
+}
+
+fn body_of_reply(space: &Space) -> Value {
+    space.wait_for_items("replies", 1)[0]["body"].take()
+}
+
+/// Gives the answers in turn, under the certificate `server` in `dir`. It never sends `close_notify`.
+pub fn over_tls(dir: &Path, answers: Vec<Vec<u8>>) -> impl Fn(TcpStream, usize) + use<> {
+    write_certificate(dir, "server");
+    let chain = vec![CertificateDer::from_pem_file(dir.join("server.crt")).unwrap()];
+    let key = PrivateKeyDer::from_pem_file(dir.join("server.key")).unwrap();
+    tidewell_node::install_cryptography();
+    let config = ServerConfig::builder_with_provider(CryptoProvider::get_default().unwrap().clone());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = Arc::new(config.with_single_cert(chain, key).unwrap());
+    move |stream, number| {
+        let mut stream = StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), stream);
+        read_head(&mut stream);
+        let _ = stream.write_all(&answers[number.min(answers.len() - 1)]).and_then(|()| stream.flush());
+    }
+}
+
+pub fn read_head(stream: impl Read) {
+    BufReader::new(stream).lines().map_while(Result::ok).find(String::is_empty);
+}
+
+#[test]
+fn plain_http_needs_no_certificates() {
+    let space = request_to("http", Path::new("/dev/null"), |mut stream, _| {
+        read_head(&stream);
+        stream.write_all(&response("200 OK", "plain")).unwrap();
+    });
+    assert_eq!(body_of_reply(&space), "plain");
+}
+
+#[test]
+fn an_answer_may_take_longer_than_a_silence() {
+    let space = request_to("http", Path::new("/dev/null"), |mut stream, number| {
+        read_head(&stream);
+        stream.write_all(&response("200 OK", number.to_string())).unwrap();
+        // A later attempt is answered at once, to fail the test.
+        for _ in (0..31).filter(|_| number == 0) {
+            std::thread::sleep(Duration::from_secs(1));
+            let _ = stream.write_all(b" ");
+        }
+    });
+    assert_eq!(body_of_reply(&space).as_str().unwrap().trim_end(), "0");
+}
+
+#[test]
+fn a_close_without_tls_s_notice_ends_a_body_unless_more_was_announced() {
+    let dir = tempfile::tempdir().unwrap();
+    let answers = vec![
+        response("200 OK\r\ncontent-length: 9", "half"),
+        response("200 OK\r\ntransfer-encoding: chunked", "4\r\nhalf\r\n"),
+        response("200 OK", "whole"),
+    ];
+    let space = request_to("https", &dir.path().join("server.crt"), over_tls(dir.path(), answers));
+    assert_eq!(body_of_reply(&space), "whole");
+}
+
+#[test]
+fn a_node_that_could_not_load_the_systems_certificates_tries_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let trusted = dir.path().join("all.crt");
+    let space = request_to("https", &trusted, over_tls(dir.path(), vec![response("200 OK", "at last")]));
+    eventually("a failed attempt", || space.cluster.logs().contains("cannot make requests").then_some(()));
+    space.get("docs/replies").is(404);
+
+    std::fs::rename(dir.path().join("server.crt"), trusted).unwrap();
+    assert_eq!(body_of_reply(&space), "at last");
+}

@@ -1,0 +1,75 @@
+//! Frees a text of the escapes of JSON, URLs and HTML, and of line breaks, as Base64 has them.
+
+use std::ops::Range;
+
+/// Escapes nest, as in a URL in a page in JSON.
+const LAYERS: usize = 3;
+/// With its `&` and `;`.
+const LONGEST_ENTITY: usize = 33;
+
+pub(super) struct Reading {
+    pub text: String,
+    /// Where the character of each of its bytes lies in the original. Empty for the original itself.
+    origins: Vec<Range<u32>>,
+}
+
+/// The text as it is, and then with one layer of escapes less each time.
+pub(super) fn readings(original: &str) -> impl Iterator<Item = Reading> {
+    let first = Reading { text: original.into(), origins: Vec::new() };
+    std::iter::successors(Some(first), Reading::unescaped).take(1 + LAYERS)
+}
+
+impl Reading {
+    /// Of a range that is not empty.
+    pub fn origin(&self, range: Range<usize>) -> Range<usize> {
+        if self.origins.is_empty() {
+            return range;
+        }
+        self.origins[range.start].start as usize..self.origins[range.end - 1].end as usize
+    }
+
+    fn unescaped(&self) -> Option<Self> {
+        if !self.text.contains(['\\', '%', '&', '\r', '\n']) {
+            return None;
+        }
+        let (mut text, mut origins, mut at) = (String::new(), Vec::new(), 0);
+        while let Some(next) = self.text[at..].chars().next() {
+            let (character, length) = escape_at_start_of(&self.text[at..]).unwrap_or((next, next.len_utf8()));
+            text.extend(Some(character).filter(|it| !matches!(it, '\r' | '\n')));
+            let origin = self.origin(at..at + length);
+            origins.resize(text.len(), origin.start as u32..origin.end as u32);
+            at += length;
+        }
+        (text.len() < self.text.len()).then_some(Self { text, origins })
+    }
+}
+
+/// The character, and the length of its escape.
+fn escape_at_start_of(text: &str) -> Option<(char, usize)> {
+    // The numbers in the escapes of one kind that follow each other, as many as a character can have.
+    let units = |mark: &'static str, digits: usize| {
+        let width = mark.len() + digits;
+        let unit = move |at: usize| text.get(at * width..(at + 1) * width)?.strip_prefix(mark);
+        (0..4).map_while(move |at| u16::from_str_radix(unit(at)?, 16).ok())
+    };
+    match text.as_bytes() {
+        [b'%', ..] => {
+            let bytes: Vec<_> = units("%", 2).map(|unit| unit as u8).collect();
+            let character = bytes.utf8_chunks().next()?.valid().chars().next()?;
+            Some((character, 3 * character.len_utf8()))
+        }
+        [b'\\', b'u', ..] => {
+            let character = char::decode_utf16(units("\\u", 4)).next()?.ok()?;
+            Some((character, 6 * character.len_utf16()))
+        }
+        [b'&', ..] => {
+            let entity = &text[..=text.bytes().take(LONGEST_ENTITY).position(|byte| byte == b';')?];
+            Some((html_escape::decode_html_entities(entity).parse().ok()?, entity.len()))
+        }
+        [b'\\', b'n', ..] => Some(('\n', 2)),
+        [b'\\', b'r', ..] => Some(('\r', 2)),
+        [b'\\', b't', ..] => Some(('\t', 2)),
+        &[b'\\', quoted @ (b'"' | b'\\' | b'/'), ..] => Some((quoted.into(), 2)),
+        _ => None,
+    }
+}

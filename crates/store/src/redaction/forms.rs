@@ -1,0 +1,72 @@
+//! The forms in which a server may quote a secret.
+
+use std::collections::BTreeSet;
+
+use base64::Engine;
+use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD};
+use encoding_rs::WINDOWS_1252;
+use encoding_rs::mem::decode_latin1;
+use percent_encoding::percent_decode_str;
+use url::{Position, Url};
+
+use super::escapes::readings;
+
+/// A shorter part, such as the path `/api`, is more likely to be in an answer for another reason.
+const SHORTEST_PART: usize = 8;
+
+pub(super) fn forms_of(whole: &str) -> BTreeSet<String> {
+    let url = Url::parse(whole).ok().filter(Url::has_host);
+    let (basic, parts) = url.as_ref().map(forms_as_sent).unwrap_or_default();
+    let parts = parts.iter().map(String::as_str).chain(parts_of(whole));
+    let parts = parts.filter(|part| part.len() >= SHORTEST_PART);
+    let mut forms = BTreeSet::new();
+    for text in parts.chain([whole]).chain(basic.as_deref()).collect::<BTreeSet<_>>() {
+        forms.extend(readings(text).map(|reading| reading.text));
+        // Many servers read a header's bytes as Latin-1, and that label stands for Windows-1252 in their answers.
+        let misread =
+            [decode_latin1(text.as_bytes()), WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0];
+        forms.extend(misread.map(String::from));
+        // Any other mistake of charsets leaves its ASCII.
+        let stretches = text.split(|it: char| !it.is_ascii()).map(String::from);
+        forms.extend(stretches.chain(in_base64(text)).filter(|form| form.len() >= SHORTEST_PART));
+    }
+    forms
+}
+
+/// Alone, and within a longer text. There it has three spellings, each without the digits that its neighbours share.
+fn in_base64(text: &str) -> impl Iterator<Item = String> {
+    let within = |before: usize| {
+        let digits = BASE64_STANDARD.encode(" ".repeat(before) + text);
+        digits.get((before * 8).div_ceil(6)..(before + text.len()) * 8 / 6).map(String::from)
+    };
+    (0..3).filter_map(within).chain([BASE64_STANDARD.encode(text), BASE64_STANDARD_NO_PAD.encode(text)])
+}
+
+/// What a server sees or quotes of a secret, if not the whole: a URL's target, path and query, or the
+/// credentials after a scheme such as `Bearer`.
+fn parts_of(secret: &str) -> Vec<&str> {
+    let Some((_, rest)) = secret.split_once("://") else {
+        return secret.split_once(' ').map(|(_, credentials)| credentials.trim_start()).into_iter().collect();
+    };
+    let sent = rest.split_once('#').map_or(rest, |(sent, _)| sent);
+    let target = sent.find(['/', '?']).map_or("", |start| &sent[start..]);
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    vec![target, path, query]
+}
+
+/// A URL goes out normalised and percent-encoded, and its user and password as `Authorization`. Gives that header's
+/// value, and the parts that the server gets.
+fn forms_as_sent(url: &Url) -> (Option<String>, Vec<String>) {
+    let target = &url[Position::BeforePath..Position::AfterQuery];
+    let mut parts = [target, url.path(), url.query().unwrap_or_default()].map(String::from).to_vec();
+    if url.username().is_empty() && url.password().is_none() {
+        return (None, parts);
+    }
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let (user, password) = (decoded(url.username()), decoded(url.password().unwrap_or_default()));
+    let pair = format!("{user}:{password}");
+    let encoded = BASE64_STANDARD.encode(&pair);
+    let basic = format!("Basic {encoded}");
+    parts.extend([user, password, pair, encoded.trim_end_matches('=').into(), encoded]);
+    (Some(basic), parts)
+}

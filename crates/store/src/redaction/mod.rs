@@ -1,0 +1,178 @@
+//! Takes secrets out of what a server answers.
+
+mod escapes;
+mod forms;
+
+use std::ops::Range;
+
+use aho_corasick::Anchored;
+use aho_corasick::automaton::Automaton;
+use aho_corasick::nfa::noncontiguous::NFA;
+use tidewell_model::request::Secret;
+
+const MASK: &str = "[secret]";
+
+pub struct Redactor {
+    secrets: Vec<Secret>,
+}
+
+impl Redactor {
+    pub fn new(secrets: Vec<Secret>) -> Self {
+        Self { secrets }
+    }
+
+    pub fn redact(&self, mut text: String) -> String {
+        self.redact_all(std::slice::from_mut(&mut text));
+        text
+    }
+
+    /// Takes time for the secrets' bytes plus the texts', whatever they hold.
+    pub fn redact_all(&self, texts: &mut [String]) {
+        if self.secrets.is_empty() {
+            return;
+        }
+        let longest = texts.iter().map(String::len).max().unwrap_or(0);
+        let forms = self.secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
+        let forms = forms.filter(|form| (1..=longest).contains(&form.len()));
+        let forms = forms.map(|form| form.bytes().map(fold).collect::<Vec<_>>());
+        let searcher =
+            NFA::builder().prefilter(false).dense_depth(1).build(forms).expect("the secrets are bounded");
+        for text in texts {
+            // All are found before any is replaced, since they may overlap each other or the mask.
+            let mut found = Vec::new();
+            for reading in escapes::readings(text) {
+                found.extend(find(&searcher, &reading.text).map(|range| reading.origin(range)));
+            }
+            *text = masked(text, found);
+        }
+    }
+}
+
+/// A form has `+` for a space, and the Base64 of URLs has `-` and `_` for `+` and `/`.
+fn fold(byte: u8) -> u8 {
+    match byte {
+        b' ' | b'-' => b'+',
+        b'_' => b'/',
+        _ => byte,
+    }
+}
+
+/// The longest match that ends at each byte, which covers the others. The library's own searches give all or too few.
+fn find(searcher: &NFA, text: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut state = searcher.start_state(Anchored::No).expect("an NFA has both kinds of start");
+    text.bytes().zip(1..).filter_map(move |(byte, end)| {
+        state = searcher.next_state(Anchored::No, state, fold(byte));
+        searcher.is_match(state).then(|| end - searcher.pattern_len(searcher.match_pattern(state, 0))..end)
+    })
+}
+
+fn masked(text: &str, mut found: Vec<Range<usize>>) -> String {
+    found.sort_by_key(|range| range.start);
+    let (mut redacted, mut end) = (String::new(), 0);
+    for range in found {
+        if range.start > end || end == 0 {
+            redacted.extend([&text[end..range.start], MASK]);
+        }
+        end = end.max(range.end);
+    }
+    redacted + &text[end..]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn redact(secrets: &[&str], text: &str) -> String {
+        let secrets: Vec<_> = secrets.iter().map(|&secret| Secret(secret.into())).collect();
+        Redactor::new(secrets).redact(text.into())
+    }
+
+    #[test]
+    fn secrets_that_overlap_each_other_or_the_mask_leave_nothing_behind() {
+        assert_eq!(redact(&["abcd", "cdef", "bc", ""], "1 abcdef 2 bc"), "1 [secret] 2 [secret]");
+        assert_eq!(redact(&["key", "secret", "e"], "é key"), "é [secret]");
+    }
+
+    #[test]
+    fn a_secret_is_found_under_the_escapes_of_json_and_urls() {
+        let secret = r#"a/b+"é"=%41"#;
+        for spelling in [secret, r#"a\/b\u002B\"é\"\u003d%41"#, "a%2Fb%2b%22é%22%3D%2541"] {
+            assert_eq!(redact(&[secret], &format!(r"%20é\/{spelling}\u00")), r"%20é\/[secret]\u00");
+        }
+    }
+
+    #[test]
+    fn the_part_that_a_server_quotes_is_hidden_unless_it_is_short() {
+        assert_eq!(redact(&["Bearer hunter22"], "no token hunter22"), "no token [secret]");
+        let url = "https://hooks.test/services/T0KEN?key=12345#top";
+        assert_eq!(redact(&[url], "Cannot POST /services/T0KEN?key=12345"), "Cannot POST [secret]");
+        assert_eq!(
+            redact(&[url], r"hooks.test: \/services\/T0KEN, key=12345"),
+            "hooks.test: [secret], [secret]"
+        );
+        assert_eq!(redact(&["https://hooks.test/api", "Bearer a"], "a page of /api"), "a page of /api");
+    }
+
+    #[test]
+    fn a_url_is_hidden_as_it_is_sent_and_as_a_server_decodes_that() {
+        let url = "https://key-of-ada:pass%20word@hooks.test/a/../clé 😀?q='é'";
+        for form in [
+            "Basic a2V5LW9mLWFkYTpwYXNzIHdvcmQ=",
+            "a2V5LW9mLWFkYTpwYXNzIHdvcmQ",
+            "a2V5LW9mLWFkYTpwYXNzIHdvcmQ%3D",
+            "key-of-ada",
+            "pass word",
+            "/cl%C3%A9%20%F0%9F%98%80?q=%27%C3%A9%27",
+            "%2Fcl%25C3%25A9%2520%25F0%259F%2598%2580",
+            "/cl%c3%a9%20%f0%9f%98%80",
+            r"\/cl\u00e9 \ud83d\ude00",
+        ] {
+            assert_eq!(redact(&[url], &format!("<{form}>")), "<[secret]>", "{form}");
+        }
+        assert_eq!(redact(&["https://a:b@hooks.test"], "Basic YTpi, a b"), "[secret], a b");
+    }
+
+    #[test]
+    fn a_header_is_hidden_when_its_bytes_are_read_as_latin_1() {
+        assert_eq!(redact(&["José"], r"JosÃ©, Jos\u00c3\u00a9, Jos\u00e9"), "[secret], [secret], [secret]");
+    }
+
+    #[test]
+    fn a_secret_is_hidden_whatever_charset_it_is_misread_in() {
+        assert_eq!(redact(&["Süß"], "SÃ¼ÃŸ"), "[secret]");
+        assert_eq!(redact(&["Süß0123456789"], "S\u{fffd}\u{fffd}0123456789"), "S\u{fffd}\u{fffd}[secret]");
+    }
+
+    #[test]
+    fn a_secret_is_hidden_in_a_form_in_html_and_under_escapes_that_nest() {
+        for spelling in
+            ["a+%3Cb%3E%26%27%C3%A9", "a &lt;b&#62;&amp;&#x27;&eacute;", r"a%2520\u0026lt;b>\u0026amp;'é"]
+        {
+            assert_eq!(redact(&["a <b>&'é"], &format!("&amp;{spelling}\n&x;")), "&amp;[secret]\n&x;");
+        }
+    }
+
+    #[test]
+    fn a_secret_is_hidden_anywhere_in_base64() {
+        use base64::prelude::*;
+        let token = "???>>>~~~ and a key";
+        assert_eq!(redact(&[token], &BASE64_STANDARD.encode(token)), "[secret]");
+        for (before, alphabet) in
+            ["", "{", "{{"].into_iter().flat_map(|it| [(it, BASE64_STANDARD), (it, BASE64_URL_SAFE)])
+        {
+            let mut digits = alphabet.encode(format!("{before}{token}}}"));
+            digits.insert_str(12, "\r\n");
+            let redacted = redact(&[&format!("Bearer {token}")], &digits);
+            assert!(redacted.contains(MASK) && redacted.len() <= MASK.len() + 8, "{redacted}");
+        }
+    }
+
+    #[test]
+    fn any_text_is_left_without_its_secret_and_otherwise_as_it_was() {
+        bolero::check!().with_type::<(String, String, String)>().for_each(|(before, secret, after)| {
+            let secret = format!("<{secret}>");
+            assert!(!redact(&[&secret], &format!("{before}{secret}{after}")).contains(&secret));
+            assert_eq!(&redact(&["the absent secret"], before), before);
+        });
+    }
+}
