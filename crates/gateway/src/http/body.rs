@@ -19,6 +19,8 @@ use super::bad_request;
 const MEMORY_BYTES: usize = 128 << 20;
 const SHARE_BYTES: usize = 32 << 20;
 const SHARES: usize = 1024;
+/// How many messages may be arriving without a charge, at most one for each share.
+const OVERDRAFTS: usize = 4;
 const FREE_BYTES: usize = 8 * 1024;
 /// Limits count compact JSON. White space and `\u` escapes may make a body this many times larger.
 const SLACK: usize = 3;
@@ -30,12 +32,20 @@ pub struct BodyMemory {
     /// Spaces are spread over these by a hash that clients cannot predict.
     shares: Vec<Arc<Semaphore>>,
     hasher: RandomState,
+    overdrafts: Arc<Semaphore>,
+    overdraft_of_share: Vec<Arc<Semaphore>>,
 }
 
 impl Default for BodyMemory {
     fn default() -> Self {
-        let shares = (0..SHARES).map(|_| Arc::new(Semaphore::new(SHARE_BYTES))).collect();
-        Self { whole: Arc::new(Semaphore::new(MEMORY_BYTES)), shares, hasher: RandomState::new() }
+        let of_each_share = |permits| (0..SHARES).map(|_| Arc::new(Semaphore::new(permits))).collect();
+        Self {
+            whole: Arc::new(Semaphore::new(MEMORY_BYTES)),
+            shares: of_each_share(SHARE_BYTES),
+            hasher: RandomState::new(),
+            overdrafts: Arc::new(Semaphore::new(OVERDRAFTS)),
+            overdraft_of_share: of_each_share(1),
+        }
     }
 }
 
@@ -52,9 +62,19 @@ pub struct Account<'a> {
     space: &'a str,
 }
 
-type Charge = [OwnedSemaphorePermit; 2];
+pub type Charge = [OwnedSemaphorePermit; 2];
 
 impl Account<'_> {
+    fn share(self) -> usize {
+        self.memory.hasher.hash_one(self.space) as usize % SHARES
+    }
+
+    /// Leave to take in one WebSocket's message for which there is no room, since only a whole one can be refused.
+    pub fn overdraw(self) -> Option<Charge> {
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_owned().ok();
+        Some([take(&self.memory.overdraft_of_share[self.share()])?, take(&self.memory.overdrafts)?])
+    }
+
     /// For more of a body that has `earlier` bytes. One that is larger than a share takes all of it.
     fn charge(self, earlier: usize, bytes: usize) -> Result<Charge, ApiError> {
         let take = |from: &Arc<Semaphore>, bytes: usize| {
@@ -65,8 +85,7 @@ impl Account<'_> {
                 )
             })
         };
-        let BodyMemory { whole, shares, hasher } = self.memory;
-        let share = &shares[hasher.hash_one(self.space) as usize % SHARES];
+        let (share, whole) = (&self.memory.shares[self.share()], &self.memory.whole);
         let of_share = bytes.min(SHARE_BYTES.saturating_sub(earlier));
         Ok([take(share, of_share)?, take(whole, bytes.min(MEMORY_BYTES))?])
     }

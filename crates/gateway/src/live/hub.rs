@@ -6,8 +6,9 @@ use std::task::Waker;
 
 use tidewell_model::watch::{ChannelId, Position, Push, Target, TargetMap};
 use tidewell_model::{ApiError, DocId, ErrorCode, HashMap, Name, NodeId, mark};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
+use super::line::Lines;
 use super::topic::{Entry, ReaderId, Topic};
 
 const MAX_BYTES: usize = 512 << 20;
@@ -15,8 +16,6 @@ const SPACE_BYTES: usize = 128 << 20;
 const TOPIC_BYTES: usize = 2_048;
 const TARGET_BYTES: usize = 192;
 const READER_BYTES: usize = 512;
-/// How many of one space's topics may be calling the cluster at once.
-const CALLS_OF_A_SPACE: usize = 16;
 
 pub type TopicId = u64;
 
@@ -37,7 +36,7 @@ pub struct Errand {
     pub targets: Arc<[Target]>,
     /// There may be something to do.
     pub nudge: Notify,
-    pub calls: Arc<Semaphore>,
+    pub lines: Arc<Lines>,
 }
 
 pub enum Chore {
@@ -61,7 +60,7 @@ struct Space {
     by_target: TargetMap<BTreeSet<TopicId>>,
     /// The topics that wait for a settled push.
     holding: BTreeSet<TopicId>,
-    calls: Arc<Semaphore>,
+    lines: Arc<Lines>,
     bytes: usize,
 }
 
@@ -136,15 +135,15 @@ impl Hub {
             topics: BTreeMap::new(),
             by_target: TargetMap::default(),
             holding: BTreeSet::new(),
-            calls: Arc::new(Semaphore::new(CALLS_OF_A_SPACE)),
+            lines: Arc::default(),
             bytes: 0,
         });
         space.topics.insert(targets.clone(), id);
         for target in targets.iter() {
             space.by_target.entry(target).insert(id);
         }
-        let (topic, calls) = (Topic::new(targets.clone()), space.calls.clone());
-        let errand = Arc::new(Errand { id, space: name.clone(), targets, nudge: Notify::new(), calls });
+        let (topic, lines) = (Topic::new(targets.clone()), space.lines.clone());
+        let errand = Arc::new(Errand { id, space: name.clone(), targets, nudge: Notify::new(), lines });
         self.slots
             .insert(id, Slot { topic, errand: errand.clone(), channel: None, is_in_doubt: false, bytes: 0 });
         self.counts.topics += 1;

@@ -8,14 +8,18 @@
 //! Stored derived values may trail their documents. A topic that has any shows a state only if the
 //! leader called it settled, or if it comes from a read, which brings them up to date.
 //!
-//! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls.
+//! `topic` is the state and its readers, `hub` routes pushes to topics, and `upkeep` makes the calls, which
+//! wait in a `line`.
 
 mod hub;
+mod line;
 mod query_watcher;
 mod targets;
 mod topic;
 mod upkeep;
 mod watcher;
+
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_model::NodeId;
@@ -25,6 +29,9 @@ pub use query_watcher::QueryWatcher;
 pub use targets::{require_rights, targets};
 pub use upkeep::keep_up;
 pub use watcher::{Framing, HEARTBEAT, Watcher};
+
+/// How long a watch may be out of touch with its space before it ends.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Watches(Mutex<hub::Hub>);

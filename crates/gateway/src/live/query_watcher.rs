@@ -8,18 +8,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_model::message::Issued;
-use tidewell_model::request::{QueryCall, Selection};
-use tidewell_model::{ApiError, Name};
-use tokio::time::{Instant, sleep_until};
+use tidewell_model::request::{Docs, QueryCall, Selection};
+use tidewell_model::{ApiError, ErrorCode, Name};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::PATIENCE;
 use super::topic::{Entry, Update};
 use super::watcher::{Framing, hold_rendered};
 use crate::Gateway;
-use crate::calls::wrong_response;
+use crate::calls::{unavailable, wrong_response};
 
 /// The least time between two polls, and between two that an executor was too busy to hold.
 const AFTER_NEWS: Duration = Duration::from_millis(20);
 const AFTER_NONE: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// How long a watch that has begun goes on asking an executor that is too busy for it.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct QueryWatcher {
     gateway: Arc<Gateway>,
@@ -37,8 +42,12 @@ impl QueryWatcher {
     pub async fn next(&mut self, framing: Framing) -> Result<Bytes, ApiError> {
         loop {
             sleep_until(self.next_poll).await;
-            let (began, selection) = (Instant::now(), Selection::Query(Box::new(self.call.clone())));
-            let mut docs = self.gateway.calls.select(&self.space, selection, self.issued).await?;
+            // In a task of its own: this future is not polled while its client is slow, and a poll holds one
+            // of the space's turns to read.
+            let (began, mut task) = (Instant::now(), JoinSet::new());
+            task.spawn(poll(self.gateway.clone(), self.space.clone(), self.call.clone(), self.issued));
+            let polled = task.join_next().await.and_then(Result::ok);
+            let mut docs = polled.unwrap_or_else(|| Err(unavailable("the node is stopping")))?;
             let Some((id, Some(found))) = docs.docs.pop() else { return Err(wrong_response()) };
             let digest = Some(QueryCall::digest(&found.value));
             self.next_poll = began + AFTER_NONE;
@@ -52,5 +61,31 @@ impl QueryWatcher {
                 return Ok(text);
             }
         }
+    }
+}
+
+async fn poll(
+    gateway: Arc<Gateway>,
+    space: Name,
+    mut call: QueryCall,
+    issued: Option<Issued>,
+) -> Result<Docs, ApiError> {
+    let (began, has_begun, mut pause) = (Instant::now(), call.unless.is_some(), FIRST_RETRY);
+    let held_for = Duration::from_millis(Selection::Query(Box::new(call.clone())).wait());
+    let mut out_of_touch_at = began + held_for + PATIENCE;
+    loop {
+        match gateway.calls.select(&space, Selection::Query(Box::new(call.clone())), issued).await {
+            Err(error) if error.code == ErrorCode::Unavailable && Instant::now() < out_of_touch_at => {}
+            Err(error)
+                if error.code == ErrorCode::Overloaded && has_begun && began.elapsed() < BUSY_PATIENCE =>
+            {
+                out_of_touch_at = Instant::now() + PATIENCE;
+            }
+            outcome => return outcome,
+        }
+        // A call that is not held shows at once whether the executor is back.
+        call.unless = None;
+        sleep(pause).await;
+        pause = AFTER_NONE.min(2 * pause);
     }
 }

@@ -1,5 +1,6 @@
 //! The calls that keep topics and channels going. They all run in one future, so they end with it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -10,8 +11,9 @@ use tidewell_model::message::Issued;
 use tidewell_model::request::{Request, Response, Selection};
 use tidewell_model::watch::ChannelId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::PATIENCE;
 use super::hub::{Chore, Errand};
 use super::topic::{Entry, too_large};
 use crate::Gateway;
@@ -22,8 +24,8 @@ const RENEW_PATIENCE: Millis = 3_000;
 /// How long writes wait for their derived values to follow by themselves, before a read asks for them.
 const SETTLING: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How long a topic may be out of touch before its watchers are told.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A read of derived values that takes longer is waiting for the executor, and lets the next one begin.
+const DERIVED_TURN: Duration = Duration::from_millis(100);
 
 /// Never ends.
 pub async fn keep_up(gateway: &Gateway) {
@@ -102,11 +104,11 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
                 continue;
             }
         };
-        let limit = *give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
-        let out_of_touch = |_| unavailable(format!("the space could not be reached for {PATIENCE:?}"));
+        let limit = give_up_at.get_or_insert_with(|| Instant::now() + PATIENCE);
+        let out_of_touch = || unavailable(format!("the space could not be reached for {PATIENCE:?}"));
         // Boxed, so that a topic at rest stays small.
-        let called = Box::pin(timeout_at(limit, call(gateway, &errand, subscribes, began))).await;
-        match called.map_err(out_of_touch) {
+        let called = Box::pin(call_in_turn(gateway, &errand, subscribes, began, limit)).await;
+        match called.ok_or_else(out_of_touch) {
             Ok(Ok(true)) => {
                 give_up_at = None;
                 began.get_or_insert_with(|| {
@@ -135,19 +137,36 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
     }
 }
 
-/// True if the topic has got a state.
-async fn call(
+/// True if the topic has got a state. `None` if `limit` has passed.
+async fn call_in_turn(
     gateway: &Gateway,
     errand: &Errand,
     subscribes: bool,
     began: Option<Issued>,
-) -> Result<bool, ApiError> {
-    let _turn = errand.calls.acquire().await;
-    if subscribes {
-        subscribe(gateway, errand, began).await.map(|()| false)
-    } else {
-        read(gateway, errand, began).await
+    limit: &mut Instant,
+) -> Option<Result<bool, ApiError>> {
+    let reads_derived = !subscribes && gateway.watches.0.lock().slot(errand.id).topic.has_derived;
+    let line = if reads_derived { &errand.lines.for_derived } else { &errand.lines.for_store };
+    let turn = line.take_turn(limit).await?;
+    let mut call = pin!(timeout_at(*limit, async {
+        if subscribes {
+            subscribe(gateway, errand, began).await.map(|()| false)
+        } else {
+            read(gateway, errand, began).await
+        }
+    }));
+    let outcome = match timeout(if reads_derived { DERIVED_TURN } else { PATIENCE }, call.as_mut()).await {
+        Ok(outcome) => outcome,
+        Err(_) => {
+            drop(turn);
+            call.await
+        }
+    };
+    let outcome = outcome.ok()?;
+    if !outcome.as_ref().is_err_and(|error| error.code.is_retryable()) {
+        line.on_answer();
     }
+    Some(outcome)
 }
 
 async fn subscribe(gateway: &Gateway, errand: &Errand, began: Option<Issued>) -> Result<(), ApiError> {

@@ -1,26 +1,36 @@
 //! Charges the message that is arriving to the memory for bodies, as an upload over HTTP is.
+//!
+//! A message for which there is no room cannot be cut off without ending the connection. It is taken in under an
+//! overdraft, and its request is then refused. Until it has that or the room, nothing more is read.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tidewell_model::Name;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
 
-use crate::http::{BodyMemory, Tab};
+use crate::http::{BodyMemory, Charge, Tab};
 
 const CONTROL_HEADER_BYTES: usize = 6;
+const ROOM_RETRY: Duration = Duration::from_millis(100);
 
 pub struct Metered<'a, S> {
     stream: S,
     memory: &'a BodyMemory,
     space: Option<Name>,
     tab: Tab,
+    /// Bytes that have been read, and that the tab had no room for.
+    unpaid: usize,
+    overdraft: Option<Charge>,
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a, S> Metered<'a, S> {
     pub fn new(stream: S, memory: &'a BodyMemory) -> Self {
-        Self { stream, memory, space: None, tab: Tab::default() }
+        Self { stream, memory, space: None, tab: Tab::default(), unpaid: 0, overdraft: None, pause: None }
     }
 
     pub fn charge_to(&mut self, space: Option<&Name>) {
@@ -28,7 +38,20 @@ impl<'a, S> Metered<'a, S> {
     }
 
     pub fn end_message(&mut self) {
-        self.tab = Tab::default();
+        (self.tab, self.unpaid, self.overdraft, self.pause) = Default::default();
+    }
+
+    /// Whether all that has been read is paid for.
+    fn pay(&mut self) -> bool {
+        if self.unpaid > 0 && self.overdraft.is_none() {
+            let account = self.memory.account(self.space.as_deref().unwrap_or_default());
+            if self.tab.add(account, self.unpaid).is_err() {
+                let Some(overdraft) = account.overdraw() else { return false };
+                (self.tab, self.overdraft) = (Tab::default(), Some(overdraft));
+            }
+        }
+        self.unpaid = 0;
+        true
     }
 
     /// A ping or a pong may come amid a message's pieces, so it ends only its own charge.
@@ -44,10 +67,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<'_, S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let (this, before) = (self.get_mut(), buffer.filled().len());
+        while !this.pay() {
+            ready!(this.pause.get_or_insert_with(|| Box::pin(sleep(ROOM_RETRY))).as_mut().poll(context));
+            this.pause = None;
+        }
         ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
-        let account = this.memory.account(this.space.as_deref().unwrap_or_default());
-        let charged = this.tab.add(account, buffer.filled().len() - before);
-        Poll::Ready(charged.map_err(|error| io::Error::other(error.message)))
+        this.unpaid = buffer.filled().len() - before;
+        this.pay();
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -21,7 +21,6 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
 
 use crate::Gateway;
-use crate::auth::unauthorized;
 use crate::live::HEARTBEAT;
 use metered::Metered;
 use session::Session;
@@ -39,6 +38,8 @@ const REASON_BYTES: usize = 123;
 enum End {
     Gone,
     TooLarge,
+    /// This says nothing against the token, so it has a code of its own.
+    TokenLate,
     Refused(ApiError),
 }
 
@@ -49,6 +50,10 @@ impl End {
             Self::TooLarge => {
                 Some(Message::close(Some(CloseCode::MESSAGE_TOO_BIG), "the message is too large"))
             }
+            Self::TokenLate => Some(Message::close(
+                CloseCode::try_from(4408).ok(),
+                &format!("no token came within {TOKEN_TIMEOUT:?}"),
+            )),
             Self::Refused(error) => {
                 let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
                 let reason = &error.message[..error.message.floor_char_boundary(REASON_BYTES)];
@@ -173,8 +178,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let now = Instant::now();
         let Some(time_left) = self.session.check_token()? else {
             let limit = self.opened_at + TOKEN_TIMEOUT;
-            let late = || unauthorized(format!("no token came within {TOKEN_TIMEOUT:?}")).into();
-            return if now < limit { Ok(limit) } else { Err(late()) };
+            return if now < limit { Ok(limit) } else { Err(End::TokenLate) };
         };
         if now >= self.sent_at + HEARTBEAT {
             self.send(Bytes::from_static(b"{}"))?;
@@ -184,6 +188,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     fn send(&mut self, text: Bytes) -> Result<(), End> {
         self.sent_at = Instant::now();
-        Ok(self.socket.start_send_unpin(Message::text(text))?)
+        if !self.session.takes_parts || text.len() <= wire::PART_BYTES {
+            return Ok(self.socket.start_send_unpin(Message::text(text))?);
+        }
+        Ok(wire::in_parts(text).try_for_each(|part| self.socket.start_send_unpin(Message::text(part)))?)
     }
 }

@@ -106,12 +106,23 @@ pub struct Session<'a> {
     last_was_answer: bool,
     /// The client has sent an array, so it can read one.
     takes_arrays: bool,
+    /// The client has asked for long messages in parts.
+    pub takes_parts: bool,
 }
 
 impl<'a> Session<'a> {
     pub fn new(gateway: &'a Arc<Gateway>) -> Self {
         let (requests, watches, answers) = (Running::new(), Running::new(), VecDeque::new());
-        Self { gateway, token: None, requests, watches, answers, last_was_answer: false, takes_arrays: false }
+        Self {
+            gateway,
+            token: None,
+            requests,
+            watches,
+            answers,
+            last_was_answer: false,
+            takes_arrays: false,
+            takes_parts: false,
+        }
     }
 
     /// How long the token is still good for, if there is one.
@@ -145,7 +156,10 @@ impl<'a> Session<'a> {
                 Ok(())
             }
             _ if is_running => return Err(bad_request(format!("the id {id} is still in use"))),
-            (Ok(Wish::Token(header)), _) => return self.on_token(id, header).map(Some),
+            (Ok(Wish::Token { header, parts }), _) => {
+                self.takes_parts |= parts;
+                return self.on_token(id, header).map(Some);
+            }
             (_, None) => return Err(unauthorized("the first message must be { id, token }")),
             (Ok(Wish::Request(head, body)), Some(claims)) => {
                 self.start_request(id, claims.clone(), head, body)

@@ -24,10 +24,14 @@ use crate::live::targets;
 const WATCHED_ARGUMENT_BYTES: usize = 4096;
 const HEAD_BYTES: usize = 64 * 1024;
 const ENVELOPE_BYTES: usize = 128;
+pub const PART_BYTES: usize = 16 * 1024;
 
 pub enum Wish {
-    /// As an `Authorization` header.
-    Token(HeaderValue),
+    Token {
+        /// As an `Authorization` header.
+        header: HeaderValue,
+        parts: bool,
+    },
     Request(OwnedHead, Bytes),
     Watch(Name, Arc<[Target]>),
     /// Its user is yet to be filled in.
@@ -82,6 +86,8 @@ impl OwnedHead {
 struct Fields<'a> {
     id: u64,
     token: Option<Text>,
+    #[serde(default)]
+    parts: bool,
     method: Option<Text>,
     path: Option<Box<str>>,
     key: Option<Box<str>>,
@@ -170,11 +176,13 @@ pub fn parse(text: &Bytes) -> Result<Parsed, ApiError> {
 }
 
 fn wish(fields: Fields<'_>, keep: impl FnOnce(&[u8]) -> Bytes) -> Result<Wish, ApiError> {
-    let Fields { token, method, path, key, if_match, if_none_match, body, watch, cancel, .. } = fields;
+    let Fields { token, parts, method, path, key, if_match, if_none_match, body, watch, cancel, .. } = fields;
     match (token, method.zip(path), watch, cancel) {
         (Some(token), None, None, None) => {
             let header = format!("Bearer {token}").try_into();
-            header.map(Wish::Token).map_err(|_| unauthorized("the token is not valid"))
+            header
+                .map(|header| Wish::Token { header, parts })
+                .map_err(|_| unauthorized("the token is not valid"))
         }
         (None, Some((method, path)), None, None) => {
             let head = OwnedHead::new(&method, path, [key, if_match, if_none_match])?;
@@ -237,6 +245,18 @@ pub fn enclose(id: u64, reply: &mut Reply) {
     }
     text.push(b'}');
     *reply.body_mut() = text;
+}
+
+/// A message that gives the number of parts, and then those. A browser shows nothing of a message until it is whole,
+/// so without parts a client cannot tell a slow link from a dead one.
+pub fn in_parts(mut text: Bytes) -> impl Iterator<Item = Bytes> {
+    let starts_character = |byte: u8| byte & 0xc0 != 0x80;
+    let mut parts = Vec::new();
+    while !text.is_empty() {
+        let end = (PART_BYTES..text.len()).find(|&at| starts_character(text[at]));
+        parts.push(text.split_to(end.unwrap_or(text.len())));
+    }
+    std::iter::once(format!(r#"{{"parts":{}}}"#, parts.len()).into()).chain(parts)
 }
 
 pub fn message(id: u64, mut reply: Reply) -> Bytes {

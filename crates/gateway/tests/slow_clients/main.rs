@@ -1,5 +1,7 @@
 //! Clients that are slow or many, on a clock that jumps ahead whenever nothing else can happen.
 
+mod watches;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,17 +28,23 @@ const CONTINUATION: u8 = 0;
 const TEXT: u8 = 1;
 const PONG: u8 = 10;
 
-/// A cluster that never answers, and a compiler that works only when it is told to.
+type Listener = Box<dyn FnMut(Message) + Send>;
+
+/// A cluster that answers only as a test tells it to, and a compiler that works only when it is told to.
 #[derive(Default)]
 struct Stalled {
     calls: Mutex<Vec<Name>>,
+    on_message: Mutex<Option<Listener>>,
     compiles: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
 }
 
 impl Backend for Stalled {
     fn send(&self, _: NodeId, message: Message) {
-        if let Message::Call { space, .. } = message {
-            self.calls.lock().push(space);
+        if let Message::Call { space, .. } = &message {
+            self.calls.lock().push(space.clone());
+        }
+        if let Some(on_message) = &mut *self.on_message.lock() {
+            on_message(message);
         }
     }
 
@@ -73,6 +81,10 @@ impl Backend for Stalled {
     }
 }
 
+fn token_key() -> TokenKey {
+    TokenKey::from_cluster_secret(b"for tests")
+}
+
 struct Rig {
     node: Arc<Stalled>,
     gateway: Arc<Gateway>,
@@ -81,7 +93,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let (node, token_key) = (Arc::new(Stalled::default()), TokenKey::from_cluster_secret(b"for tests"));
+        let (node, token_key) = (Arc::new(Stalled::default()), token_key());
         let token = token_key.sign(&Claims::admin(1));
         let config = Config { boot: 7, token_key, allow_faults: false, allowed_origins: Vec::new() };
         let gateway = Gateway::new(config, node.clone(), Default::default());
@@ -244,6 +256,13 @@ async fn pings_and_pongs_do_not_use_up_the_memory_for_bodies() {
     }
     send_frame(&mut client, LAST | TEXT, br#"{"id":1,"method":"GET","path":"/healthz"}"#).await;
     assert_eq!(short_frame(&mut client).await, br#"{"id":1,"status":200,"body":{"status":"ok"}}"#);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_late_token_is_not_called_a_bad_one() {
+    let mut bytes = Vec::new();
+    Rig::new().open(HANDSHAKE).await.read_to_end(&mut bytes).await.unwrap();
+    assert!(bytes.ends_with(&[&4408_u16.to_be_bytes()[..], b"no token came within 10s"].concat()));
 }
 
 #[tokio::test]

@@ -1,0 +1,159 @@
+//! Watches that are many, that wait, or whose client is slow.
+
+use serde_json::{Value, json};
+use tidewell_model::load::Versioned;
+use tidewell_model::request::{Docs, Request, Response, Selection};
+use tidewell_model::watch::{Position, Target};
+use tidewell_model::{DocId, Json};
+
+use super::*;
+
+const BRIEFLY: Duration = Duration::from_millis(20);
+
+/// After how long a read is answered, and with what value or error.
+type Reply = (Duration, Result<Value, ErrorCode>);
+
+impl Rig {
+    /// Its store takes every watch, and answers reads as `read` says.
+    fn reading(mut read: impl FnMut(&Selection) -> Reply + Send + 'static) -> Self {
+        let rig = Self::new();
+        let gateway = Arc::downgrade(&rig.gateway);
+        *rig.node.on_message.lock() = Some(Box::new(move |message| {
+            let Message::Call { id, request, .. } = message else { return };
+            let channel = Position { channel: Default::default(), pushed: 0, stale: Vec::new() };
+            let (delay, answer) = match request {
+                Request::Read(selection) => {
+                    let (delay, value) = read(&selection);
+                    (delay, value.map(|value| docs(&value)))
+                }
+                _ => (BRIEFLY, Ok(Response::Channel(channel))),
+            };
+            let gateway = gateway.upgrade().unwrap();
+            tokio::spawn(async move {
+                sleep(delay).await;
+                gateway.on_reply(id, answer.map_err(|code| ApiError::new(code, "as scripted").into()));
+            });
+        }));
+        rig
+    }
+
+    /// A socket with one watch for each of `subjects`, under ids from 1 on.
+    async fn watching(&self, subjects: impl IntoIterator<Item = Value>) -> DuplexStream {
+        let mut client = self.socket().await;
+        for (id, subject) in (1..).zip(subjects) {
+            let message = json!({ "id": id, "watch": subject }).to_string();
+            send_frame(&mut client, LAST | TEXT, message.as_bytes()).await;
+        }
+        client
+    }
+}
+
+fn docs(value: &Value) -> Response {
+    let doc = Versioned { version: 1, value: Ok(Json::of(value)) };
+    Response::Docs(Docs { seq: 1, docs: vec![(DocId::new("a").unwrap(), Some(doc))], more: false })
+}
+
+fn of_id(id: String) -> Value {
+    json!({ "space": "s", "ids": [id] })
+}
+
+fn of_query() -> Value {
+    json!({ "space": "s", "program": "p", "query": "q" })
+}
+
+/// The next that is no heartbeat.
+async fn next_message(client: &mut DuplexStream) -> Value {
+    loop {
+        let length = match client.read_u16().await.unwrap() as u8 {
+            126 => client.read_u16().await.unwrap(),
+            short => short.into(),
+        };
+        let mut payload = vec![0; length.into()];
+        client.read_exact(&mut payload).await.unwrap();
+        if payload != b"{}" {
+            return serde_json::from_slice(&payload).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn watches_that_wait_long_in_a_line_that_moves_all_get_their_state() {
+    let (rig, start) = (Rig::reading(|_| (SECOND, Ok(json!(1)))), Instant::now());
+    let mut client = rig.watching((0..500).map(|n| of_id(format!("doc/{n}")))).await;
+    for _ in 0..500 {
+        let message = next_message(&mut client).await;
+        assert_eq!(message["reset"], true, "{message}");
+    }
+    assert!(start.elapsed() > 20 * SECOND);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn watches_in_a_line_that_stands_still_all_end_after_ten_seconds() {
+    let (rig, start) = (Rig::new(), Instant::now());
+    let mut client = rig.watching((0..500).map(|n| of_id(format!("doc/{n}")))).await;
+    for _ in 0..500 {
+        assert_eq!(next_message(&mut client).await["status"], 503);
+    }
+    assert_eq!(start.elapsed().as_secs(), 10);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn watches_of_derived_values_that_wait_hold_up_no_others() {
+    let is_stuck = |target: &Target| matches!(target, Target::Id(id) if id.starts_with("@stuck"));
+    let rig = Rig::reading(move |selection| match selection {
+        Selection::Targets(targets) if targets.iter().any(is_stuck) => (100 * SECOND, Ok(json!(0))),
+        _ => (BRIEFLY, Ok(json!(1))),
+    });
+    let _waiting = rig.watching((0..40).map(|n| of_id(format!("@stuck/{n}")))).await;
+    sleep(SECOND).await;
+    for id in ["plain", "@sound/value"] {
+        let mut client = rig.watching([of_id(id.into())]).await;
+        assert_eq!(timeout(SECOND, next_message(&mut client)).await.unwrap()["reset"], true);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_watched_queries_of_a_client_that_takes_no_bytes_hold_up_no_read() {
+    let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(7_000)))));
+    let _slow = rig.watching(vec![of_query(); 500]).await;
+    sleep(SECOND).await;
+    assert_eq!(status(&mut rig.request("GET /v1/spaces/s/docs/a", 0, "").await).await, 200);
+}
+
+/// What a watched query gets after its first result, if it is then refused for so long.
+async fn after_refusals(code: ErrorCode, seconds: u32) -> Value {
+    let (mut has_begun, end) = (false, Instant::now() + seconds * SECOND);
+    let rig = Rig::reading(move |_| match std::mem::replace(&mut has_begun, true) {
+        false => (BRIEFLY, Ok(json!("first"))),
+        _ if Instant::now() < end => (BRIEFLY, Err(code)),
+        _ => (BRIEFLY, Ok(json!("second"))),
+    });
+    let mut client = rig.watching([of_query()]).await;
+    assert_eq!(next_message(&mut client).await["docs"][0]["value"], "first");
+    next_message(&mut client).await
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_watched_query_outlives_an_outage_and_a_crowd_but_does_not_fall_silent() {
+    assert_eq!(after_refusals(ErrorCode::Unavailable, 9).await["docs"][0]["value"], "second");
+    assert_eq!(after_refusals(ErrorCode::Overloaded, 25).await["docs"][0]["value"], "second");
+    assert_eq!(after_refusals(ErrorCode::Unavailable, 20).await["status"], 503);
+    assert_eq!(after_refusals(ErrorCode::Overloaded, 40).await["status"], 429);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_large_message_for_which_there_is_no_room_gets_429_and_its_socket_goes_on() {
+    let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(32 << 20)))));
+    let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;
+    assert_eq!(status(&mut untaken).await, 200);
+
+    let mut client = rig.socket().await;
+    let user = Claims::user("s".parse().unwrap(), "ada", "write".parse().unwrap(), 1).unwrap();
+    let token = token_key().sign(&user);
+    let put = json!({ "id": 2, "method": "PUT", "path": "/v1/spaces/s/docs/b", "body": "x".repeat(50_000) });
+    let health = json!({ "id": 3, "method": "GET", "path": "/healthz" });
+    for (message, status) in [(json!({ "id": 1, "token": token }), 200), (put, 429), (health, 200)] {
+        send_frame(&mut client, LAST | TEXT, message.to_string().as_bytes()).await;
+        assert_eq!(next_message(&mut client).await["status"], status);
+    }
+}
