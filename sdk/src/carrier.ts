@@ -29,13 +29,14 @@ export interface Attempt {
 const FETCHES_BEFORE_SHARING = 4;
 const LINKS_TO_A_NODE = 4;
 const LONGEST_SHARED_BODY = 32 * 1024;
-/** Where no WebSocket has ever got through, as behind some proxies, the next is tried after this long. */
+/** Where HTTP gets through and a WebSocket does not, as behind some proxies, the next is tried after this long. */
 const RETRY_SHARING_MS = 30_000;
 
 export class Carrier {
   readonly #links = new Set<Link>();
   #fetches = 0;
-  #hasShared = false;
+  /** The nodes to which a link has just failed. The next answer over HTTP tells whether they are only down. */
+  readonly #unlinkable = new Set<string>();
   #mayShareAt = 0;
 
   constructor(
@@ -64,7 +65,6 @@ export class Carrier {
   #linkFor({ url, token }: Attempt): Link | undefined {
     const full = [];
     for (const link of this.#links) {
-      this.#hasShared ||= link.isAdmitted;
       if (link.url !== url || link.token !== token) continue;
       if (link.load < REQUESTS_AT_ONCE) return link;
       full.push(link);
@@ -75,8 +75,7 @@ export class Carrier {
     try {
       const link = new Link(url, token, openSocket(this.Socket, url), (wasInVain) => {
         this.#links.delete(link);
-        this.#hasShared ||= link.isAdmitted;
-        if (wasInVain && !this.#hasShared) this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+        if (wasInVain) this.#unlinkable.add(url);
       });
       this.#links.add(link);
       return link;
@@ -108,6 +107,14 @@ export class Carrier {
       };
     };
     this.#fetches++;
-    return within(attempt.patienceMs, stop, exchange).finally(() => this.#fetches--);
+    let isUp = false;
+    try {
+      const answer = await within(attempt.patienceMs, stop, exchange);
+      isUp = answer.status < 500;
+      return answer;
+    } finally {
+      this.#fetches--;
+      if (this.#unlinkable.delete(attempt.url) && isUp) this.#mayShareAt = Date.now() + RETRY_SHARING_MS;
+    }
   }
 }

@@ -71,7 +71,7 @@ export class Client {
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     this.#carrier = new Carrier(this.space, options.fetch ?? fetch, options.fetch ? undefined : Socket);
     this.#transport = new Transport(nodes, tokens, this.#carrier);
-    this.#live = Socket && new Live(nodes, tokens, this.space, Socket);
+    this.#live = Socket && new Live(nodes, tokens, Socket, this.#timeoutMs);
   }
 
   /** A deployed program. Give `typeof` its default export, from an `import type`, to have it typed. */
@@ -175,7 +175,7 @@ export class Client {
     if (!live) {
       throw new TypeError('watches need a WebSocket: give the client `WebSocket` from the package "ws"');
     }
-    const watch = new Watch(structuredClone(selection), listener, options);
+    const watch = new Watch(stringify({ space: this.space, ...selection }), listener, options);
     live.add(watch);
     return () => live.remove(watch);
   }

@@ -4,7 +4,7 @@
 // that leaves no outcome open. It closes soon after its last answer, and so keeps no process alive.
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
-import { BAD_TOKEN, type WebSocketClass } from "./socket.js";
+import { BAD_TOKEN, hangUp, type WebSocketClass } from "./socket.js";
 import type { Stop } from "./timing.js";
 
 export interface Answer {
@@ -149,6 +149,6 @@ export class Link {
     this.onEnd(wasInVain);
     const error = new Error(problem);
     for (const { reject } of [...this.#sent.values(), ...this.#unsent]) reject(error);
-    this.#socket.close();
+    hangUp(this.#socket);
   }
 }

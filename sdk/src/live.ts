@@ -5,20 +5,22 @@
 // the next connection has it too, since the space has then been rolled back.
 import type { Untyped } from "./context.js";
 import { TidewellError } from "./errors.js";
-import { parse, stringify } from "./json.js";
 import type { Nodes } from "./nodes.js";
+import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
-import { BAD_TOKEN, openSocket, type WebSocketClass } from "./socket.js";
+import { BAD_TOKEN, hangUp, joiningParts, openSocket, type WebSocketClass } from "./socket.js";
 import { after, backoffMs } from "./timing.js";
 import type { Token, Tokens } from "./tokens.js";
 import type { Watch } from "./watch.js";
 
 const CONNECT_MS = 7000;
-/** A node sends something every 15 s. */
+/** A node sends something every 15 s, and a long message in parts. */
 const SILENCE_MS = 35_000;
 /** A connection that lasted this long does not lengthen the pause before the next. */
 const STEADY_MS = 5000;
 const OVERLOAD_PAUSE_MS = 1000;
+/** A node ends a watch after this long out of touch. One that has begun another meanwhile is still of use. */
+const NODE_PATIENCE_MS = 10_000;
 
 /** One attempt to be connected. */
 interface Link {
@@ -30,6 +32,8 @@ interface Link {
   /** Whether the node has accepted a token. */
   isAdmitted?: boolean;
   isProbed?: boolean;
+  /** When a watch last got its first state. */
+  progressedAt?: number;
   /** Whether the last link that answered had an older state than was shown. */
   takesOlder?: boolean;
   /** The watches that have been sent, by id. */
@@ -45,15 +49,17 @@ export class Live {
   #stopPause: (() => void) | undefined;
   #lastId = 0;
   #failures = 0;
-  /** Whether the last link ended because its first token was refused. */
-  #wasRefused = false;
+  /** Since a watch last got a state. */
+  #rebuffs: Rebuffs | undefined;
+  /** Since when nothing but the token's source has failed. */
+  #tokenlessSince: number | undefined;
   #wasStale = false;
 
   constructor(
     private readonly nodes: Nodes,
     private readonly tokens: Tokens,
-    private readonly space: string,
     private readonly Socket: WebSocketClass,
+    private readonly tokenPatienceMs: number,
   ) {
     nodes.onFailure = (url) => this.#probe(url);
   }
@@ -68,12 +74,22 @@ export class Live {
     const { id, stopWaiting } = this.#watches.get(watch) ?? {};
     this.#watches.delete(watch);
     stopWaiting?.();
-    if (this.#watches.size === 0) this.#disconnect();
-    else if (id && this.#link?.sent.delete(id)) this.#link.socket?.send(JSON.stringify({ id, cancel: true }));
+    if (this.#watches.size === 0) {
+      this.#disconnect();
+      this.#rebuffs = this.#tokenlessSince = undefined;
+    } else if (id && this.#link?.sent.delete(id)) {
+      this.#link.socket?.send(JSON.stringify({ id, cancel: true }));
+    }
   }
 
   clear(): void {
     for (const watch of this.#watches.keys()) this.remove(watch);
+  }
+
+  #failAll(error: Error): void {
+    const watches = [...this.#watches.keys()];
+    this.clear();
+    for (const watch of watches) watch.fail(error);
   }
 
   #connect(): void {
@@ -81,24 +97,37 @@ export class Live {
     this.#link = link;
     this.#stopPause = undefined;
     this.#expectWithin(link, CONNECT_MS);
-    this.#withToken(link, (token) => this.#open(link, token));
+    Promise.resolve()
+      .then(() => link === this.#link && this.#open(link))
+      .catch((error) => this.#drop(link, error));
   }
 
   #withToken(link: Link, use: (token: Token) => void): void {
     this.tokens
       .get()
-      .then((token) => link === this.#link && use(token))
+      .then(
+        (token) => link === this.#link && use(token),
+        (error) => link === this.#link && this.#lacksToken(link, error),
+      )
       .catch((error) => this.#drop(link, error));
   }
 
-  #open(link: Link, token: Token): void {
-    const socket = openSocket(this.Socket, link.url);
+  /** The source is asked only once a node has been reached, so a page that is offline keeps its watches. */
+  #lacksToken(link: Link, error: Error): void {
+    this.#tokenlessSince ??= Date.now();
+    if (Date.now() - this.#tokenlessSince >= this.tokenPatienceMs) this.#failAll(error);
+    else this.#reconnect(link, error);
+  }
+
+  #open(link: Link): void {
+    const [socket, join] = [openSocket(this.Socket, link.url), joiningParts()];
     link.socket = socket;
-    socket.onopen = () => {
-      this.#present(link, token);
-      for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
-    };
-    socket.onmessage = ({ data }: { data: string }) => link === this.#link && this.#receive(link, data);
+    socket.onopen = () =>
+      this.#withToken(link, (token) => {
+        this.#present(link, token);
+        for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
+      });
+    socket.onmessage = ({ data }: { data: string }) => link === this.#link && this.#receive(link, join(data));
     socket.onerror = () => this.#drop(link, new TidewellError("unavailable", `cannot reach ${link.url}`));
     socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
       if (code === BAD_TOKEN) this.#refused(link, refusal(401, { code: "unauthorized", message: reason }));
@@ -109,7 +138,8 @@ export class Live {
   /** Sends a token, and later the next. */
   #present(link: Link, { text, renewAt }: Token): void {
     link.token = text;
-    link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: text }));
+    this.#tokenlessSince = undefined;
+    link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: text, parts: true }));
     link.stopRenewal = after(renewAt - Date.now(), () =>
       this.#withToken(link, (token) => this.#present(link, token)),
     );
@@ -120,22 +150,25 @@ export class Live {
     this.#watches.get(watch)?.stopWaiting?.();
     this.#watches.set(watch, { id });
     link.sent.set(id, watch);
-    link.socket?.send(stringify({ id, watch: { space: this.space, ...watch.selection } }));
+    link.socket?.send(`{"id":${id},"watch":${watch.subject}}`);
   }
 
-  #receive(link: Link, text: string): void {
+  #receive(link: Link, message: Untyped): void {
     this.#expectWithin(link, SILENCE_MS);
     link.isProbed = false;
     link.takesOlder ??= this.#wasStale;
     this.#wasStale = false;
-    const message = parse(text);
+    if (!message) return;
     const watch = link.sent.get(message.id);
     if (message.status === 200) link.isAdmitted = true;
     else if (message.status === 401) this.#refused(link, refusal(401, message.body.error));
     else if (!watch) return;
     else if (message.status) this.#ended(link, watch, message);
-    else if (link.takesOlder || !watch.isAheadOf(message)) watch.show(message);
-    else {
+    else if (link.takesOlder || !watch.isAheadOf(message)) {
+      if (!watch.isLive) link.progressedAt = Date.now();
+      this.#rebuffs = undefined;
+      watch.show(message);
+    } else {
       this.#wasStale = true;
       this.#drop(link, new TidewellError("stale", `${link.url} has an older state than was shown`));
     }
@@ -148,9 +181,9 @@ export class Live {
   ): void {
     const error = refusal(status, body.error);
     link.sent.delete(id);
-    if (status === 503) {
+    if (status === 503 && Date.now() > (link.progressedAt ?? 0) + NODE_PATIENCE_MS) {
       this.#drop(link, error);
-    } else if (status === 429) {
+    } else if (status === 429 || status === 503) {
       const again = () => link === this.#link && this.#subscribe(link, watch);
       this.#watches.set(watch, { stopWaiting: after(OVERLOAD_PAUSE_MS * (1 + Math.random()), again) });
       watch.interrupt(error);
@@ -160,17 +193,12 @@ export class Live {
     }
   }
 
-  /** A token is renewed, unless there is no other, or a fresh one was refused too. */
   #refused(link: Link, error: Error): void {
     if (link !== this.#link) return;
-    const isHopeless = !this.tokens.discard(link.token ?? "") || (this.#wasRefused && !link.isAdmitted);
-    if (isHopeless) {
-      const watches = [...this.#watches.keys()];
-      this.clear();
-      for (const watch of watches) watch.fail(error);
-    } else {
-      this.#drop(link, error, !link.isAdmitted);
-    }
+    this.#rebuffs ??= new Rebuffs(this.nodes, this.tokens);
+    const next = this.#rebuffs.add(link.url, link.token ?? "");
+    if (next === "final") this.#failAll(error);
+    else this.#reconnect(link, error, next === "leave");
   }
 
   /** A node that has failed a request must answer here too, without waiting for its heartbeat. */
@@ -189,14 +217,19 @@ export class Live {
     );
   }
 
-  /** Gives up a link, and tries the next node after a pause. */
-  #drop(link: Link, cause: unknown, wasRefused = false): void {
+  /** Gives up a link whose node has failed. */
+  #drop(link: Link, cause: unknown): void {
     if (link !== this.#link) return;
+    this.#rebuffs?.allowRenewal();
+    this.#tokenlessSince = undefined;
+    this.#reconnect(link, cause, true);
+  }
+
+  #reconnect(link: Link, cause: unknown, leavesNode = false): void {
     const failures = link.isAdmitted && Date.now() - link.startedAt > STEADY_MS ? 0 : this.#failures;
     this.#disconnect();
     this.#failures = failures + 1;
-    this.#wasRefused = wasRefused;
-    this.nodes.leave(link.url);
+    if (leavesNode) this.nodes.leave(link.url);
     this.#stopPause = after(backoffMs(failures), () => this.#connect());
     for (const watch of [...this.#watches.keys()]) if (this.#watches.has(watch)) watch.interrupt(cause);
   }
@@ -206,9 +239,8 @@ export class Live {
     this.#stopPause?.();
     this.#link = this.#stopPause = undefined;
     this.#failures = 0;
-    this.#wasRefused = false;
     link?.stopWatchdog?.();
     link?.stopRenewal?.();
-    link?.socket?.close();
+    if (link?.socket) hangUp(link.socket);
   }
 }

@@ -10,9 +10,13 @@ export class Nodes {
   onFailure: ((url: string) => void) | undefined;
 
   constructor(urls: string | readonly string[]) {
-    this.#urls = [urls].flat().flatMap((list) => list.split(",").map(nodeUrl));
+    this.#urls = [...new Set([urls].flat().flatMap((list) => list.split(",").map(nodeUrl)))];
     if (this.#urls.length === 0) throw new TypeError("`url` must name at least one node");
     this.#index = Math.floor(Math.random() * this.#urls.length);
+  }
+
+  get count(): number {
+    return this.#urls.length;
   }
 
   get current(): string {

@@ -1,4 +1,5 @@
 import type { Untyped } from "./context.js";
+import { parse } from "./json.js";
 
 /** The browsers' `WebSocket`, or the one in the `ws` package. */
 export type WebSocketClass = new (
@@ -6,6 +7,7 @@ export type WebSocketClass = new (
 ) => {
   send(text: string): void;
   close(): void;
+  terminate?(): void;
   onopen: Untyped;
   onmessage: Untyped;
   onclose: Untyped;
@@ -17,4 +19,22 @@ export const BAD_TOKEN = 4401;
 
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {
   return new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`);
+}
+
+/** `close` of the package `ws` keeps the process alive for 30 s if the node is silent. */
+export function hangUp(socket: InstanceType<WebSocketClass>): void {
+  if (socket.terminate) socket.terminate();
+  else socket.close();
+}
+
+/** Returns a function that takes a socket's messages, and gives each whole one. A long one comes in parts. */
+export function joiningParts(): (text: string) => Untyped {
+  let [missing, joined] = [0, ""];
+  return (text) => {
+    joined += text;
+    if (--missing > 0) return undefined;
+    const message = parse(joined);
+    [missing, joined] = [message.parts ?? 0, ""];
+    return missing > 0 ? undefined : message;
+  };
 }

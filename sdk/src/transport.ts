@@ -2,12 +2,14 @@
 //
 // Every request is a read or carries an idempotency key, so repeating it is always safe. A
 // `RequestError` promises that nothing changed, so once an attempt has gone unanswered, a refusal
-// that was made without looking at the key is reported as an unknown outcome instead.
+// that was made without looking at the key is reported as an unknown outcome instead. That
+// also holds for a later call under the same key.
 import type { Carrier, Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Answer } from "./link.js";
 import type { Nodes } from "./nodes.js";
+import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { backoffMs, Stop, sleep, within } from "./timing.js";
@@ -32,9 +34,12 @@ const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
 /** What a node means by `Retry-After`, which a WebSocket does not carry. */
 const OVERLOAD_PAUSE_MS = 1000;
 const MOST_UNDER_WAY = 100_000;
+const MOST_OPEN_KEYS = 100_000;
 
 export class Transport {
   readonly #retries = new RetryBudget();
+  /** The keys of calls that ended with their outcome unknown, oldest first. */
+  readonly #openKeys = new Set<string>();
   #underWay = 0;
 
   constructor(
@@ -47,32 +52,44 @@ export class Transport {
   async request(request: Request, deadline: number, signal: AbortSignal | undefined): Promise<Untyped> {
     checkKey(request);
     signal?.throwIfAborted();
-    if (this.#underWay >= MOST_UNDER_WAY) {
-      const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
-      throw refusal(429, { code: "overloaded", message });
-    }
-    const trail: Trail = { unanswered: false };
+    const { key } = request;
+    const trail: Trail = { unanswered: key !== undefined && this.#openKeys.has(key) };
     const outer = new Stop();
     const abort = () => outer.stop(signal?.reason);
     signal?.addEventListener("abort", abort);
     this.#underWay++;
     try {
-      return await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
+      if (this.#underWay > MOST_UNDER_WAY) {
+        const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
+        throw refusal(429, { code: "overloaded", message });
+      }
+      const body = await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
+      trail.unanswered = false;
+      return body;
     } catch (error) {
       if (signal?.aborted && !trail.unanswered) throw error;
-      if (isTimeout(error)) throw new UnavailableError(request.key, trail.failure ?? error);
-      const isFinal = error instanceof RequestError && SETTLED_BY_KEY.includes(error.code);
-      if (isFinal || !trail.unanswered || request.key === undefined) throw error;
-      throw new UnavailableError(request.key, error);
+      if (isTimeout(error)) throw new UnavailableError(key, trail.failure ?? error);
+      if (error instanceof RequestError && SETTLED_BY_KEY.includes(error.code)) trail.unanswered = false;
+      if (!trail.unanswered || key === undefined) throw error;
+      throw new UnavailableError(key, error);
     } finally {
+      if (key !== undefined) this.#note(key, trail);
       this.#underWay--;
       signal?.removeEventListener("abort", abort);
     }
   }
 
+  #note(key: string, { unanswered }: Trail): void {
+    this.#openKeys.delete(key);
+    if (unanswered) this.#openKeys.add(key);
+    if (this.#openKeys.size <= MOST_OPEN_KEYS) return;
+    const [oldest = key] = this.#openKeys;
+    this.#openKeys.delete(oldest);
+  }
+
   async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     let attemptMs = FIRST_ATTEMPT_MS;
-    let renewed = false;
+    let rebuffs: Rebuffs | undefined;
     const onSent = () => {
       trail.unanswered = true;
     };
@@ -95,16 +112,17 @@ export class Transport {
       if (answer && !leavesOpen(answer)) {
         this.#retries.onAnswer();
         trail.unanswered = wasUnanswered;
-        if (answer.status !== 401 || renewed || !this.tokens.discard(token)) {
-          throw refusal(answer.status, answer.body?.error);
-        }
-        renewed = true;
-        continue;
+        if (answer.status !== 401) throw refusal(answer.status, answer.body?.error);
+        rebuffs ??= new Rebuffs(this.nodes, this.tokens);
+        const next = rebuffs.add(url, token);
+        if (next === "final") throw refusal(answer.status, answer.body?.error);
+        if (next === "renew") continue;
+      } else {
+        rebuffs?.allowRenewal();
+        this.#retries.onFailure();
       }
       if (answer) trail.failure = refusal(answer.status, answer.body?.error);
-      renewed = false;
       this.nodes.leave(url, answer?.status === 429);
-      this.#retries.onFailure();
       const restMs = answer?.status === 429 ? (answer.retryAfterMs ?? OVERLOAD_PAUSE_MS) : 0;
       await sleep(backoffMs(failures) + restMs, stop);
       stop.throwIfStopped();

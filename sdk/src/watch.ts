@@ -30,10 +30,15 @@ export class Watch {
   #isLive = false;
 
   constructor(
-    readonly selection: Selection | WatchedQuery,
+    /** What is watched, as JSON. */
+    readonly subject: string,
     private readonly listener: (snapshot: Snapshot) => void,
     private readonly options: WatchOptions,
   ) {}
+
+  get isLive(): boolean {
+    return this.#isLive;
+  }
 
   isAheadOf({ seq }: Update): boolean {
     return this.#shown !== undefined && seq < this.#shown.seq;

@@ -1,0 +1,9 @@
+# A refusal was said to have changed nothing while an earlier attempt was open
+
+**Found by** a reading of the manual. A key does not keep a post's 404, so an attempt that got no answer may be accepted after it.
+
+**Cause.** Within one call the SDK already reported this as an unknown outcome. But it forgot the open attempt when the call ended, so the repeat that `UnavailableError` asks for could give a `RequestError`.
+
+**Fix.** A client remembers the keys of up to 100,000 calls whose outcome it does not know, until an answer settles them. Having the key keep the 404 was rejected: a post that came just before its program's deploy would then be refused for a whole retention. Another client cannot know of the attempt, and its error is true of its own call only.
+
+**Test.** "a repeat under the key of an unknown outcome is not said to have changed nothing" in `sdk/test/mishaps.test.ts`.
