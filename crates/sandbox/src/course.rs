@@ -79,16 +79,17 @@ impl Modules {
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
     match &job.task {
         Task::IndexAll(name, ids) => Box::pin(index_each(&pool, &job, name, ids, mailbox)).await,
-        _ => run_one(&pool, job, mailbox).await,
+        _ => run_one(&pool, job, mailbox, &mut None).await,
     }
 }
 
 /// Each document has a fresh module, so that its entry cannot depend on which others share its batch.
 async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox: Arc<Mailbox>) -> Ending {
-    let mut entries = Vec::from(b"[");
+    let (mut entries, mut kept) = (Vec::from(b"["), None);
     for (at, id) in ids.iter().enumerate() {
         let (entry, _) =
-            run_one(pool, job.with(Task::Index(name.clone(), id.clone())), mailbox.clone()).await?;
+            run_one(pool, job.with(Task::Index(name.clone(), id.clone())), mailbox.clone(), &mut kept)
+                .await?;
         // Nothing shows an index's logs.
         mailbox.lock().logs.clear();
         entries.extend((at > 0).then_some(b','));
@@ -101,9 +102,11 @@ async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox:
     Ok((Json::from_compact(entries), Vec::new()))
 }
 
-async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>) -> Ending {
+/// `kept` holds a module that had to be prepared, since the cache does not take one that is too large.
+async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>, kept: &mut Option<Module>) -> Ending {
     let modules = &pool.shared().modules;
-    let (code, prepared) = modules.cache.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
+    let (code, prepared) =
+        kept.clone().or_else(|| modules.cache.get(&job.code.hash)).map(|it| (it.code, it.prepared)).unzip();
     // A stack must be read with the map of the code that ran.
     job.code = match code {
         Some(code) => code,
@@ -116,7 +119,7 @@ async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>) -> Ending {
         Some(Prepared::Evaluated(snapshot)) => machine.restore(snapshot).await?,
         Some(Prepared::Resident(image)) => machine.hold(image).await?,
         Some(Prepared::Bytecode(bytecode)) => evaluate(&mut machine, bytecode).await?,
-        None => Box::pin(prepare(&mut machine, modules)).await?,
+        None => *kept = Box::pin(prepare(&mut machine, modules)).await?,
     }
     machine.call(Export::Run).await?;
     machine.run().take_ending()
@@ -133,12 +136,12 @@ async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<Even
 }
 
 /// Evaluates a module that is not in the cache, and puts it there.
-async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<(), Box<EventError>> {
+async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<Option<Module>, Box<EventError>> {
     let bytecode = compile(machine).await?;
     evaluate(machine, bytecode.clone()).await?;
     // The code of a source that is being described has no manifest yet, so it must not be handed out.
     if matches!(machine.run().job.task, Task::Describe) {
-        return Ok(());
+        return Ok(None);
     }
     let prepared = match machine.run().is_untouched.then(|| machine.snapshot()).flatten() {
         Some(small) if small.byte_len() <= MAX_COPIED_BYTES.min(modules.max_snapshot_bytes) => {
@@ -152,8 +155,9 @@ async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<(), Box<Eve
     let Code { hash, javascript, source_map, manifest, .. } = &*machine.run().job.code;
     let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
     let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
-    modules.cache.insert(*hash, Module { code, prepared });
-    Ok(())
+    let module = Module { code, prepared };
+    modules.cache.insert(*hash, module.clone());
+    Ok(Some(module))
 }
 
 async fn compile(machine: &mut Machine) -> Result<Bytes, Box<EventError>> {
