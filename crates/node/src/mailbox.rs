@@ -1,12 +1,31 @@
 //! The inbox of a thread that drives a core. The thread takes all that has gathered at once, which is
 //! where batching across spaces comes from: the busier it is, the larger its batches.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 /// Only a thread that is stuck lets this much gather.
 const MAX_BYTES: usize = 128 << 20;
+/// What an inbox takes however full the others are, so that a stuck thread does not cut off the rest.
+const OWN_BYTES: usize = 2 << 20;
+
+/// The room that a node's inboxes share.
+#[derive(Clone)]
+pub(crate) struct Room {
+    used: Arc<AtomicUsize>,
+    size: usize,
+}
+
+impl Room {
+    /// For a node with this much `--memory`.
+    pub fn within(memory: usize) -> Self {
+        Self { used: Arc::default(), size: MAX_BYTES.max(memory / 4) }
+    }
+}
 
 /// Whether items wake the thread, or wait until it looks for another reason.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,16 +49,21 @@ struct Contents<T> {
 pub(crate) struct Mailbox<T> {
     contents: Mutex<Contents<T>>,
     filled: Condvar,
+    room: Room,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
-        Self { contents: Mutex::new(contents), filled: Condvar::new() }
+        Self::sharing(Room::within(0))
     }
 }
 
 impl<T> Mailbox<T> {
+    pub fn sharing(room: Room) -> Self {
+        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
+        Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
+    }
+
     /// For an input that must not be lost, and whose sender is bounded by other means.
     pub fn put(&self, item: T) {
         self.put_all([item], Urgency::Now);
@@ -51,7 +75,8 @@ impl<T> Mailbox<T> {
 
     /// Takes the items, which hold about `bytes` beyond their own size, unless it is full.
     pub fn offer(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency) -> bool {
-        self.add(items, bytes, urgency, MAX_BYTES)
+        let has_room = self.room.used.load(Relaxed) < self.room.size;
+        self.add(items, bytes, urgency, if has_room { MAX_BYTES } else { OWN_BYTES })
     }
 
     fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) -> bool {
@@ -60,6 +85,7 @@ impl<T> Mailbox<T> {
             return false;
         }
         contents.bytes += bytes;
+        self.room.used.fetch_add(bytes, Relaxed);
         contents.items.extend(items);
         if urgency == Urgency::Now && !std::mem::replace(&mut contents.is_urgent, true) {
             drop(contents);
@@ -74,6 +100,7 @@ impl<T> Mailbox<T> {
         if !contents.is_urgent && !patience.is_zero() {
             self.filled.wait_while_until(&mut contents, |it| !it.is_urgent, Instant::now() + patience);
         }
+        self.room.used.fetch_sub(contents.bytes, Relaxed);
         (contents.bytes, contents.is_urgent) = (0, false);
         std::mem::swap(&mut contents.items, batch);
     }
@@ -101,6 +128,17 @@ mod tests {
             mailbox.put(3);
             assert_eq!(taker.join().unwrap(), [2, 3]);
         });
+    }
+
+    #[test]
+    fn many_mailboxes_together_hold_little_more_than_their_room() {
+        let room = Room::within(1 << 30);
+        let mailboxes = [(); 32].map(|()| Mailbox::sharing(room.clone()));
+        let fill =
+            |mailbox: &Mailbox<u8>| (0..).take_while(|_| mailbox.offer([1], 1 << 20, Urgency::Now)).count();
+        assert_eq!(mailboxes.iter().map(fill).sum::<usize>(), 256 + 30 * 2);
+        mailboxes.iter().for_each(|mailbox| drop(take(mailbox, Duration::ZERO)));
+        assert_eq!(fill(&mailboxes[31]), 128);
     }
 
     #[test]

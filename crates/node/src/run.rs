@@ -25,6 +25,7 @@ use crate::cores::handover::Handover;
 use crate::cores::{leaders, store_host};
 use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
+use crate::mailbox::Room;
 use crate::membership::MembershipTask;
 use crate::membership::saved::Saved;
 use crate::metrics::NodeMetrics;
@@ -189,7 +190,8 @@ impl Node {
 
     fn start_duty(&self, stop: &Stop, sandbox: &Sandbox, saved: Option<&Saved>) -> anyhow::Result<Duty> {
         let (role, (for_store, for_executor)) = (self.options.role, self.memory());
-        let lanes = Lanes::new(self.boot, self.clock, self.lane_count());
+        let inbox_room = Room::within(for_store + for_executor);
+        let lanes = Lanes::new(self.boot, self.clock, self.lane_count(), &inbox_room);
         let executor = tidewell_executor::Config {
             memory_budget: for_executor / 2,
             ..tidewell_executor::Config::new(self.boot, 0)
@@ -217,7 +219,7 @@ impl Node {
                 self.clock,
                 config,
                 disk,
-                reserve,
+                (reserve, inbox_room),
                 &self.options,
             )?);
         }

@@ -14,7 +14,7 @@ use crate::clock::Clock;
 use crate::cores::delegation::News;
 use crate::cores::lane::LaneInput;
 use crate::cores::vitals::{Vitals, Watchdog};
-use crate::mailbox::{Mailbox, Urgency};
+use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::switchboard::Mail;
 
 #[expect(clippy::large_enum_variant, reason = "a box would be freed on another core")]
@@ -24,7 +24,6 @@ pub(super) enum Input {
     News(News<DiskSnapshot>),
 }
 
-#[derive(Default)]
 pub(super) struct Thread {
     pub inbox: Mailbox<Input>,
     pub readings: Mutex<(Vitals, Stats)>,
@@ -39,8 +38,9 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(boot: BootId, clock: Clock, count: usize) -> Arc<Self> {
-        let threads = std::iter::repeat_with(Thread::default).take(count).collect();
+    pub fn new(boot: BootId, clock: Clock, count: usize, room: &Room) -> Arc<Self> {
+        let thread = || Thread { inbox: Mailbox::sharing(room.clone()), readings: Mutex::default() };
+        let threads = std::iter::repeat_with(thread).take(count).collect();
         Arc::new(Self { boot, clock, threads, watchdog: Mutex::default(), stopping: false.into() })
     }
 

@@ -24,7 +24,7 @@ pub(crate) use self::reserve::Reserve;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
-use crate::mailbox::{Mailbox, Urgency};
+use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
 use crate::time_slice;
@@ -38,7 +38,7 @@ pub(crate) fn start(
     clock: Clock,
     config: Config,
     disk: Disk,
-    reserve: Reserve,
+    (reserve, inbox_room): (Reserve, Room),
     options: &Options,
 ) -> anyhow::Result<Arc<StoreInbox>> {
     let node = config.replica.node;
@@ -47,7 +47,9 @@ pub(crate) fn start(
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
     let start_number = host.replicas().start_number();
-    let inbox = Arc::new(StoreInbox { held_copies, start_number, scrub, folder, ..StoreInbox::default() });
+    let mailbox = Mailbox::sharing(inbox_room);
+    let inbox =
+        Arc::new(StoreInbox { held_copies, start_number, mailbox, scrub, folder, ..StoreInbox::default() });
     // Readers mostly wait for the disk.
     readers::start(2 * options.cores() + 2, node, switchboard, &inbox, clock)?;
     let log_queue = Arc::new(Mailbox::default());
