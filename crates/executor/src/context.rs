@@ -13,9 +13,12 @@ use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
 use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
-use crate::space::Window;
+use crate::size::MIB;
+use crate::space::{LargeReaders, Window};
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
+
+const SHORTAGE_BORNE: usize = 16 * MIB;
 
 /// One opening of one space. Never reused, so a late answer cannot reach a later lease.
 pub type SpaceId = u64;
@@ -57,6 +60,7 @@ pub struct Context {
     pub stats: Stats,
     pub waits: WaitMeter,
     pub window: Window,
+    pub large_readers: LargeReaders,
 }
 
 impl Context {
@@ -70,6 +74,7 @@ impl Context {
             stats: Stats::default(),
             waits: WaitMeter::default(),
             window: Window::default(),
+            large_readers: LargeReaders::default(),
             config,
         }
     }
@@ -98,6 +103,15 @@ impl Context {
     /// Whether eviction cannot keep up, so that spaces should finish work before they take on more.
     /// A full cache alone is the normal state.
     pub fn is_short_of_memory(&self) -> bool {
-        self.bytes_used() > self.config.memory_budget + self.config.memory_budget / 4
+        self.shortage() > 0
+    }
+
+    /// Whether the work that has begun must itself be held back.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.shortage() > SHORTAGE_BORNE
+    }
+
+    fn shortage(&self) -> usize {
+        self.bytes_used().saturating_sub(self.config.memory_budget + self.config.memory_budget / 4)
     }
 }

@@ -314,6 +314,11 @@ impl<R: Runner> Executor<R> {
             let slot = self.slots.get_mut(&id).expect("the round holds open spaces");
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
+            if slot.space.can_work(&self.cx) && !std::mem::replace(&mut slot.in_line, true) {
+                self.line.join(id, slot.space.standing(slot.appetite));
+                // The thread may be about to sleep, until its next tick.
+                self.short_evictions = self.short_evictions.max(1);
+            }
             self.account(id);
             spaces_left = spaces_left.saturating_sub(1);
             self.short_evictions += if spaces_left == 0 { EVICTION_ROUNDS } else { u32::from(visits == 0) };

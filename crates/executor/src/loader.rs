@@ -168,7 +168,11 @@ impl Loader {
     }
 
     pub fn had_waiters(&self, want: &Want) -> bool {
-        self.pending.get(want).is_some_and(|pending| !pending.waiters.is_empty())
+        !self.waiters(want).is_empty()
+    }
+
+    pub fn waiters(&self, want: &Want) -> &[Waiter] {
+        self.pending.get(want).map_or(&[], |pending| &pending.waiters)
     }
 
     /// The next load to send. Without room, only one that the whole space waits for.

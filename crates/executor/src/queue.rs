@@ -28,8 +28,15 @@ const FETCH_LIMIT: u64 = 1024;
 
 struct Queued {
     seq: Seq,
-    arrived: Millis,
+    arrived: Moment,
     event: Option<Arc<Event>>,
+}
+
+/// A time, and how long a line had waited for loads by then.
+#[derive(Clone, Copy, Default)]
+struct Moment {
+    at: Millis,
+    parked_for: Millis,
 }
 
 #[derive(Default)]
@@ -42,6 +49,10 @@ struct Line {
     listed: bool,
     /// When it last waited for a load, which is not waiting for the thread.
     parked_until: Millis,
+    /// How long it has waited for loads in all.
+    parked_for: Millis,
+    /// When its job's event arrived.
+    arrived: Moment,
 }
 
 /// The feed's events since `after`, kept while the backlog before them is being loaded.
@@ -152,7 +163,7 @@ impl Queue {
         self.known_through = event.seq;
         self.queued += 1;
         let line = self.lines.entry(event.program.clone()).or_default();
-        line.waiting.push_back(Queued { seq: event.seq, arrived: arrival.now, event: None });
+        line.waiting.push_back(Queued { seq: event.seq, arrived: line.moment(arrival.now), event: None });
         let is_next = line.waiting.len() == 1 && line.job.is_none();
         if is_next {
             line.list(&event.program, &mut self.turns);
@@ -208,7 +219,8 @@ impl Queue {
             mark!("an event that was not kept is fetched");
             return Some(Next::Fetch(Want::Events { program: program.clone(), first, limit }));
         };
-        let waited = now.saturating_sub(head.arrived.max(line.parked_until));
+        let waited = now.saturating_sub(head.arrived.at.max(line.parked_until));
+        line.arrived = head.arrived;
         line.waiting.pop_front();
         line.bytes -= event.size();
         self.event_bytes -= event.size();
@@ -245,6 +257,16 @@ impl Queue {
         self.busy += 1;
     }
 
+    pub fn note_parked(&mut self, program: &Name, time: Millis) {
+        self.lines.get_mut(program).expect("a line outlives its job").parked_for += time;
+    }
+
+    /// Whether most of the wait of a line's present event was for loads, its own or those of the events before it.
+    pub fn was_parked(&self, program: &Name, now: Millis) -> bool {
+        let Line { parked_for, arrived, .. } = &self.lines[program];
+        2 * (parked_for - arrived.parked_for) > now - arrived.at
+    }
+
     /// `parked_until` is now, if the job had to wait for a load.
     pub fn on_finished(&mut self, program: &Name, parked_until: Option<Millis>) {
         let line = self.lines.get_mut(program).expect("a line outlives its job");
@@ -260,7 +282,7 @@ impl Queue {
         line.bytes += event.size();
         self.event_bytes += event.size();
         self.queued += 1;
-        line.waiting.push_front(Queued { seq: event.seq, arrived: now, event: Some(event) });
+        line.waiting.push_front(Queued { seq: event.seq, arrived: line.moment(now), event: Some(event) });
     }
 
     /// Gives a line its next turn, or forgets it.
@@ -275,6 +297,10 @@ impl Queue {
 }
 
 impl Line {
+    fn moment(&self, at: Millis) -> Moment {
+        Moment { at, parked_for: self.parked_for }
+    }
+
     /// A line keeps only its first events. Any far behind would take the room of a fetched page until their turn.
     fn keeps_all_before(&self, at: usize) -> bool {
         at == 0 || self.waiting[at - 1].event.is_some()

@@ -97,6 +97,7 @@ fn event(round: u64) -> [Request; 2] {
             effects: Vec::new(),
             logs: Vec::new(),
             nearer_cause: None,
+            was_parked: false,
         }],
         derived_logs: Vec::new(),
         takes_turn: false,

@@ -36,11 +36,14 @@ use delivering::{drain, spare};
 pub use deriving::query::Query;
 use deriving::{graph, query};
 use feeding::{feed, opening};
+pub use running::holdings::LargeReaders;
 use running::job::Job;
 use running::schedule;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
 const IDLE_UNDER_PRESSURE: Millis = 1_000;
+/// What a look at a space with nothing to evict costs, in looks at a cell.
+const VISITS_IN_VAIN: usize = 50;
 /// With its place among the graph's members.
 const NODE_BYTES: usize = size_of::<Node>() + 64;
 
@@ -109,6 +112,7 @@ pub struct Space {
     /// Those of them whose runs used up a time slice.
     preempted: VecDeque<JobId>,
     resting: deriving::resting::Resting,
+    set_aside: running::holdings::SetAside,
     dropped_runs: Vec<RunKey>,
     withdrawn_runs: u64,
 
@@ -154,6 +158,7 @@ impl Space {
             ready_readers: Default::default(),
             preempted: Default::default(),
             resting: Default::default(),
+            set_aside: Default::default(),
             dropped_runs: Default::default(),
             withdrawn_runs: 0,
             journal: Default::default(),
@@ -268,13 +273,16 @@ impl Space {
 
     /// Frees cached values, and is true once it has come to the end of them.
     pub fn evict(&mut self, cx: &mut Context, wanted: usize, visits: &mut usize) -> bool {
+        self.set_aside_stalled_jobs(cx);
         let mut held = SpanSet::default();
         self.jobs.values().flat_map(|job| job.held_spans.iter()).for_each(|span| held.insert(span.clone()));
-        *visits = visits.saturating_sub(1);
         let before = self.cache.bytes();
         let finished = self.cache.evict(wanted, visits, &held);
         let nothing_to_free = finished && self.cache.bytes() == before;
-        if nothing_to_free && cx.is_short_of_memory() && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
+        *visits = visits.saturating_sub(self.jobs.len() + if nothing_to_free { VISITS_IN_VAIN } else { 1 });
+        // One without programs was opened only to send back what came for it.
+        let must_go = cx.is_short_of_memory() || self.programs.is_empty();
+        if nothing_to_free && must_go && cx.now >= self.last_active + IDLE_UNDER_PRESSURE {
             self.release_if_idle(cx);
         }
         if finished {

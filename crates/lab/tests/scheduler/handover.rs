@@ -254,42 +254,104 @@ fn wait_for(world: &mut World, id: EventId) -> Result<Response, Refusal> {
     world.ask(SPACE, Request::Event { id, only_for: None, wait: 60_000 })
 }
 
+/// Posts an event to a space whose pages of a kind no copy can read, and checks that this shows at once.
+fn post_in_spite_of(
+    is_spoiled: fn(&Loaded) -> bool,
+    records: &str,
+) -> (World, EventId, Result<Response, Refusal>) {
+    let mut world = World::default();
+    world.deploy("p", vec![("copy", vec![get("input")])]);
+    world.settle();
+    spoil_pages(&mut world, is_spoiled);
+    world.evict();
+    world.put("input", 7);
+    world.run_for(5_000);
+    let (event, asked_at) = (world.post("p", vec![get("@p/copy")]), world.now);
+    let answer = wait_for(&mut world, event.clone());
+    match world.try_read(SPACE, Selection::Ids(vec![id("@p/copy")])) {
+        Err(Refusal::Error(error)) => assert_eq!(error.code, ErrorCode::LoadFailed),
+        read => assert!(read.is_ok() && records.ends_with("events")),
+    }
+    assert!(world.now < asked_at + 2_000);
+    let status = world.status(SPACE);
+    assert_eq!((status.stuck, status.unreadable.as_deref()), (true, Some(records)));
+    assert!(world.holder_stats().unreadable_loads > 0);
+    world.run_until("the wait is told", |world| {
+        world.waits().others == Some(format!("the load of {records}"))
+    });
+    (world, event, answer)
+}
+
 #[test]
-fn unreadable_programs_edges_or_events_show_at_once_and_lose_nothing() {
+fn unreadable_programs_or_edges_fail_events_at_once_and_those_can_be_retried() {
     type Case = (fn(&Loaded) -> bool, &'static str);
-    let cases: [Case; 3] = [
+    let cases: [Case; 2] = [
         (|page| matches!(page, Loaded::Programs(_)), "the space's programs"),
         (|page| matches!(page, Loaded::Graph(_)), "the inputs of the space's derived values"),
-        (|page| matches!(page, Loaded::Events(_)), "the space's queued events"),
     ];
     for (is_spoiled, records) in cases {
-        let mut world = World::default();
-        world.deploy("p", vec![("copy", vec![get("input")])]);
-        world.settle();
-        spoil_pages(&mut world, is_spoiled);
-        world.evict();
-        world.put("input", 7);
-        world.run_for(5_000);
-        let (event, asked_at) = (world.post("p", vec![get("@p/copy")]), world.now);
-        let Err(Refusal::Error(error)) = wait_for(&mut world, event.clone()) else { panic!("{records}") };
-        assert!(error.message.starts_with(&format!("no copy can read {records}; the event {event}")));
-        match world.try_read(SPACE, Selection::Ids(vec![id("@p/copy")])) {
-            Err(Refusal::Error(error)) => assert_eq!(error.code, ErrorCode::LoadFailed),
-            read => assert!(read.is_ok() && records.ends_with("events")),
-        }
-        assert!(world.now < asked_at + 2_000);
-        let status = world.status(SPACE);
-        assert_eq!((status.stuck, status.unreadable.as_deref()), (true, Some(records)));
-        assert!(world.holder_stats().unreadable_loads > 0);
-        world.run_until("the wait is told", |world| {
-            world.waits().others == Some(format!("the load of {records}"))
-        });
+        let (mut world, event, answer) = post_in_spite_of(is_spoiled, records);
+        let Ok(Response::Event(status)) = answer else { panic!("{answer:?}") };
+        let error = status.finished.unwrap().0.unwrap_err();
+        assert_eq!(
+            (error.code, error.message),
+            (EventErrorCode::LoadFailed, format!("no copy can read {records}"))
+        );
+        assert_eq!(world.status(SPACE).pending_events, 0);
 
         spoil_pages(&mut world, |_| false);
-        assert_eq!(world.result(&event), 7);
         world.run_until("the report lapses", |world| !world.status(SPACE).stuck);
+        world.ask(SPACE, Request::RetryFailure(event.clone())).unwrap();
+        assert_eq!(world.result(&event), 7);
         world.finish();
     }
+}
+
+fn post_in_spite_of_unreadable_events() -> (World, EventId, Result<Response, Refusal>) {
+    post_in_spite_of(|page| matches!(page, Loaded::Events(_)), "the space's queued events")
+}
+
+#[test]
+fn unreadable_events_show_at_once_and_lose_nothing() {
+    let (mut world, event, answer) = post_in_spite_of_unreadable_events();
+    let Err(Refusal::Error(error)) = answer else { panic!("{answer:?}") };
+    assert!(
+        error.message.starts_with(&format!("no copy can read the space's queued events; the event {event}"))
+    );
+    spoil_pages(&mut world, |_| false);
+    assert_eq!(world.result(&event), 7);
+    world.run_until("the report lapses", |world| !world.status(SPACE).stuck);
+    world.finish();
+}
+
+#[test]
+#[should_panic(expected = "known issue: an event that no copy can read stays queued")]
+fn known_issue_an_unreadable_event_does_not_fail() {
+    let (mut world, ..) = post_in_spite_of_unreadable_events();
+    world.run_for(60_000);
+    assert!(
+        world.status(SPACE).pending_events == 0,
+        "known issue: an event that no copy can read stays queued"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an effect that no copy can read stays in its outbox")]
+fn known_issue_an_unreadable_effect_does_not_fail() {
+    let mut world = World::default();
+    world.deploy_plain(&["p", "away:p"]);
+    world.filter = Box::new(|message| {
+        (!matches!(message, Message::Call { request: Request::Deliver { .. }, .. })).then_some(0)
+    });
+    let send = world.send_op("away:p", Vec::new());
+    world.run("p", vec![send]);
+    spoil_pages(&mut world, |page| matches!(page, Loaded::OutboxRows(_)));
+    world.evict();
+    world.run_for(60_000);
+    assert!(
+        world.status(SPACE).pending_effects == 0,
+        "known issue: an effect that no copy can read stays in its outbox"
+    );
 }
 
 #[test]

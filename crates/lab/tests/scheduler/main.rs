@@ -9,6 +9,7 @@ mod fairness;
 mod followers;
 mod full_space;
 mod handover;
+mod holdings;
 mod hops;
 mod indexes;
 mod language;

@@ -170,11 +170,14 @@ pub enum HeldUp {
     After(Seq),
     /// In rising order.
     These(Vec<Seq>),
+    /// No event of the space can run, so they fail.
+    All,
 }
 
 impl HeldUp {
     pub fn contains(&self, event: Seq) -> bool {
         match self {
+            Self::All => true,
             Self::After(seq) => event > *seq,
             Self::These(seqs) => seqs.binary_search(&event).is_ok(),
         }

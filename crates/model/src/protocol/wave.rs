@@ -124,6 +124,8 @@ pub struct Handled {
     pub logs: Vec<LogLine>,
     /// Replaces the event's hops, if the run answered a change that is nearer to a client.
     pub nearer_cause: Option<Hops>,
+    /// The event has mostly waited for loads, so its wait is no sign of overload.
+    pub was_parked: bool,
 }
 
 /// In place of a count of stale marks: they did not all fit the wave, so any derived value or index may be stale.

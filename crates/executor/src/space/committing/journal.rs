@@ -102,6 +102,7 @@ impl Space {
             effects: output.effects,
             logs: output.logs,
             nearer_cause,
+            was_parked: self.queue.was_parked(&event.program, cx.now),
         };
         let mut size = handled.size() + footprint.size();
         if handled.outcome.is_err() || event.reply_to.is_some() {

@@ -80,8 +80,8 @@ impl Space {
     }
 
     /// Keeps a watcher's call while it has nothing new to tell. Such calls leave room for other reads.
-    fn holds_query(&mut self, id: JobId, now: Millis) -> bool {
-        let has_room = self.queries.count <= QUERIES_AT_ONCE / 2;
+    fn holds_query(&mut self, id: JobId, cx: &Context) -> bool {
+        let (now, has_room) = (cx.now, self.queries.count <= QUERIES_AT_ONCE / 2 && !cx.is_out_of_memory());
         let job = self.job(id);
         let Task::Answer(query) = &job.task else { unreachable!("the job is a query's") };
         let Selection::Query(call) = &query.selection else { return false };
@@ -93,6 +93,7 @@ impl Space {
             job.losses = Losses::default();
             // It needs only to hear of changes.
             job.held_spans = HeldSpans::default();
+            job.holding.let_go();
             self.rest(id, until);
             self.lift_shield(id);
         }
@@ -104,7 +105,7 @@ impl Space {
     }
 
     pub(in crate::space) fn step_query(&mut self, cx: &mut Context, id: JobId) {
-        if self.holds_query(id, cx.now) {
+        if self.holds_query(id, cx) {
             return;
         }
         let Some(docs) = self.evaluate_query(cx, id) else { return };

@@ -52,7 +52,7 @@ impl Space {
             let Some(want) = next else { break };
             if self.is_moot(&want) {
                 mark!("a load has lost all its waiters");
-                self.settle(&want, 0);
+                self.settle(cx, &want, 0);
                 continue;
             }
             if matches!(want, Want::Range { .. }) {
@@ -167,20 +167,21 @@ impl Space {
             self.report_unreadable(cx, &want);
         }
         match (&want, loaded) {
-            (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(ix, found),
-            (&Want::Doc(ix), _) if self.cache[ix].visible().is_some() => self.settle(&want, 0),
+            (&Want::Doc(ix), Loaded::Doc(found)) => self.on_document(cx, ix, found),
+            (&Want::Doc(ix), _) if self.cache[ix].visible().is_some() => self.settle(cx, &want, 0),
             (Want::Range { range, reverse, .. }, Loaded::Range(page)) => {
+                let bytes = page.items.iter().map(|(.., value)| value.size()).sum();
                 if !self.loader.had_waiters(&want) {
-                    self.on_neighbours(page.items.iter().map(|(.., value)| value.size()).sum(), cx.now);
+                    self.on_neighbours(bytes, cx.now);
                 }
                 self.cache.fill_range(range, *reverse, page);
-                self.settle(&want, 0);
+                self.settle(cx, &want, bytes);
             }
             (Want::Code(_), Loaded::Code(code)) => {
                 code.iter().for_each(|code| cx.codes.insert(code.clone()));
                 for waiter in self.loader.finish(&want) {
                     self.jobs.entry(waiter.job).and_modify(|job| job.code = code.clone());
-                    self.on_load_settled(waiter, 0);
+                    self.on_load_settled(cx.now, waiter, 0);
                 }
             }
             (Want::LikelyReads, loaded) => {
@@ -189,7 +190,7 @@ impl Space {
                     self.take_likely_reads(docs, snapshot.0);
                 }
             }
-            (Want::OutboxCount, Loaded::Events(_)) => self.settle(&want, 0),
+            (Want::OutboxCount, Loaded::Events(_)) => self.settle(cx, &want, 0),
             (Want::Doc(_) | Want::Range { .. } | Want::Code(_), Loaded::Unreadable) => {
                 self.fail_load(cx, &want, asked.last_job)
             }
@@ -208,7 +209,10 @@ impl Space {
                 self.ending = Some(Ending::Reopen(Start { min_seq, changes_lost: true }));
             }
             // Without its other records the space can only wait for a copy that can read them.
-            (_, Loaded::Unreadable | Loaded::Unavailable) => self.loader.retry(want, cx.now),
+            (_, Loaded::Unreadable | Loaded::Unavailable) => {
+                self.set_aside_waiters(cx, &want);
+                self.loader.retry(want, cx.now);
+            }
             (_, page) => {
                 self.loader.finish(&want);
                 self.take_page(cx, want, page, snapshot);
@@ -246,15 +250,20 @@ impl Space {
         next.into_iter().for_each(|want| self.load_for_space(want));
     }
 
-    fn on_document(&mut self, ix: CellIx, found: Option<Versioned>) {
+    fn on_document(&mut self, cx: &mut Context, ix: CellIx, found: Option<Versioned>) {
         let size = found.as_ref().map_or(0, |found| found.value.size());
         self.cache.fill_with(ix, found);
         self.recompute_if_missing(ix);
-        self.settle(&Want::Doc(ix), size);
+        self.settle(cx, &Want::Doc(ix), size);
     }
 
-    fn settle(&mut self, want: &Want, bytes: usize) {
-        self.end_load(want).into_iter().for_each(|waiter| self.on_load_settled(waiter, bytes));
+    fn settle(&mut self, cx: &mut Context, want: &Want, bytes: usize) {
+        // A range's page may hold more than the run goes on to read.
+        let read = if matches!(want, Want::Doc(_)) { bytes } else { 0 };
+        for waiter in self.end_load(want) {
+            self.charge_for_load(cx, waiter, bytes);
+            self.on_load_settled(cx.now, waiter, read);
+        }
     }
 
     fn end_load(&mut self, want: &Want) -> Waiters {

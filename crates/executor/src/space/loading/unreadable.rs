@@ -2,7 +2,7 @@
 //!
 //! To go on without programs, edges or queued events would give wrong answers or drop accepted work, and
 //! a repaired disk may bring them back. So the space keeps trying, and after each try that fails it tells
-//! the store, which shows that to operators and to the clients that wait.
+//! the store. That shows it to operators, fails the events that it can read, and releases the clients that wait.
 
 use tidewell_model::request::{HeldUp, Request};
 use tidewell_model::{ApiError, ErrorCode, Millis};
@@ -28,6 +28,7 @@ impl Space {
             tracing::error!(space = %self.name, "no copy can read {records}; trying until one can");
         }
         let held_up = match want {
+            Want::Programs { .. } | Want::Graph { .. } => HeldUp::All,
             Want::Backlog { after } if self.opening.is_none() => HeldUp::After(*after),
             Want::Events { program, .. } => HeldUp::These(self.queue.last_seqs(program, EVENTS_NAMED)),
             Want::OutboxSpans { .. } | Want::OutboxRows { .. } => HeldUp::These(Vec::new()),

@@ -10,6 +10,7 @@ use tidewell_model::program::Code;
 use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
 
+use super::holdings::Holding;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
@@ -143,6 +144,7 @@ pub struct Job {
     /// What its attempts have loaded stays, so that each gets further than the last.
     pub held_cells: BTreeSet<CellIx>,
     pub held_spans: HeldSpans,
+    pub holding: Holding,
     pub has_waited: bool,
     /// When a query that waits for another outcome is answered with the same.
     pub held_until: Option<Millis>,
@@ -197,6 +199,7 @@ impl Space {
             to_index: Vec::new(),
             held_cells: BTreeSet::new(),
             held_spans: HeldSpans::default(),
+            holding: Holding::default(),
             has_waited: false,
             held_until: None,
             lone_misses: 0,
@@ -299,6 +302,7 @@ impl Space {
         self.spoil(id);
         let job = self.job(id);
         job.held_spans = HeldSpans::default();
+        job.holding.let_go();
         std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| self.cache.unpin(ix));
         if !keeps_losses {
             self.job(id).losses = Losses::default();
@@ -331,7 +335,8 @@ impl Space {
                 let overlay = self.jobs.get_mut(&owner).and_then(|owner| owner.attempt.overlay.as_mut());
                 overlay.map(|overlay| overlay.jobs.remove(&cell));
             }
-            Task::Handle(_) | Task::Answer(_) => {}
+            Task::Handle(_) => _ = self.set_aside.handlers.remove(&id),
+            Task::Answer(_) => {}
         }
         job
     }

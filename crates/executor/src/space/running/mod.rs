@@ -1,8 +1,9 @@
 //! Runs handlers.
 //!
 //! `schedule` picks the next step. `job`, `run` and `wait` take a run through its pauses, `view` answers
-//! its reads, and `inspect` tells an operator what it waits for.
+//! its reads, `holdings` bounds what those keep in memory, and `inspect` tells an operator what it waits for.
 
+pub mod holdings;
 mod inspect;
 pub mod job;
 pub mod run;

@@ -44,8 +44,9 @@ impl Space {
     ) -> Progress {
         let Some(job) = self.jobs.get_mut(&id) else { return Progress::Little };
         self.preempted.retain(|other| *other != id);
+        job.holding.note_move(cx.now);
         if job.spoiled {
-            if self.rests_if_costly(id, cx.now) {
+            if self.rests_if_costly(id, cx.now) || self.rests_for_memory(cx, id) {
                 return Progress::Little;
             }
             self.job(id).spoiled = false;

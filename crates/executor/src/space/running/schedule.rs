@@ -248,8 +248,17 @@ impl Space {
         self.must_send_wave(cx.now) || to_derive || marks_to_time
     }
 
+    /// Eviction may have made room for a run, or woken one.
+    pub fn can_work(&self, cx: &Context) -> bool {
+        let may_derive = !self.graph.outdated.is_empty() || !self.graph.deferred.is_empty();
+        self.opening.is_none()
+            && (self.can_run_handler(cx)
+                || !self.ready_readers.is_empty()
+                || may_derive && self.may_derive_now(cx))
+    }
+
     fn can_run_handler(&self, cx: &Context) -> bool {
-        let may_start = may_add_to(self.queue.busy, cx);
+        let may_start = may_add_to(self.queue.busy - self.set_aside.handlers.len(), cx);
         let has_work = !self.ready_writers.is_empty() || (self.queue.has_turns() && may_start);
         has_work && self.has_room_for_a_run()
     }

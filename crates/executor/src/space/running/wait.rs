@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tidewell_model::wave::IdRange;
-use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Name, mark};
+use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, Name, mark};
 
 use super::job::{Losses, Task, Wait};
 use super::run::failed;
@@ -20,6 +20,8 @@ use crate::space::deriving::graph::CYCLE;
 
 /// How many derived values, with how many inputs each, may tell what their program's handler will read.
 const FEW_TO_GUESS_FROM: usize = 4;
+/// A shorter load is not worth following through all who wait for its waiter, of whom there may be a long chain.
+const SLOW_LOAD: Millis = 10;
 
 impl Space {
     pub(in crate::space) fn wait_for_loads(&mut self, id: JobId, mut wants: Vec<Want>) {
@@ -72,7 +74,33 @@ impl Space {
         unknown.into_iter().for_each(|ix| self.load(Want::Doc(ix), priority, None));
     }
 
-    pub(in crate::space) fn on_load_settled(&mut self, waiter: Waiter, bytes: usize) {
+    /// The jobs whose claims these are, and all that wait for them.
+    pub(super) fn jobs_behind(&mut self, mut waiters: Vec<Waiter>) -> Vec<JobId> {
+        let mut jobs = Vec::new();
+        while let Some(waiter) = waiters.pop() {
+            let Some(job) = self.claim(waiter) else { continue };
+            waiters.extend(&job.waiters);
+            jobs.push(waiter.job);
+        }
+        jobs
+    }
+
+    /// Tells the lines that a load has held up for how long it has.
+    fn note_end_of_load(&mut self, now: Millis, waiter: Waiter) {
+        let Some(job) = self.claim(waiter) else { return };
+        let (owner, took) = (job.owner(waiter.job), now - job.holding.moved_at);
+        job.holding.note_move(now);
+        self.job(owner).holding.note_move(now);
+        let behind = if took >= SLOW_LOAD { self.jobs_behind(vec![waiter]) } else { Vec::new() };
+        for id in behind.into_iter().filter(|id| *id != owner).chain([owner]) {
+            if let Task::Handle(event) = &self.jobs[&id].task {
+                self.queue.note_parked(&event.program, took);
+            }
+        }
+    }
+
+    pub(in crate::space) fn on_load_settled(&mut self, now: Millis, waiter: Waiter, bytes: usize) {
+        self.note_end_of_load(now, waiter);
         let Some(job) = self.claim(waiter) else { return };
         let Wait::Loads { left, .. } = &mut job.wait else { return };
         *left -= 1;
@@ -94,10 +122,11 @@ impl Space {
         error: &EventError,
         last_job: JobId,
     ) {
+        self.note_end_of_load(cx.now, waiter);
         let Some(job) = self.claim(waiter) else { return };
         // A derived value can do without its own old value.
         if matches!((&job.task, want), (Task::Derive(cell), Want::Doc(ix)) if cell == ix) {
-            self.on_load_settled(waiter, 0);
+            self.on_load_settled(cx.now, waiter, 0);
         } else {
             self.fail_waiters(cx, vec![waiter], error, last_job);
         }

@@ -10,4 +10,5 @@ pub mod periods;
 pub mod post;
 pub mod queue;
 pub mod sweep;
+mod unrunnable;
 pub mod wave;

@@ -174,7 +174,7 @@ impl Edit<'_> {
         }
     }
 
-    fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
+    pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
         if is_stand_in(&event) {
             // It may have been a marker.
             self.fire_due_timers(event.seq)?;
@@ -182,7 +182,8 @@ impl Edit<'_> {
         }
         event.hops = handled.nearer_cause.unwrap_or(event.hops);
         self.runs.events += 1;
-        let wait = (!event.hops.is_far()).then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
+        let is_a_sign = !event.hops.is_far() && !handled.was_parked;
+        let wait = is_a_sign.then(|| self.setting.now.wall.saturating_sub(event.accepted_at));
         self.runs.longest_wait = wait.max(self.runs.longest_wait);
         if event.source == Source::Timers {
             return self.fire_due_timers(event.seq);

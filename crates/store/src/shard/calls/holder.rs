@@ -47,7 +47,14 @@ impl Shard {
             return Ok(Some(Response::Superseded));
         }
         let cause = format!("no copy can read {records}");
-        self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);
+        // If the events cannot be read either, their waiters are still released.
+        let have_failed = *held_up == HeldUp::All
+            && self
+                .edit(call.context, call.space, |edit| edit.fail_unrunnable_events(&cause))
+                .unwrap_or(false);
+        if !have_failed {
+            self.waiters.turn_away(call.space, held_up, &cause, &mut call.context.out.held);
+        }
         self.unreadable.report(call.space, records, call.context.now.mono);
         Ok(Some(Response::Done))
     }

@@ -1,0 +1,167 @@
+//! Bounds what unfinished jobs keep from eviction.
+//!
+//! While the thread is short of memory, a job that gets nowhere is *set aside*: it lets go of all that it has read, is not
+//! counted among the few that a space may then have, and starts again when its wait ends. Each time it is given twice as long
+//! first, so it ends however slow its loads are. Once memory has run out, only one job on the thread reads much, and the others that
+//! need to are set aside until their turn.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+
+use tidewell_model::{Millis, mark};
+
+use super::job::{Task, Wait};
+use crate::cache::JobId;
+use crate::context::Context;
+use crate::loader::{Waiter, Want};
+use crate::size::MIB;
+use crate::space::Space;
+
+/// What any job may read, though memory has run out.
+const SMALL_READS: usize = 2 * MIB;
+const FIRST_PATIENCE: Millis = 1_000;
+const LOOKS_EVERY: Millis = 100;
+/// A job that waits for its turn to read much looks again after this long for each that is ahead of it, up to a bound.
+const WAIT_PER_PLACE: Millis = 10;
+const LONGEST_WAIT: Millis = 1_000;
+
+#[derive(Default)]
+pub struct Holding {
+    /// When the job last took a step, or had a load answered.
+    pub moved_at: Millis,
+    /// It has been set aside since.
+    is_stalled: bool,
+    times_stalled: u32,
+    loaded_bytes: usize,
+    /// Its number among the thread's large readers.
+    place: Option<Arc<u64>>,
+}
+
+impl Holding {
+    pub fn note_move(&mut self, now: Millis) {
+        (self.moved_at, self.is_stalled) = (now, false);
+    }
+
+    pub fn let_go(&mut self) {
+        (self.loaded_bytes, self.place) = (0, None);
+    }
+}
+
+/// The line of a thread's jobs that need to read much. One leaves it by dropping its place.
+#[derive(Default)]
+pub struct LargeReaders {
+    places: VecDeque<Weak<u64>>,
+    joined: u64,
+}
+
+impl LargeReaders {
+    fn join(&mut self) -> Arc<u64> {
+        self.joined += 1;
+        let place = Arc::new(self.joined);
+        self.places.push_back(Arc::downgrade(&place));
+        place
+    }
+
+    /// At most how many are ahead.
+    fn ahead_of(&mut self, place: u64) -> u64 {
+        while self.places.pop_front_if(|first| first.strong_count() == 0).is_some() {}
+        place + self.places.len() as u64 - self.joined - 1
+    }
+}
+
+#[derive(Default)]
+pub struct SetAside {
+    pub handlers: BTreeSet<JobId>,
+    next_look: Millis,
+}
+
+impl Space {
+    pub(in crate::space) fn charge_for_load(&mut self, cx: &mut Context, waiter: Waiter, bytes: usize) {
+        let Some(owner) = self.claim(waiter).map(|job| job.owner(waiter.job)) else { return };
+        let job = self.job(owner);
+        job.holding.loaded_bytes += bytes;
+        if job.holding.loaded_bytes.max(job.attempt.value_bytes) <= SMALL_READS || !cx.is_out_of_memory() {
+            return;
+        }
+        let place = job.holding.place.take().unwrap_or_else(|| cx.large_readers.join());
+        if cx.large_readers.ahead_of(*place) > 0 {
+            mark!("a run that reads much waits for its turn");
+            self.set_aside(owner);
+            self.wake(owner, false);
+        }
+        self.job(owner).holding.place = Some(place);
+    }
+
+    /// True if the job is not to begin again yet.
+    pub(super) fn rests_for_memory(&mut self, cx: &mut Context, id: JobId) -> bool {
+        let place = self.jobs[&id].holding.place.as_ref().filter(|_| cx.is_out_of_memory());
+        let ahead = place.map_or(0, |place| cx.large_readers.ahead_of(**place));
+        if ahead > 0 {
+            self.set_aside(id);
+            self.rest(id, cx.now + LONGEST_WAIT.min(ahead * WAIT_PER_PLACE));
+        } else {
+            self.set_aside.handlers.remove(&id);
+        }
+        ahead > 0
+    }
+
+    pub(in crate::space) fn set_aside_stalled_jobs(&mut self, cx: &Context) {
+        if !cx.is_short_of_memory() || cx.now < self.set_aside.next_look {
+            return;
+        }
+        self.set_aside.next_look = cx.now + LOOKS_EVERY;
+        let stalled = self.jobs.iter().filter(|(id, job)| {
+            let may_stall = match job.wait {
+                Wait::Loads { .. } | Wait::Job(_) => job.owner(**id) == **id,
+                // What it waits for may be behind it in the line of large readers.
+                Wait::Nothing | Wait::Wave => job.holding.place.is_some(),
+                Wait::Rest(_) => false,
+            };
+            let patience = FIRST_PATIENCE << job.holding.times_stalled.min(16);
+            may_stall && !job.holding.is_stalled && cx.now >= job.holding.moved_at + patience
+        });
+        for id in Vec::from_iter(stalled.map(|(id, _)| *id)) {
+            self.set_aside_as_stalled(id, None);
+        }
+    }
+
+    /// Those who wait through an outage need not be given time first.
+    pub(in crate::space) fn set_aside_waiters(&mut self, cx: &Context, failed: &Want) {
+        if !cx.is_short_of_memory() {
+            return;
+        }
+        let waiters = self.loader.waiters(failed).to_vec();
+        for id in self.jobs_behind(waiters) {
+            if self.jobs.get(&id).is_some_and(|job| job.owner(id) == id && job.holding.times_stalled == 0) {
+                self.set_aside_as_stalled(id, Some(failed));
+            }
+        }
+    }
+
+    fn set_aside_as_stalled(&mut self, id: JobId, failed: Option<&Want>) {
+        mark!("a job that gets nowhere lets go of its reads");
+        let wants = if let Wait::Loads { wants, .. } = &self.jobs[&id].wait { &wants[..] } else { &[] };
+        // A load that nobody holds is called off, and with the last of them its wait would end.
+        let awaited = failed.filter(|want| wants.contains(want));
+        let awaited = awaited.or_else(|| wants.iter().find(|want| self.loader.is_pending(want))).cloned();
+        self.set_aside(id);
+        let holding = &mut self.job(id).holding;
+        (holding.place, holding.is_stalled) = (None, true);
+        holding.times_stalled += 1;
+        if let Some(Want::Doc(ix)) = awaited {
+            self.hold(id, ix);
+        }
+    }
+
+    /// It keeps its place among the large readers.
+    fn set_aside(&mut self, id: JobId) {
+        let place = self.job(id).holding.place.take();
+        self.start_afresh(id, true);
+        self.lift_shield(id);
+        self.job(id).holding.place = place;
+        self.graph.unasked.remove(&id);
+        if matches!(self.jobs[&id].task, Task::Handle(_)) {
+            self.set_aside.handlers.insert(id);
+        }
+    }
+}

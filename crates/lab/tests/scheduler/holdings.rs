@@ -1,0 +1,117 @@
+//! Runs that wait for loads, and what that costs the others: in memory, in turns and in refusals.
+
+use tidewell_executor::Config;
+use tidewell_model::request::LoadFault;
+
+use crate::language::{Op, get, id, padded};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+const MIB: usize = 1 << 20;
+
+fn with_budget(memory_budget: usize) -> World {
+    World::new(Setup { executor: Config { memory_budget, ..Config::new(0, 0) }, ..Setup::default() })
+}
+
+fn deploy_many(world: &mut World, count: usize) -> Vec<String> {
+    let programs: Vec<_> = (0..count).map(|n| format!("p{n}")).collect();
+    programs.iter().for_each(|program| world.deploy(program, vec![("far", vec![get("cold/doc")])]));
+    programs
+}
+
+#[test]
+fn runs_that_wait_for_a_load_let_go_of_their_reads_and_keep_no_other_program_from_starting() {
+    for (fault, awaited) in [
+        (LoadFault::Flaky(600_000), "cold/doc"),
+        (LoadFault::Delay(2_400), "cold/doc"),
+        (LoadFault::Flaky(600_000), "@p0/far"),
+    ] {
+        let mut world = with_budget(MIB);
+        world.fault("cold/", fault);
+        let programs = deploy_many(&mut world, 20);
+        world.deploy_plain(&["well"]);
+        world.put_all(programs.iter().map(|program| (program.clone(), padded(1, MIB / 2))));
+        let events = Vec::from_iter(programs.iter().map(|it| world.post(it, vec![get(it), get(awaited)])));
+        world.run_for(100);
+        let other = world.post("well", Vec::new());
+        world.run_for(1_500);
+        assert!(world.is_done(&other) && !events.iter().any(|event| world.is_done(event)), "{fault:?}");
+        assert!(world.holder_stats().cache_bytes < 4 * MIB as u64);
+        world.clear_faults();
+        assert!(events.iter().all(|event| world.result(event) == 1));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_run_with_many_slow_loads_ends_though_memory_is_always_short() {
+    let mut world = with_budget(1);
+    world.deploy_plain(&["p"]);
+    world.fault("cold/", LoadFault::Delay(2_400));
+    assert_eq!(world.run("p", vec![get("cold/1"), get("cold/2"), get("cold/3"), Op::Add(4)]), 4);
+    world.finish();
+}
+
+#[test]
+fn runs_that_each_read_much_take_turns_once_memory_has_run_out() {
+    let mut world = with_budget(MIB);
+    let programs = deploy_many(&mut world, 12);
+    let docs_of = |program: &str| Vec::from_iter((0..80).map(|n| format!("{program}/{n}")));
+    for program in &programs {
+        world.put_all(docs_of(program).into_iter().map(|doc| (doc, padded(1, MIB / 4))));
+        world.run_for(300);
+    }
+    world.evict();
+    let mut events = Vec::new();
+    for (n, program) in programs.iter().enumerate() {
+        let docs = docs_of(program);
+        let at_once = vec![Op::Many(docs.iter().map(|doc| id(doc)).collect())];
+        events.push(
+            world.post(program, if n % 4 == 0 { at_once } else { docs.iter().map(|doc| get(doc)).collect() }),
+        );
+    }
+    let mut peak = 0;
+    world.run_until("all have run", |world| {
+        peak = peak.max(world.total(|stats| stats.cache_bytes) as usize);
+        events.iter().all(|event| world.is_done(event))
+    });
+    assert!(peak < 100 * MIB, "{} MiB were held, of the 240 that were read", peak / MIB);
+    assert!(events.iter().all(|event| world.result(event) == 80));
+    world.finish();
+}
+
+#[test]
+fn a_backlog_that_slow_loads_cause_gets_no_post_refused() {
+    for is_through_a_value in [false, true] {
+        let mut world = World::default();
+        world.deploy("slow", vec![("named", vec![get("name"), Op::Follow("cold/")])]);
+        world.deploy_plain(&["quick"]);
+        world.fault("cold/", LoadFault::Delay(600));
+        for n in 1..100 {
+            let ops = match is_through_a_value {
+                true => vec![Op::Add(n), Op::Set(id("name")), get("@slow/named")],
+                false => vec![Op::Add(n), Op::Follow("cold/")],
+            };
+            assert!(world.try_post("slow", ops).is_some() && world.try_post("quick", Vec::new()).is_some());
+            world.run_for(300);
+        }
+        assert!(world.status(SPACE).pending_events > 20);
+        world.finish();
+    }
+}
+
+#[test]
+fn spaces_without_programs_are_given_back_as_soon_as_the_cache_is_full() {
+    let bounce = |world: &mut World| {
+        world.deploy_plain(&["p"]);
+        let sends = (0..2_000).map(|n| world.send_op(&format!("nobody{n}:p"), Vec::new())).collect();
+        world.run("p", sends);
+        world.run_for(5_000);
+        let used = world.nodes.iter().map(|node| node.executor.stats().cache_bytes as usize);
+        used.max().unwrap()
+    };
+    // Over the budget, and not yet short of memory.
+    let budget = bounce(&mut World::default()) * 9 / 10;
+    let used = bounce(&mut with_budget(budget));
+    assert!(used <= budget, "{used} of {budget} bytes are held by idle spaces");
+}

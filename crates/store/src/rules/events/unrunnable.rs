@@ -1,0 +1,48 @@
+//! Failing the events of a space that no executor can open, since no copy can read its programs or their edges.
+
+use tidewell_model::event::Source;
+use tidewell_model::wave::Handled;
+use tidewell_model::{EventError, EventErrorCode, mark};
+
+use super::queue::{decode_event, is_stand_in};
+use crate::format::rows::EVENTS;
+use crate::format::{Span, number_in};
+use crate::problem::Result;
+use crate::rules::Edit;
+
+/// Each failure keeps its event, and may send a reply. The next report fails more.
+const EVENTS_AT_ONCE: usize = 1024;
+const BYTES_AT_ONCE: usize = 2 << 20;
+
+impl Edit<'_> {
+    /// Fails the oldest events as a document's load would, so they can be retried. True if there were any. The lease
+    /// then ends, since its holder has them in its queue.
+    pub fn fail_unrunnable_events(&mut self, cause: &str) -> Result<bool> {
+        // After a wave, the report is a late one.
+        if self.header.pending_events == 0 || self.header.last_wave.is_some() {
+            return Ok(false);
+        }
+        let (mut seqs, mut bytes, space) = (Vec::new(), 0, self.space().clone());
+        self.stored.scan(&EVENTS, &Span::all().from(&self.header.first_event), |key, row| {
+            let Some(seq) = number_in(key) else { return Ok(true) };
+            seqs.push(seq);
+            // A marker fires its timers all the same, which can be megabytes.
+            let event = decode_event(&space, seq, row);
+            bytes +=
+                if event.source == Source::Timers || is_stand_in(&event) { BYTES_AT_ONCE } else { row.len() };
+            Ok(seqs.len() < EVENTS_AT_ONCE && bytes < BYTES_AT_ONCE)
+        })?;
+        let Some(events) = self.take_events(&seqs)? else { return Ok(false) };
+        mark!("events fail, as their space cannot be opened");
+        let (commit_seq, error) = (self.next_seq(), EventError::new(EventErrorCode::LoadFailed, cause));
+        for event in events {
+            let (outcome, effects, logs) = (Err(Box::new(error.clone())), Vec::new(), Vec::new());
+            let run =
+                Handled { seq: event.seq, outcome, effects, logs, nearer_cause: None, was_parked: true };
+            self.commit_run(&run, event, commit_seq)?;
+        }
+        self.flush_outbox();
+        self.revoke()?;
+        Ok(true)
+    }
+}
