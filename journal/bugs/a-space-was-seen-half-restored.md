@@ -11,7 +11,7 @@
 | Copy the raw rows | Versions would go backwards. |
 | Close the space, make commits and deploys inside, and open it | Chosen. |
 
-**Fix.** A closed space has no holder and refuses clients, watches and deliveries. Its changes skip triggers, and pass the limits on its size and on its executor's backlog. The store compares the documents, since nobody can read a closed space. Closing and opening each go under an idempotency key, or a late copy would close the space for good. Programs go back as they were compiled, so no compiler can refuse one half-way. In another cluster, the space also brings what keeps its name's former tenants out.
+**Fix.** A closed space has no holder and refuses clients, watches and deliveries. Its changes skip triggers, and pass the limits on its size and on its executor's backlog. It is closed only once the triggers of earlier writes have fired. Eight steady writers put that off for 8 to 13 s, so writers are now kept off meanwhile. The store compares the documents, since nobody can read a closed space. Closing and opening each go under an idempotency key, or a late copy would close the space for good. Programs go back as they were compiled, so no compiler can refuse one half-way. In another cluster, the space also brings what keeps its name's former tenants out.
 
 **Cost.** The space is unavailable meanwhile. An interrupted run leaves it closed until it is repeated, since opening it by a timeout would show the half. No backup can be taken in that time, as it could not restore that space.
 

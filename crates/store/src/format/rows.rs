@@ -61,6 +61,8 @@ pub const CARRIED: Family<Seq, Vec<StoredSecret>> =
 
 /// By a digest of the user's name and the key.
 pub const KEYS: Aging<[u8; 16], KeyUse> = Aging::new(0, b'k', "idempotency key");
+/// All that a deletion leaves of those.
+pub const FORMER_KEYS: Aging<[u8; 16], ()> = Aging::new(0, b'f', "idempotency key");
 pub const OUTCOMES: Aging<EventId, Conclusion> = Aging::new(1, b'r', "outcome");
 
 /// Those in which the space has keys or outcomes.

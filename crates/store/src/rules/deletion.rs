@@ -13,8 +13,8 @@ use tidewell_model::{Name, Seq, Text, mark};
 use super::events::idempotency::Claim;
 use super::{Cache, Edit};
 use crate::format::rows::{
-    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, MARKS, OLD_MARKS, OUTBOX, OUTBOX_ENDS, OutboxEnds,
-    PERIODS,
+    DELETION_KEYS, EARLY_TOKENS, EVENTS, FINGERPRINT_KEYS, FORMER_KEYS, KEYS, MARKS, OLD_MARKS, OUTBOX,
+    OUTBOX_ENDS, OutboxEnds, PERIODS,
 };
 use crate::format::{Deletion, Header, Secrets, Span, Stage, decode, name_in, successor, tables_of};
 use crate::problem::{Problem, Result};
@@ -128,6 +128,15 @@ impl Edit<'_> {
             || (is(FINGERPRINT_KEYS.table, FINGERPRINT_KEYS.tag) && has_hashed_key)
         {
             return Ok(());
+        }
+        if let Some(period) = table.period() {
+            let (keys, former) = (KEYS.of(period), FORMER_KEYS.of(period));
+            if is(former.table, former.tag) {
+                return Ok(());
+            }
+            if let Some(digest) = own_key.filter(|_| is(keys.table, keys.tag)) {
+                self.put_scanned(&former, digest, &());
+            }
         }
         if is(EVENTS.table, EVENTS.tag)
             && let Some(event) = decode(row)

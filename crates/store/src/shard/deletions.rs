@@ -68,7 +68,7 @@ impl Shard {
         if self.deletions.under_way.contains_key(space) && !goes_on_during_a_deletion(request) {
             return Err(being_deleted(space));
         }
-        self.restores.check(space, request)?;
+        self.restores.check(space, request, context.now.mono)?;
         let Some(issued) = issued else { return Ok(()) };
         let header = self.header(context, space)?;
         // A reader does not bring a space into being.

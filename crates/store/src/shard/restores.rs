@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::backup::{RestoreStep, Restoring, being_restored};
+use tidewell_model::backup::{PutBack, RestoreStep, Restoring, being_restored};
 use tidewell_model::request::Request;
-use tidewell_model::{Name, Text};
+use tidewell_model::{ErrorCode, Millis, Name, Text};
 
 use super::Shard;
 use crate::Context;
 use crate::problem::{Problem, Result};
 
+/// Longer than the command waits before it asks again.
+const CLOSING: Millis = 1_000;
+
 #[derive(Debug, Default)]
 pub struct Restores {
     closed: BTreeMap<Name, Restoring>,
+    /// Those that could not be closed yet, and until when their writers are kept off.
+    closing: BTreeMap<Name, Millis>,
 }
 
 impl Restores {
@@ -32,9 +37,14 @@ impl Restores {
     }
 
     /// A former holder is told that it is one, an operator may look or give up, and a channel serves other spaces too.
-    pub fn check(&self, space: &Name, request: &Request) -> Result<()> {
+    pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
+            (None, Post { .. } | Commit(_) | Guarded(..))
+                if self.closing.get(space).is_some_and(|&until| now < until) =>
+            {
+                Err(Problem::Refused(being_restored(space)))
+            }
             (None, _)
             | (_, Restore(..) | Status | Figures | Unwatch { .. } | RenewChannel)
             | (Some(Restoring::PutBack(_)), Delete { .. }) => Ok(()),
@@ -53,7 +63,14 @@ impl Shard {
         step: RestoreStep,
     ) -> Result<Option<Text>> {
         let was_closed = self.restores.has_closed(space);
-        let stopped_at = self.edit_in_any_state(context, space, |edit| edit.restore(id, step))?;
+        let (closes, now) = (step == RestoreStep::PutBack(PutBack::Close), context.now.mono);
+        let result = self.edit_in_any_state(context, space, |edit| edit.restore(id, step));
+        self.restores.closing.retain(|other, until| other != space && now < *until);
+        // It waits for derived values, which steady writers could keep behind for ever.
+        if closes && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable) {
+            self.restores.closing.insert(space.clone(), now + CLOSING);
+        }
+        let stopped_at = result?;
         if !was_closed && self.restores.has_closed(space) {
             self.channels.close_those_watching(space);
             self.end_turn(context, space);

@@ -263,3 +263,18 @@ fn known_issue_versions_of_a_space_that_the_backup_lacks() {
         "known issue: a space that the backup lacks gives out its versions again"
     );
 }
+
+#[test]
+fn writers_are_kept_off_while_a_restore_waits_for_the_triggers_of_earlier_writes() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
+    let write = || Request::Commit(commit(&[("doc", Some("1"))]));
+    for request in [put_back(1, PutBack::Close), write()] {
+        assert_eq!(code_of(world.call("a", request)), ErrorCode::Unavailable);
+    }
+    // The command has been interrupted.
+    world.pass(1_000);
+    world.ok("a", write());
+    world.commit_wave("a", |_| {});
+    world.ok("a", put_back(2, PutBack::Close));
+}

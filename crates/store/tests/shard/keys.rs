@@ -121,3 +121,22 @@ fn the_keys_of_format_2_hold_through_a_later_deletion_and_a_change_of_the_secret
     assert_eq!(world.status("a").seq, seq, "none was carried out again");
     assert_eq!(code_of(world.call("a", secret("hunter3"))), ErrorCode::KeyReused);
 }
+
+#[test]
+fn a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant() {
+    in_every_mode(|world| {
+        let [random, chosen] =
+            ["9b2c6f1e-3d4a-4b5c-8d6e-7f8091a2b3c4", "order-17"].map(|key| post("1", Some(key), 0));
+        world.install("a");
+        world.ok("a", random.clone());
+        world.ok("a", chosen.clone());
+        for deletion in ["first", "second"] {
+            delete(world, "a", deletion);
+            world.pass(2_000);
+            world.install("a");
+            assert_eq!(code_of(world.call("a", random.clone())), ErrorCode::NotFound);
+            assert_eq!(world.ok("a", chosen.clone()), world.ok("a", chosen.clone()));
+            assert_eq!(world.pending("a").len(), 1);
+        }
+    });
+}

@@ -8,7 +8,7 @@ use tidewell_model::{ErrorCode, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::rows::{FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
+use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
@@ -64,8 +64,24 @@ impl Edit<'_> {
                 "this idempotency key has been used for a different request",
             )),
             Some(KeyUse { answer, .. }) => Ok(Some(answer)),
-            None => self.check_is_young(claim).map(|()| None),
+            None => {
+                self.check_is_young(claim).and_then(|()| self.check_is_no_former_key(claim)).map(|()| None)
+            }
         }
+    }
+
+    /// The next tenant may choose a key such as "order-17" again, but a random one can only be a late repeat.
+    fn check_is_no_former_key(&mut self, Claim { key, digest, .. }: &Claim) -> Result<()> {
+        let is_random = || Uuid::try_parse(key).is_ok_and(|uuid| matches!(uuid.get_version_num(), 4 | 7));
+        if self.header.deletion.is_some() && is_random() {
+            let periods = self.periods()?;
+            if self.stored.find(&FORMER_KEYS, &periods, digest)?.is_some() {
+                return Err(Problem::not_found(
+                    "the space has been deleted since this idempotency key was used",
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// For a key that is not known.
