@@ -16,3 +16,5 @@ With each fix taken out again:
 | [Skipped triggers](skipped-triggers-fired-for-derived-values.md) | 2 | Not tried |
 
 The simulator's clients remove no program and skip no trigger, and they deploy before they write. So only the scheduler's tests reach the last four.
+
+With the fixes in, simulator seeds 1000 to 3999 passed, and so did seeds 300 to 5999 of each random history.
