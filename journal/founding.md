@@ -39,6 +39,4 @@ with copies and no map does not count as empty.
 
 A node that lists one seed of three would have founded a cluster with one copy. So the seeds must all name the same seeds.
 
-## Limits
-
-The id is kept in the map alone. A store that has lost that file, and whose seeds are of another cluster, joins that one.
+Two faults of this design were mended later: [the id was kept in the map alone](bugs/a-store-forgot-its-cluster-with-its-map.md), and [a redrawn map founded groups](bugs/a-store-that-was-its-own-seed-founded-again.md).

@@ -215,8 +215,11 @@ impl Calls {
         let hopeless = {
             let (mut caller, mut roll_call) = (lane.caller.lock(), self.roll_call.lock());
             caller.retain(|waiter| !waiter.answer.is_closed());
+            let lateness = caller.lateness(now);
             caller.abandon(|waiter, space, copies| {
-                roll_call.is_hopeless(now, waiter.since, copies, |copy| questions.push((copy, space.clone())))
+                roll_call.is_hopeless(now, waiter.since + lateness, copies, |copy| {
+                    questions.push((copy, space.clone()))
+                })
             })
         };
         for (copy, space) in questions {

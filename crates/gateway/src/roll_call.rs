@@ -2,12 +2,16 @@
 //!
 //! Only a broken link counts, never a slow answer. A link breaks a second after something sent on it has gone
 //! unheard, so a call that is slow has every copy of its shard called at once, and their seconds pass together.
+//!
+//! Overload makes all calls slow, so a copy that is merely late is not called again before it has answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::{Millis, NodeId};
 
 const CALL_AFTER: Millis = 200;
+/// For a copy that has already been called since the call began.
+const CALL_AGAIN_AFTER: Millis = 2_000;
 /// By then a copy whose link broke earlier has had time to answer.
 const REFUSE_AFTER: Millis = 1_000;
 /// A link that is still down and is still used breaks again sooner.
@@ -18,15 +22,18 @@ pub struct RollCall {
     /// When the links broke of those that have not answered since.
     broke_at: BTreeMap<NodeId, Millis>,
     called_at: BTreeMap<NodeId, Millis>,
+    awaited: BTreeSet<NodeId>,
 }
 
 impl RollCall {
     pub fn on_unreachable(&mut self, now: Millis, node: NodeId) {
         self.broke_at.insert(node, now);
+        self.awaited.remove(&node);
     }
 
     pub fn on_answer(&mut self, node: NodeId) {
         self.broke_at.remove(&node);
+        self.awaited.remove(&node);
     }
 
     /// Whether to refuse a call that began at `since`. `ask` must send the copy something that it answers.
@@ -41,8 +48,12 @@ impl RollCall {
             return false;
         }
         for &copy in copies {
-            if self.called_at.get(&copy).is_none_or(|at| now >= at + CALL_AFTER) {
+            let is_news = |at| at < since || self.broke_at.contains_key(&copy);
+            let gap =
+                |at| if is_news(at) && !self.awaited.contains(&copy) { CALL_AFTER } else { CALL_AGAIN_AFTER };
+            if self.called_at.get(&copy).is_none_or(|&at| now >= at + gap(at)) {
                 self.called_at.insert(copy, now);
+                self.awaited.insert(copy);
                 ask(copy);
             }
         }
@@ -75,9 +86,21 @@ mod tests {
 
     #[test]
     fn only_broken_links_to_most_copies_refuse_a_call() {
-        assert_eq!(fate(&[2, 3], &[1]), (Some(REFUSE_AFTER), 15));
-        assert_eq!(fate(&[], &[]), (None, 72), "slow copies are not cut off");
+        assert_eq!(fate(&[2, 3], &[1]), (Some(REFUSE_AFTER), 3));
+        assert_eq!(fate(&[], &[]), (None, 9), "slow copies are not cut off");
         assert_eq!(fate(&[3], &[]).0, None, "nor are they beside a dead one");
         assert_eq!(fate(&[2, 3], &[2]).0, None, "a link that broke earlier may work again");
+    }
+
+    #[test]
+    fn copies_that_answer_late_are_not_buried_in_questions() {
+        let (mut roll_call, mut questions) = (RollCall::default(), 0);
+        for now in (1_000..11_000).step_by(100) {
+            if now % 1_000 == 0 {
+                COPIES.into_iter().for_each(|copy| roll_call.on_answer(copy));
+            }
+            assert!(!roll_call.is_hopeless(now, now - 300, &COPIES, |_| questions += 1));
+        }
+        assert_eq!(questions, 10 * COPIES.len());
     }
 }

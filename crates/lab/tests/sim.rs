@@ -36,7 +36,12 @@ fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {
-    run_fleet(0, 20, FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 4 }).unwrap();
+    run_fleet(
+        0,
+        20,
+        FleetShape { separate: true, start_over: Duration::ZERO, slowdown: 4, full_load: false },
+    )
+    .unwrap();
 }
 
 #[test]

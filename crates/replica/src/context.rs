@@ -28,6 +28,8 @@ pub(crate) enum Offspring {
     Born(Birth),
     /// A snapshot or removal has skipped the split, so this node lacks the group without having lost it.
     Missed,
+    /// The parent has been proved current, and has forgotten nothing since before the split.
+    Proved,
     /// A takeover has left it the rows in the record's range.
     Inherited(Record),
 }

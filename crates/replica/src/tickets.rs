@@ -35,6 +35,8 @@ pub(crate) enum Recall {
     Lagging(BootId, u64),
     /// It is known to have forgotten something, and has not recovered since.
     Faulty,
+    /// As `Whole`, and it has forgotten nothing since its log ended at this index.
+    WholeSince(BootId, u64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -84,6 +86,12 @@ impl Tickets {
 
     pub fn forget(&mut self, group: ShardId) {
         self.own.remove(&group);
+        // Its parent must no longer vouch for it, should an older engine have the split applied again.
+        for recall in self.own.values_mut() {
+            if let Recall::WholeSince(boot, _) = *recall {
+                *recall = Recall::Whole(boot);
+            }
+        }
         self.others.retain(|&(of, _), _| of != group);
         self.has_changed = true;
     }

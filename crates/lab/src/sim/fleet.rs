@@ -38,6 +38,9 @@ pub struct FleetShape {
     /// Makes all work so many times as dear, so that a smaller fleet shows a larger one's trouble
     #[arg(long, default_value_t = 1, requires = "machines")]
     pub slowdown: u16,
+    /// Offers the load of a hundred machines to a fleet of fewer
+    #[arg(long, requires = "machines")]
+    pub full_load: bool,
 }
 
 struct Fleet {
@@ -57,7 +60,8 @@ pub fn run_fleet(seed: u64, machines: usize, shape: FleetShape) -> Result<Passed
         fleet.start(shape.start_over.as_millis() as Millis).await?;
         sleep(REST).await;
         eprintln!("At rest, {}.", fleet.describe_work());
-        let load = Load { seed, spaces: machines.min(100) as u16, rate: 2 * machines.min(100) as u32 };
+        let size = if shape.full_load { 100 } else { machines.min(100) };
+        let load = Load { seed, spaces: size as u16, rate: 2 * size as u32 };
         let trial = Trial::start(fleet.client.clone(), load, Recorder::in_memory()).await?;
         fleet.destroy_the_controller().await?;
         fleet.lose_half_for_a_while().await?;

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::round_trip::RoundTrip;
 use crate::backup::{CutStep, PinnedRead};
 use crate::feed::Holder;
 use crate::message::{CallId, Issued};
@@ -76,6 +77,14 @@ impl Call {
         }
     }
 
+    /// How long its answer may be held on purpose.
+    fn wait(&self) -> Millis {
+        match self {
+            Self::Space(_, request) | Self::Issued(_, request, _) => request.wait(),
+            _ => 0,
+        }
+    }
+
     fn may_resend(&self) -> bool {
         match self {
             Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
@@ -121,6 +130,7 @@ struct Pending<T> {
     /// `None` while it waits to be sent again.
     sent_to: Option<NodeId>,
     lost_at: Millis,
+    sent_at: Millis,
     wake_at: Millis,
     attempts: u32,
     timeouts: u32,
@@ -151,6 +161,7 @@ pub struct Caller<T> {
     answered_at: HashMap<NodeId, Millis>,
     /// The budget for resends has been used up to this time.
     resent_until: Millis,
+    round_trip: RoundTrip,
     /// Boxed, because a tree moves its values about.
     pending: BTreeMap<u64, Box<Pending<T>>>,
     wakes: BTreeSet<(Millis, u64)>,
@@ -170,6 +181,7 @@ impl<T> Caller<T> {
             scout_at: BTreeMap::new(),
             answered_at: HashMap::default(),
             resent_until: 0,
+            round_trip: RoundTrip::default(),
             pending: BTreeMap::new(),
             wakes: BTreeSet::new(),
             outgoing: Vec::new(),
@@ -179,6 +191,11 @@ impl<T> Caller<T> {
 
     pub fn router(&self) -> &Router {
         &self.router
+    }
+
+    /// How long an answer must be out to count as late, going by the recent ones.
+    pub fn lateness(&self, now: Millis) -> Millis {
+        self.round_trip.lateness(now)
     }
 
     pub fn in_flight(&self) -> usize {
@@ -228,6 +245,7 @@ impl<T> Caller<T> {
                 deadline,
                 sent_to: None,
                 lost_at: now,
+                sent_at: now,
                 wake_at: now,
                 attempts: 0,
                 timeouts: 0,
@@ -273,6 +291,11 @@ impl<T> Caller<T> {
         let Some(mut pending) = self.take(number) else { return };
         let answerer = if is_awaited(&pending) { pending.sent_to } else { pending.scouted };
         answerer.inspect(|&node| self.note_reachable(node));
+        if is_awaited(&pending) {
+            let is_plain =
+                matches!(pending.call, Call::Space(..) | Call::Issued(..)) && pending.call.wait() == 0;
+            self.round_trip.learn(now, now - pending.sent_at, !is_plain);
+        }
         self.answered_at.extend(answerer.map(|node| (node, now)));
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
@@ -338,21 +361,18 @@ impl<T> Caller<T> {
     }
 
     fn send(&mut self, now: Millis, mut pending: Pending<T>) {
-        let (target, wait) = match &pending.call {
-            Call::Space(space, request) | Call::Issued(space, request, _) => {
-                (self.target(now, space.space_hash(), &pending), request.wait())
-            }
-            Call::Query(_, holder, _) | Call::Inspect(_, holder) => (Some(holder.node), 0),
-            Call::ClearFaults(hash) | Call::Cut(hash, _) | Call::Survey(hash, _) => {
-                (self.target(now, *hash, &pending), 0)
-            }
-            Call::Pinned(node, ..) => (Some(*node), 0),
+        let wait = pending.call.wait();
+        let target = match &pending.call {
+            Call::Query(_, holder, _) | Call::Inspect(_, holder) => Some(holder.node),
+            Call::Pinned(node, ..) => Some(*node),
+            call => call.hash().and_then(|hash| self.target(now, hash, &pending)),
         };
         let Some(target) = target else {
             pending.attempts += 2;
             return self.retry(now, pending);
         };
-        let timeout = ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED);
+        let timeout = (ATTEMPT_TIMEOUT << pending.timeouts.min(MAX_TIMEOUTS_COUNTED)).max(self.lateness(now));
+        pending.sent_at = now;
         let only_chance = matches!(pending.call, Call::Space(..) | Call::Issued(..) | Call::Query(..))
             && !pending.call.may_resend();
         (pending.sent_to, pending.has_news) = (Some(target), false);
@@ -362,7 +382,7 @@ impl<T> Caller<T> {
         pending.wake_at = match pending.call.hash() {
             _ if only_chance => pending.deadline,
             Some(hash) if pending.has_scouted && pending.call.may_resend() && self.has_live_copy(hash) => {
-                now + SCOUT_PATIENCE
+                now + SCOUT_PATIENCE.max(self.lateness(now))
             }
             _ if wait > 0 && self.answered_at.contains_key(&target) => now + wait + timeout,
             _ => now + timeout,
@@ -417,7 +437,7 @@ impl<T> Caller<T> {
         }
         pending.sent_to = None;
         let longest = MAX_BACKOFF.max(self.pending.len() as Millis / SEARCHES_PER_MS);
-        pending.wake_at = now + longest.min(5 * Millis::from(pending.attempts));
+        pending.wake_at = now + longest.min(5 * Millis::from(pending.attempts)).max(self.lateness(now) / 2);
         self.put(pending);
     }
 

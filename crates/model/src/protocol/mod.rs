@@ -8,6 +8,7 @@ pub mod load;
 pub mod message;
 pub mod request;
 pub mod roster;
+mod round_trip;
 pub mod routing;
 pub mod watch;
 pub mod wave;

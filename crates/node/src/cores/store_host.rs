@@ -100,7 +100,7 @@ impl<E: Engine> StoreHost<E> {
 
     /// Starts a batch, with the time since the start of the process and the period of the node's tick.
     pub fn set_time(&mut self, now: Duration, period: Duration) {
-        (self.now, self.tick.period) = (now, period);
+        (self.now, self.tick.period) = (now, period.max(self.tick.least_period));
     }
 
     fn millis(&self) -> Millis {
@@ -265,6 +265,7 @@ impl<E: Engine> StoreHost<E> {
         let now = self.millis();
         self.timers_at = now + TICK.as_millis() as Millis;
         self.replicas.tick(now);
+        self.tick.follow_lag(Duration::from_millis(self.replicas.least_lag()));
         self.steering.tick(&mut self.replicas, now);
         for (group, _) in self.delegated.extract_if(.., |_, shard| shard.ends_at.is_some_and(|at| at <= now))
         {

@@ -9,11 +9,14 @@ use std::time::Duration;
 
 /// The share of a period for which a tick waits for lanes that are in the middle of a run.
 const GRACE: u32 = 8;
+const TICKS_PER_LAG: u32 = 8;
+const LONGEST_BEHIND: Duration = Duration::from_millis(100);
 
 /// Times are counted from the start of the process.
 #[derive(Debug, Default)]
 pub(super) struct Tick {
     pub period: Duration,
+    pub least_period: Duration,
     /// When the lanes next seal what they have written.
     pub next_at: Duration,
 }
@@ -22,6 +25,11 @@ impl Tick {
     /// When proposals that are waiting go.
     pub fn due_at(&self, has_all_lanes: bool) -> Duration {
         self.next_at + if has_all_lanes { Duration::ZERO } else { self.period / GRACE }
+    }
+
+    /// Once all commits are late, as on a saturated machine, fewer ticks shorten the queue by more than they add to the wait.
+    pub fn follow_lag(&mut self, lag: Duration) {
+        self.least_period = (lag / TICKS_PER_LAG).min(LONGEST_BEHIND);
     }
 
     pub fn fire(&mut self, now: Duration) {
@@ -103,7 +111,7 @@ mod tests {
     #[test]
     fn the_first_proposal_after_a_rest_goes_at_once_and_the_next_a_period_later() {
         let millis = Duration::from_millis;
-        let mut tick = Tick { period: millis(8), next_at: millis(8) };
+        let mut tick = Tick { period: millis(8), next_at: millis(8), ..Tick::default() };
         assert!(tick.due_at(false) < millis(100));
         tick.fire(millis(100));
         assert_eq!((tick.due_at(true), tick.due_at(false)), (millis(107), millis(108)));

@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tidewell_model::storage::ReadError;
 use tidewell_model::{ShardId, mark};
 
+use super::recover::Step;
 use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
 use crate::context::{Birth, Context};
 use crate::group_log::{GroupLog, LogState};
@@ -50,7 +51,9 @@ impl<T> Group<T> {
             None if group.claim().is_none() => return Ok(group),
             None => (LogState { lost: true, ..LogState::default() }, 0),
         };
-        if let Some(Recall::Whole(boot) | Recall::Lagging(boot, _)) = context.tickets.own(id) {
+        if let Some(Recall::Whole(boot) | Recall::WholeSince(boot, _) | Recall::Lagging(boot, _)) =
+            context.tickets.own(id)
+        {
             group.ticket = Ticket { boot, is_claim: true };
         }
         if group.record.applied.index < state.base.index {
@@ -79,7 +82,7 @@ impl<T> Group<T> {
                 tracing::error!(group = id, %error, "the log is damaged, and will be fetched again");
                 mark!("the log cannot be read at a start");
                 group.lost = true;
-                group.forfeit_ticket(context);
+                group.note_forgetfulness(context);
                 group.restart_log(context);
             }
         }
@@ -120,6 +123,17 @@ impl<T> Group<T> {
         if self.lost && self.record.has_state() && self.log().last() == Position::BIRTH {
             self.lost = false;
             self.touch_log(context);
+        }
+    }
+
+    /// Its parent has forgotten nothing since before the split. So this copy has no ticket only because it has yet to take part.
+    pub fn note_proved_birth(&mut self, context: &mut Context<T>) {
+        let is_untouched = self.record.has_state() && self.log().last() == Position::BIRTH;
+        let is_asking =
+            self.recovery().is_some_and(|it| matches!(it.step, Step::Probing) && it.survivors.is_none());
+        if is_untouched && is_asking && !self.lost && context.tickets.own(self.id).is_none() {
+            mark!("the upper half of a split is proved current by the lower");
+            self.activate(context);
         }
     }
 

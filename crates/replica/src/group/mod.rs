@@ -63,7 +63,7 @@ pub(crate) struct Group<T> {
     /// See `LogState::lost`.
     lost: bool,
     ticket: Ticket,
-    /// Where the log ended at the last recovery. No earlier start of the process applied beyond it.
+    /// Where the log ended at the last recovery without proof. No start that this disk has forgotten applied beyond it.
     recovered_index: u64,
 
     written: persist::Written,
@@ -180,6 +180,8 @@ impl<T> Group<T> {
 
     /// Does all that has become possible since the last flush.
     pub fn advance(&mut self, context: &mut Context<T>) {
+        // A split's child joins the round unmarked, and must not queue itself for the next at every turn.
+        self.dirty = true;
         self.propose_writes(context, false);
         // Waiting for the engine would silence the whole node. A leader has long since stopped taking new work.
         let has_more = (self.leadership.is_some() || !context.engine_is_full) && self.apply(context);

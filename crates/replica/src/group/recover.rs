@@ -29,7 +29,7 @@ use super::birth::is_founding;
 use super::fetch::Goal;
 use super::install::{Install, Rewrite};
 use super::{Election, Group, Phase};
-use crate::context::Context;
+use crate::context::{Context, Offspring};
 use crate::layout::{Contents, Layout, MAX_MEMBERS, Position, Record};
 use crate::tickets::Recall;
 use crate::window::Window;
@@ -469,10 +469,15 @@ impl<T> Group<T> {
 
     pub(super) fn activate(&mut self, context: &mut Context<T>) {
         self.phase = Phase::Active;
+        self.recovered_index = match context.tickets.own(self.id) {
+            Some(Recall::WholeSince(_, index)) if self.ticket.is_claim => index,
+            _ => self.log().last().index,
+        };
+        let since = self.record.splits.iter().filter(|split| split.at.index > self.recovered_index);
+        context.offspring.extend(since.map(|split| (split.child, Offspring::Proved)));
         self.ticket.is_claim = false;
-        context.tickets.set_own(self.id, Some(Recall::Whole(self.ticket.boot)));
+        context.tickets.set_own(self.id, Some(Recall::WholeSince(self.ticket.boot, self.recovered_index)));
         self.election = Election::new(context);
-        self.recovered_index = self.log().last().index;
         context.reshaped = true;
     }
 }

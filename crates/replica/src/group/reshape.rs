@@ -163,7 +163,8 @@ impl<T> Group<T> {
                 must_go.then_some(Standing::Demoted)
             } else {
                 let is_briefed = follower.round >= leadership.briefing_round;
-                let is_fit = follower.keeps_up && is_briefed && !needs_repair(follower);
+                let follows = follower.keeps_up || follower.kept_up_at == context.now;
+                let is_fit = follows && is_briefed && !needs_repair(follower);
                 (is_fit && self.is_in_map(context, follower)).then_some(Standing::Voter)
             };
             Some((follower.node, standing?))

@@ -4,13 +4,16 @@
 //! company, so several entries share one packet, one sync and one answer. To Raft that is a slow network. If
 //! a needed disk stalls, a spare follower gets the same entries a moment later, passes it and takes its place.
 
-use tidewell_model::NodeId;
+use tidewell_model::{Millis, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lead::Follower;
 use super::{Group, MAX_APPENDS_IN_FLIGHT};
 use crate::context::Context;
 use crate::wire::{Message, RaftMessage};
+
+/// A spare follower that is behind, as on a saturated machine, gets fewer and fuller packets.
+const WRITES_PER_LAG: Millis = 3;
 
 impl<T> Group<T> {
     /// Sends a leader's append or heartbeat.
@@ -23,7 +26,10 @@ impl<T> Group<T> {
     ) {
         let message = Message::Raft { term, message };
         if self.is_vote_synced(context) && self.is_spare(to) {
-            context.peers.send_by(context.now + context.config.spare_delay_ms(), to, self.id, &message);
+            let follower = self.leadership.as_ref().and_then(|it| it.follower(to)).filter(|it| !it.reluctant);
+            let (least, most) = (context.config.spare_delay_ms(), context.config.heartbeat_ms);
+            let due = context.now + follower.map_or(0, |it| it.lag / WRITES_PER_LAG).clamp(least, most);
+            context.peers.send_by(due, to, self.id, &message);
         } else {
             self.send(context, to, message);
         }

@@ -336,6 +336,7 @@ impl<E: Engine, T> Replicas<E, T> {
             match offspring {
                 Offspring::Born(birth) => group.be_born(context, birth),
                 Offspring::Missed => group.note_missed_birth(context),
+                Offspring::Proved => group.note_proved_birth(context),
                 Offspring::Inherited(record) => group.inherit(context, record),
             }
         }

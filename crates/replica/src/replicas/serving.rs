@@ -1,7 +1,7 @@
 //! What the cores above use to read and write.
 
 use bytes::Bytes;
-use tidewell_model::{ShardId, SpaceHash};
+use tidewell_model::{Millis, ShardId, SpaceHash};
 
 use super::Replicas;
 use crate::{Engine, Leader};
@@ -56,6 +56,11 @@ impl<E: Engine, T> Replicas<E, T> {
     /// Then this node falls silent, since only a silent one is demoted and replaced.
     pub fn is_disk_stuck(&self) -> bool {
         self.context.log.unsynced_for > self.context.config.stall_ms()
+    }
+
+    /// How far behind the quorum is of the quickest group that this node leads. It is zero below a heartbeat.
+    pub fn least_lag(&self) -> Millis {
+        self.groups.values().filter_map(|group| group.quorum_lag()).min().unwrap_or(0)
     }
 
     /// Changes whenever a [`Replicas::snapshot`] would.

@@ -39,6 +39,8 @@ pub struct Node {
     pub disk_is_stuck: bool,
     /// Each sync takes up to this much longer.
     pub max_disk_delay_ms: Millis,
+    /// And always this much.
+    pub least_disk_delay_ms: Millis,
     /// When each log batch will be synced.
     syncs: VecDeque<(Millis, u64)>,
     flush_ends: Option<Millis>,
@@ -347,7 +349,7 @@ impl Cluster {
             if let Some(batch) = output.log {
                 self.log_batches += 1;
                 let delay = self.rng.random_range(0..=self.weather.max_sync_ms + node.max_disk_delay_ms);
-                node.syncs.push_back((now + delay, batch.token));
+                node.syncs.push_back((now + node.least_disk_delay_ms + delay, batch.token));
                 node.disk.log.write(batch);
             }
             output

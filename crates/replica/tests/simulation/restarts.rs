@@ -149,3 +149,61 @@ fn after_a_loss_of_power_the_survivors_wait_until_the_operator_vouches_for_their
     cluster.start(0);
     cluster.check();
 }
+
+#[test]
+fn a_process_restarts_at_any_moment_of_a_split_beside_a_dead_voter() {
+    for seed in 0..120 {
+        let mut cluster = with_power(seed);
+        cluster.weather.max_sync_ms = seed % 3 * 10;
+        cluster.core(0).split(1, hash(8), 2).unwrap();
+        cluster.run(seed / 6 * 10);
+        let dead = seed as usize % 2 * 2;
+        cluster.crash(dead);
+        cluster.restart(1);
+        cluster.write_everywhere();
+        cluster.start(dead);
+        cluster.check();
+    }
+}
+
+/// Node 1 cannot tell its disk from one that was restored to before a write which only node 0 has.
+#[test]
+#[should_panic(expected = "known issue: two sound copies wait")]
+fn known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.crash(0);
+    cluster.restart(1);
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two sound copies wait")]
+fn known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_group() {
+    let mut cluster = with_power(1);
+    cluster.write_everywhere();
+    cluster.core(2).report_corrupt(1);
+    cluster.await_that("its demotion", |cluster| cluster.role(2, 1) == Some(Role::Learner));
+    cluster.crash(1);
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two sound copies wait")]
+fn known_issue_a_copy_that_missed_three_changes_of_members_waits_for_a_dead_voter() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.has_power = true;
+    cluster.crash(1);
+    for _ in 0..2 {
+        cluster.core(0).add_copy(1, id(3)).unwrap();
+        cluster.run(100);
+        cluster.core(0).remove_copy(1, id(3)).unwrap();
+        cluster.run(100);
+    }
+    cluster.run(300);
+    cluster.crash(2);
+    cluster.start(1);
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}

@@ -52,3 +52,24 @@ fn a_copy_counts_as_missing_only_once_it_has_lagged_for_a_second() {
     cluster.run(700);
     assert_eq!(caught_up(&mut cluster), 2);
 }
+
+#[test]
+fn a_follower_that_is_always_half_a_second_behind_counts_and_is_sent_fewer_packets() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let syncs_of_a_second = |cluster: &mut Cluster| {
+        let before = cluster.log_batches;
+        for _ in 0..25 {
+            assert!(cluster.begin(0, 0, true));
+            cluster.run(40);
+        }
+        cluster.log_batches - before
+    };
+    let usual_syncs = syncs_of_a_second(&mut cluster);
+    cluster.nodes[1].least_disk_delay_ms = 500;
+    syncs_of_a_second(&mut cluster);
+    for _ in 0..5 {
+        let syncs = syncs_of_a_second(&mut cluster);
+        assert_eq!(caught_up(&mut cluster), 3);
+        assert!(syncs + 10 <= usual_syncs, "{syncs} syncs, and usually {usual_syncs}");
+    }
+}

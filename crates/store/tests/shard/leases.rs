@@ -335,7 +335,9 @@ fn a_store_probes_few_of_a_large_fleet_and_others_when_those_fall_silent() {
     let probed: BTreeSet<NodeId> = world.probed.drain(..).collect();
     assert!(probed.len() == 5 && probed.contains(&executor(0)));
     assert_eq!(probed_during(world, 2_000), [executor(0)].into());
-    beat(world, 0).busy_permille = 400;
+    beat(world, 0).busy_permille = 800;
+    assert_eq!(probed_during(world, 2_000), [executor(0)].into());
+    beat(world, 0).busy_permille = 900;
     assert_eq!(probed_during(world, 2_000), probed);
     beat(world, 0).busy_permille = 0;
     world.install("a");

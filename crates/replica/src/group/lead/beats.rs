@@ -1,6 +1,6 @@
 //! A leader's heartbeats: watching its followers and its disk, and going quiet.
 
-use tidewell_model::mark;
+use tidewell_model::{Millis, mark};
 
 use super::Follower;
 use crate::context::Context;
@@ -39,20 +39,31 @@ impl<T> Group<T> {
             return self.collect(context);
         }
         let due = std::mem::replace(&mut leadership.commit_at_last_beat, committed);
+        leadership.beats.retain(|(at, ..)| context.now - at < 2 * context.config.election_ms);
         for follower in &mut leadership.followers {
             let matched = self.raft.prs().get(raft_id(follower.node)).map_or(0, |progress| progress.matched);
-            follower.keeps_up = follower.round > 0
-                && matched >= due
-                && context.now - follower.heard < context.config.election_ms;
-            if follower.keeps_up {
+            let answers = follower.round > 0 && context.now - follower.heard < context.config.election_ms;
+            follower.keeps_up = answers && matched >= due;
+            let is_owed = |&&(_, commit, round): &&_| commit > matched || round > follower.round;
+            follower.lag = leadership.beats.iter().find(is_owed).map_or(0, |(at, ..)| context.now - at);
+            let is_near = leadership.beats.front().is_some_and(|&(_, commit, _)| matched >= commit);
+            let advances = std::mem::replace(&mut follower.matched, matched) < matched;
+            if follower.keeps_up || answers && is_near && advances {
                 follower.kept_up_at = context.now;
             }
         }
+        leadership.beats.push_back((context.now, committed, leadership.round));
         leadership.brake.is_on = self.retention.needed_percent >= BRAKE_AT_PERCENT
             && leadership.brake.is_copy_asking(&context.config, context.now)
             && leadership.followers.iter().any(|follower| !follower.keeps_up);
         self.steer(context);
         self.beat_or_go_quiet(context);
+    }
+
+    /// How far the quorum is behind, if this copy leads and is awake.
+    pub fn quorum_lag(&self) -> Option<Millis> {
+        let leadership = self.leadership.as_ref().filter(|_| self.quiet_until.is_none())?;
+        Some(Millis::MAX - leadership.reached_by_quorum(&self.record.layout, |it| Millis::MAX - it.lag))
     }
 
     /// The leader goes quiet after its followers, so none of them is left waiting for a heartbeat.

@@ -2,6 +2,8 @@
 
 mod beats;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, StateRole};
@@ -38,7 +40,10 @@ pub(super) struct Follower {
     pub reluctant: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
-    /// The last beat at which it did.
+    /// How much it held then, and how far it was behind, up to two election timeouts.
+    pub matched: u64,
+    pub lag: Millis,
+    /// The last beat at which it kept up, or advanced within that distance. A far or busy one never gets nearer.
     pub kept_up_at: Millis,
     /// A map of this generation or a later one names it, unless it has retired.
     pub mapped_from: u64,
@@ -75,6 +80,8 @@ pub(crate) struct Leadership<T> {
     /// The first round of the present attempt to go quiet.
     quiet_round: Option<u64>,
     commit_at_last_beat: u64,
+    /// The time, commit index and round of each beat in the last two election timeouts, oldest first.
+    beats: VecDeque<(Millis, u64, u64)>,
     pub(super) disk: DiskWatch,
 }
 
@@ -100,6 +107,8 @@ impl<T> Leadership<T> {
                     roll_call: None,
                     reluctant: false,
                     keeps_up: false,
+                    matched: 0,
+                    lag: 0,
                     kept_up_at: 0,
                     mapped_from: if layout.contenders().any(|it| it == node) { 0 } else { layout.generation },
                 });
@@ -183,6 +192,7 @@ impl<T> Group<T> {
                 briefing_round: 0,
                 quiet_round: None,
                 commit_at_last_beat: self.raft.raft_log.committed,
+                beats: VecDeque::new(),
                 disk: DiskWatch::new(context.now),
             });
             leadership.set_followers(&self.record.layout, context);

@@ -1,0 +1,25 @@
+# A shard stopped although two sound copies ran
+
+**Found by** the simulator and a reading of the code. There are four ways; one is mended.
+
+## A restart in the upper half of a split
+
+**How it showed.** A process restarted with a split in its log that it had not applied, while another voter was dead. The lower half served again, and the upper half waited for the dead voter.
+
+**Cause.** A copy that is born of an entry from before the start might have voted in a life that its disk has forgotten. The marker's proof was not passed on to it.
+
+**Fix.** A copy's ticket now records where its log ended at its last recovery without proof. Once the parent is proved current, it vouches for each untouched child that split off after that. The removal of
+any copy ends the vouching, since an older engine could have the split applied again. It costs nothing.
+
+**Test.** `a_process_restarts_at_any_moment_of_a_split_beside_a_dead_voter`.
+
+## What is left
+
+| Way | Why |
+|---|---|
+| A reboot within 8 s of another store's death | No fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait. `cluster resume` is the operator's word for the difference. |
+| A voter fails while a damaged copy is replaced | The copy is a learner by then, and promoting it takes a quorum. Keeping it a voter would help only with shards that are copied within 8 s, so that was not built. |
+| A copy that missed three changes of members restarts beside a dead voter | The members that could know of a later ticket may all have left. Passing tickets on to new members would mend it, and was not built. |
+
+The first two have tests: `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group` and `known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_group`.
+The third has `known_issue_a_copy_that_missed_three_changes_of_members_waits_for_a_dead_voter`.
