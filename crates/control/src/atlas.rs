@@ -290,6 +290,7 @@ impl Atlas {
     pub(crate) fn change_since(&self, version: u64) -> MapChange {
         let is_genesis = self.version == GENESIS_VERSION && self.cluster().is_some();
         let mut change = MapChange { is_genesis, ..MapChange::default() };
+        change.replaces_routes = version == 0;
         for (_, entry) in self.newer_than(version) {
             match entry.clone() {
                 Entry::Node { info, .. } => change.nodes.push(info),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_model::cluster::MapChange;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -99,6 +100,13 @@ impl<R: Runner> Executor<R> {
             }
             _ => {}
         }
+    }
+
+    pub fn on_map(&mut self, change: &MapChange) {
+        if change.replaces_routes {
+            self.cx.caller.forget_routes();
+        }
+        change.routes.iter().for_each(|route| self.learn(route));
     }
 
     pub fn learn(&mut self, route: &Route) {

@@ -135,7 +135,7 @@ impl Size for OutboxRow {
                 letter.size()
             }
             Parcel::Reply { reply_to, outcome, .. } => RECORD + reply_to.size() + outcome.size(),
-            Parcel::Missed { .. } => RECORD,
+            Parcel::Missed { .. } | Parcel::Inquiry => RECORD,
         }
     }
 }

@@ -174,6 +174,10 @@ impl Calls {
         }
     }
 
+    pub fn forget_routes(&self) {
+        self.lanes.iter().for_each(|lane| lane.caller.lock().forget_routes());
+    }
+
     pub fn learn(&self, route: &Route) {
         for lane in &self.lanes {
             lane.caller.lock().learn(route);

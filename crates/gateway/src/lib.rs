@@ -27,6 +27,7 @@ use std::time::Duration;
 use futures_util::future::join3;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prometheus_client::registry::Registry;
+use tidewell_model::cluster::MapChange;
 use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
@@ -125,6 +126,13 @@ impl Gateway {
 
     pub fn on_push(&self, from: NodeId, push: Push) {
         self.watches.on_push(from, push);
+    }
+
+    pub fn on_map(&self, change: &MapChange) {
+        if change.replaces_routes {
+            self.calls.forget_routes();
+        }
+        change.routes.iter().for_each(|route| self.learn(route));
     }
 
     pub fn learn(&self, route: &Route) {

@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{
     Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority,
-    run_lost_splits, run_restoring_seed, run_seed, run_store_stays_away, run_straddled_restore,
-    run_strained_seed,
+    run_lost_splits, run_missed_roll_call, run_restoring_seed, run_seed, run_store_stays_away,
+    run_straddled_restore, run_strained_seed,
 };
 
 #[global_allocator]
@@ -72,6 +72,11 @@ fn splits_that_only_the_map_remembers_are_made_again_at_the_operators_word() {
 #[test]
 fn snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_between() {
     run_all(0..12, run_straddled_restore);
+}
+
+#[test]
+fn a_roll_call_does_without_a_store_only_on_the_operators_word_or_if_it_had_long_been_down() {
+    run_all(0..10, run_missed_roll_call);
 }
 
 #[test]

@@ -67,6 +67,21 @@ fn a_leader_from_an_older_route_is_tried_in_the_end() {
 }
 
 #[test]
+fn a_leader_from_an_older_route_is_tried_in_the_end() {
+    let mut caller = posting(Some("k"), FOREVER);
+    caller.learn(&route(9, 1));
+    let restored = Route { replicas: [4, 5, 6].map(NodeId).into(), ..route(1, 5) };
+    let reaches_it = (0..5_000).step_by(10).any(|now| {
+        caller.tick(now);
+        sent(&mut caller).into_iter().any(|(to, id)| {
+            caller.on_reply(now, id, Err(Refusal::Elsewhere(Some(restored.clone()))));
+            to == 5
+        })
+    });
+    assert!(reaches_it);
+}
+
+#[test]
 fn a_post_with_a_key_goes_round_the_copies() {
     let mut caller = posting(Some("k"), FOREVER);
     tick_until(&mut caller, 6_000);

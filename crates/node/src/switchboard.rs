@@ -131,7 +131,7 @@ impl Switchboard {
         let parts = self.parts();
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
         change.mates_of(self.me).for_each(|mate| parts.transport.set_mate(mate.0));
-        change.routes.iter().for_each(|route| parts.gateway.learn(route));
+        parts.gateway.on_map(change);
         parts.timekeeper.on_map(change, |to, question| self.send(to, question));
         parts.duty.lanes.on_map(change);
         parts.duty.store.iter().for_each(|store| store.on_map(change));

@@ -7,7 +7,7 @@ use tidewell_model::cluster::{MapChange, Role};
 use tidewell_model::{Millis, NodeId};
 
 use super::{Member, MemberAction};
-use crate::atlas::{Delta, GENESIS_VERSION};
+use crate::atlas::{Delta, Entry, GENESIS_VERSION};
 use crate::protocol::ToMember;
 use crate::tree::may_serve;
 
@@ -44,6 +44,7 @@ impl Member {
         if self.atlas.is_contradicted(self.info.id(), &news) {
             return self.actions.push(MemberAction::Forked);
         }
+        let begins_era = news.entries.iter().any(|it| it.0 > known && matches!(it.1, Entry::Era(_)));
         let replaces =
             !self.info.role.stores() && known > GENESIS_VERSION && news.since == 0 && news.version() >= known;
         if !(if replaces { self.atlas.replace(news) } else { self.atlas.apply(news) }) {
@@ -56,7 +57,8 @@ impl Member {
         if known <= GENESIS_VERSION || self.is_small() {
             self.save();
         }
-        self.announce(if replaces { 0 } else { known });
+        // An executor may have outlived a restore.
+        self.announce(if replaces || begins_era && !self.info.role.stores() { 0 } else { known });
     }
 
     pub(super) fn announce(&mut self, since: u64) {
@@ -106,7 +108,7 @@ mod tests {
     use tidewell_model::{BootId, Message};
 
     use super::*;
-    use crate::atlas::{Atlas, Entry};
+    use crate::atlas::Atlas;
     use crate::protocol::{Activity, NodeReport, ShardReport, Stamp, Tidings};
 
     const BOOT: BootId = 7;
@@ -179,6 +181,24 @@ mod tests {
 
         assert!(matches!(sent(&mut member)[..], [ToMember::Relayed { news: None, .. }]));
         assert_eq!(member.uplink.reports[&from].activity.led, []);
+    }
+
+    /// A second restore of the same snapshots reaches no later generation than the first did.
+    #[test]
+    fn an_executor_takes_all_routes_anew_when_an_era_begins() {
+        let atlas = crate::genesis::lay_out(&[info("store-1", Role::Store)], None);
+        let shards = atlas.routes().count();
+        let mut member = Member::new(info("executor", Role::Executor), 1, atlas, false, BOOT);
+        let mut replaced_by = |version, entry| {
+            member.take_actions();
+            member.learn(Some(Delta { since: version - 1, entries: vec![(version, entry)] }));
+            member.take_actions().into_iter().find_map(|action| match action {
+                MemberAction::Map(change) if change.replaces_routes => Some(change.routes.len()),
+                _ => None,
+            })
+        };
+        assert_eq!(replaced_by(2, Entry::ControlGeneration(1)), None);
+        assert_eq!(replaced_by(3, Entry::Era(Default::default())), Some(shards));
     }
 
     #[test]

@@ -192,15 +192,6 @@ fn a_restored_effect_is_not_applied_again_however_many_leaders_have_sent_since()
     }
 }
 
-fn lose_three_effects_at_the_target() -> World {
-    let mut world = two_spaces();
-    let old = world.tables.clone();
-    send(&mut world, 3);
-    world.settle();
-    world.restore_in_new_era("away", &old);
-    world
-}
-
 fn lost_effects(world: &mut World) -> Vec<String> {
     let answer = world.ask(SPACE, Request::Failures { after: 0, limit: 10 });
     let Ok(Response::Failures(page)) = answer else { panic!("no failures: {answer:?}") };
@@ -213,11 +204,25 @@ fn lost_effects(world: &mut World) -> Vec<String> {
 }
 
 #[test]
-fn effects_that_their_target_has_lost_are_listed_at_their_source() {
-    let mut world = lose_three_effects_at_the_target();
-    send(&mut world, 1);
+fn effects_that_their_target_has_lost_are_listed_at_their_source_whether_or_not_more_follow() {
+    for more in [0, 1] {
+        let mut world = two_spaces();
+        let old = world.tables.clone();
+        send(&mut world, 3);
+        world.settle();
+        world.restore_in_new_era("away", &old);
+        (0..more).for_each(|_| send(&mut world, 1));
+        world.settle();
+        assert_eq!(lost_effects(&mut world), [r#"{"first":2,"last":4}"#]);
+    }
+}
+
+#[test]
+fn a_new_era_in_which_nothing_was_lost_lists_no_failure() {
+    let mut world = two_spaces();
+    world.restore_in_new_era("away", &world.tables.clone());
     world.settle();
-    assert_eq!(lost_effects(&mut world), [r#"{"first":2,"last":4}"#]);
+    assert_eq!((lost_effects(&mut world).len(), world.value("away:got"), world.rollbacks.len()), (0, 1, 0));
 }
 
 /// With the same snapshot each time, and for a space that is not in it.

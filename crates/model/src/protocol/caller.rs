@@ -219,6 +219,10 @@ impl<T> Caller<T> {
         }
     }
 
+    pub fn forget_routes(&mut self) {
+        self.router = Router::default();
+    }
+
     fn follow_election(&mut self, route: &Route) {
         route.leader.inspect(|leader| self.note_reachable(*leader));
         let is_astray = |pending: &Pending<T>| {

@@ -95,6 +95,8 @@ pub struct MapChange {
     pub nodes: Vec<NodeInfo>,
     pub retired: Vec<NodeId>,
     pub routes: Vec<Route>,
+    /// The routes are all that there are, and hold although later ones may be known: a restore may have lost those.
+    pub replaces_routes: bool,
     /// The control group's members.
     pub control: Option<Vec<NodeId>>,
     /// That of the members in `control`, or 0 if it has yet to be reported.

@@ -156,6 +156,8 @@ pub enum Parcel {
         first: u64,
         last: u64,
     },
+    /// Only has its target check that it lacks no earlier row.
+    Inquiry,
 }
 
 /// The rows that the source still holds for a target: `delivered + 1 ..= last`.

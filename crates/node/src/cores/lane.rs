@@ -83,9 +83,7 @@ impl<R: Runner, S: View> Lane<R, S> {
                 LaneInput::News(news) => leaders.expect("only a store has news").on_news(news),
                 LaneInput::Map(change) => {
                     leaders.into_iter().for_each(|leaders| leaders.on_map(&change));
-                    executor
-                        .into_iter()
-                        .for_each(|it| change.routes.iter().for_each(|route| it.learn(route)));
+                    executor.into_iter().for_each(|it| it.on_map(&change));
                 }
                 LaneInput::Unreachable(node) => {
                     executor.into_iter().for_each(|it| it.on_unreachable(now, node))

@@ -96,7 +96,10 @@ impl<T> Group<T> {
         if nonce != wanted || reply.as_ref().is_some_and(|reply| reply.append.prev.index != after) {
             return;
         }
-        if reply.as_ref().is_some_and(|reply| self.is_forked_by_append(&reply.append)) {
+        if reply
+            .as_ref()
+            .is_some_and(|reply| reply.last > self.log().last() && self.is_forked_by_append(&reply.append))
+        {
             return self.give_up_lost_history(context);
         }
         // Entries may give way only to those of a more up-to-date log. The source's may have changed.

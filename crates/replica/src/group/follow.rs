@@ -114,8 +114,8 @@ impl<T> Group<T> {
         }
     }
 
-    /// No true leader sends this, and raft-rs would panic on it.
-    fn contradicts_commit(&self, append: &Append) -> bool {
+    /// Only the leader of another history sends this, and raft-rs would panic on it.
+    pub(super) fn contradicts_commit(&self, append: &Append) -> bool {
         let committed = self.raft.raft_log.committed;
         append.prev.index >= committed
             && self.log().position(committed).is_none_or(|at| append.prev.term < at.term)

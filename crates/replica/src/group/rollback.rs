@@ -108,9 +108,11 @@ impl<T> Group<T> {
         theirs.is_some_and(|theirs| self.log().position(committed).is_some_and(|own| theirs.term > own.term))
     }
 
+    /// The sender must lead, or have a later log than this copy.
     pub(super) fn is_forked_by_append(&self, append: &Append) -> bool {
         let entries = once(append.prev).chain(append.entries.iter().map(Entry::position));
         self.is_forked_by(entries.take_while(|entry| entry.index <= append.commit))
+            || append.prev.index <= append.commit && self.contradicts_commit(append)
     }
 
     /// Nor can a state of a later term lack a layout that this copy has applied.

@@ -185,3 +185,29 @@ fn a_group_begins_an_era_after_a_loss_of_all_power_and_not_when_processes_restar
         cluster.check();
     }
 }
+
+/// The voters' best log ends in entries that the lost history replaced, so at the learner's last index it has an earlier term.
+#[test]
+fn a_learner_gives_up_entries_of_a_later_term_than_those_that_the_voters_went_on_from() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.map_lags = true;
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    cluster.run(5_000);
+    cluster.isolate(0);
+    for _ in 0..3 {
+        cluster.begin(0, 0, true);
+        cluster.run(50);
+    }
+    let mut snapshots = Vec::from_iter((0..3).map(|node| backup(&cluster, node)));
+    cluster.await_that("another leader", |cluster| cluster.leader(1).is_some_and(|leader| leader != 0));
+    cluster.run(1_000);
+    snapshots.push(backup(&cluster, 3));
+    cluster.cuts.clear();
+    restore(&mut cluster, snapshots);
+    cluster.history = Default::default();
+    cluster.isolate(3);
+    (0..10).for_each(|_| cluster.write(1));
+    cluster.cuts.clear();
+    cluster.run(10_000);
+    assert_eq!(cluster.rows(3, 1), cluster.rows(0, 1));
+}

@@ -316,7 +316,7 @@ fn weight_of(request: &Request) -> usize {
             letter.payload.byte_len()
         }
         Parcel::Reply { outcome, .. } => outcome.as_ref().map_or(0, Json::byte_len),
-        Parcel::Missed { .. } => 0,
+        Parcel::Missed { .. } | Parcel::Inquiry => 0,
     };
     let (rows, bytes) = match request {
         Request::Post { payload, .. } => (0, payload.byte_len()),

@@ -115,6 +115,7 @@ fn describe_work(row: &StoredRow) -> Result<Option<String>> {
             Parcel::Letter { letter, .. } | Parcel::Retry { letter, .. } => {
                 format!("an effect {}", to(&target, &letter))
             }
+            Parcel::Inquiry => return Ok(None),
             Parcel::Reply { .. } | Parcel::Bounce { .. } | Parcel::Missed { .. } => {
                 format!("a reply to {target}")
             }

@@ -121,6 +121,7 @@ impl Row for Header {
             oldest_stamp,
             has_faults,
             secrets: Secrets::Unknown,
+            inquired: Some(Default::default()),
             is_in_use: seq > 0,
             failures_uncounted: last_failure > 0 || deriving_programs > 0,
             ..Self::default()

@@ -82,6 +82,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         followed: if old.skips_triggers { Followed::Muted } else { Followed::Behind },
         rollback: old.rollback,
         era: Default::default(),
+        inquired: Some(Default::default()),
         secrets: old.secrets,
         restoring: old.restoring.map(Restoring::Begun),
         is_in_use: old.is_in_use,

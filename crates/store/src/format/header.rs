@@ -65,6 +65,8 @@ pub struct Header {
     pub rollback: Option<(UnixMs, Leadership)>,
     /// The era of its seq.
     pub era: Era,
+    /// The last era in which it has asked the targets of its effects whether they lack any. `None` if it has no targets.
+    pub inquired: Option<Era>,
     pub secrets: Secrets,
     pub restoring: Option<Restoring>,
 

@@ -199,6 +199,7 @@ impl Edit<'_> {
             Parcel::Reply { answers, .. } => *answers,
             Parcel::Bounce { place, .. } => place.number,
             Parcel::Missed { last, .. } => *last,
+            Parcel::Inquiry => return Ok(false),
         };
         let disowned = self.outbox_ends(source)?.map_or(0, |ends| ends.disowned);
         Ok(self.header.is_being_deleted() || (disowned > 0 && number <= disowned))

@@ -4,9 +4,16 @@
 //! It is for the operator, and for watchers that hold seqs from the lost commits.
 
 use tidewell_model::era::SEQ_LEAP;
-use tidewell_model::{Seq, mark};
+use tidewell_model::hops::Hops;
+use tidewell_model::outbox::Parcel;
+use tidewell_model::{Name, Seq, mark};
 
 use super::Edit;
+use crate::format::rows::{OUTBOX_ENDS, OutboxEnds};
+use crate::format::{Span, decode, name_in};
+use crate::problem::Result;
+
+const TARGETS_PER_STEP: usize = 64;
 
 impl Edit<'_> {
     pub(super) fn enter_era(&mut self) {
@@ -15,6 +22,26 @@ impl Edit<'_> {
             mark!("a seq leaps into a new era");
             self.header.seq = self.setting.era.leap(self.header.seq, last, self.setting.leadership);
         }
+    }
+
+    /// Sends an inquiry to some of the targets beyond `after` that have no row coming, which would do as well. Gives
+    /// the last that it looked at, unless it is done.
+    pub fn inquire(&mut self, after: Option<&Name>) -> Result<Option<Name>> {
+        let mut targets = Vec::new();
+        self.stored.scan(&OUTBOX_ENDS, &Span::all().after(after), |key, row| {
+            targets.extend(name_in(key).zip(decode::<OutboxEnds>(row)));
+            Ok(targets.len() < TARGETS_PER_STEP)
+        })?;
+        for (target, OutboxEnds { delivered, last, disowned }) in &targets {
+            if target != self.space() && *delivered == last.number && last.number > *disowned {
+                self.send(target, Hops::NONE, Parcel::Inquiry)?;
+            }
+        }
+        if targets.len() == TARGETS_PER_STEP {
+            return Ok(targets.pop().map(|(target, _)| target));
+        }
+        self.header.inquired = (after.is_some() || !targets.is_empty()).then_some(self.setting.era);
+        Ok(None)
     }
 
     /// `seen` is the highest lost seq that is known, or 0. A leader that has been replaced may take the work of its

@@ -36,6 +36,7 @@ impl Shard {
         self.fire_timers(context);
         self.start_http(context);
         self.reencrypt_secrets(context);
+        self.inquire(context);
         self.sweep(context);
         self.count_rows(context);
         self.go_on_deleting(context);
@@ -44,6 +45,7 @@ impl Shard {
     /// Whether a tick that comes only after `span` would be late for a timer, a waiting client or a space with work.
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.leases.has_work_to_watch()
+            || !self.inquiries.is_empty()
             || self.turns.any_is_taken()
             || self.deletions.any_is_under_way()
             || self.timers.first_due(now.wall + span).is_some()

@@ -12,6 +12,7 @@ mod cuts;
 mod deletions;
 mod editing;
 mod feeds;
+mod inquiries;
 mod leases;
 mod meter;
 mod outbound;
@@ -86,6 +87,7 @@ pub struct Shard {
     outbound: Outbound,
     /// By the monotonic clock.
     reencryptions: Agenda,
+    inquiries: Vec<inquiries::Inquiry>,
     with_faults: BTreeSet<Name>,
     meter: Meter,
     /// The counters, and the sums over all headers.
@@ -154,6 +156,9 @@ impl Shard {
             roster: Roster::default(),
             outbound: Outbound::default(),
             reencryptions: Agenda::default(),
+            inquiries: Vec::from_iter(headers.iter().filter_map(|(space, header)| {
+                Some(inquiries::Inquiry { space: space.clone(), era: header.inquired?, after: None })
+            })),
             with_faults: BTreeSet::new(),
             meter: Meter::new(now.mono),
             totals: Stats::default(),

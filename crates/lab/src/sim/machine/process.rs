@@ -189,7 +189,7 @@ impl Process {
                 }
             }
             MemberAction::Map(change) => {
-                change.routes.iter().for_each(|route| self.gateway.learn(route));
+                self.gateway.on_map(&change);
                 self.duty.on_map(&change);
                 self.port.names.lock().extend(change.nodes.into_iter().map(|info| (info.id(), info.name)));
             }

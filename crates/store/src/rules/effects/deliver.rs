@@ -107,6 +107,7 @@ impl Edit<'_> {
                 let Some(reply_to) = reply_to else { return Ok(()) };
                 self.accept_reply(Some(id), hops, sender, reply_to, &Err(Box::new(error)))
             }
+            Parcel::Inquiry => Ok(()),
             Parcel::Missed { first, last } => {
                 self.list_missed(source, first, last);
                 Ok(())

@@ -1,0 +1,36 @@
+//! Finding the effects that a restore has lost.
+//!
+//! A target whose snapshot is older than its source's lacks effects that the source has deleted. The next row between
+//! the two shows that, but there may never be one. So in each era, every space that has sent effects sends one more row.
+
+use tidewell_model::Name;
+use tidewell_model::era::Era;
+
+use super::Shard;
+use crate::Context;
+
+/// Each step may wake a space and its targets, so they are few.
+const STEPS_PER_TICK: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct Inquiry {
+    pub space: Name,
+    /// The last in which the space has asked all its targets.
+    pub era: Era,
+    /// The last target that this leader has looked at.
+    pub after: Option<Name>,
+}
+
+impl Shard {
+    /// The next leader repeats what fails.
+    pub(super) fn inquire(&mut self, context: &mut Context<'_>) {
+        let era = Era::of(context.route.generation);
+        for _ in 0..STEPS_PER_TICK {
+            let Some(inquiry) = std::iter::from_fn(|| self.inquiries.pop()).find(|it| it.era != era) else {
+                return self.inquiries.shrink_to_fit();
+            };
+            let after = self.chore(context, &inquiry.space, |edit| edit.inquire(inquiry.after.as_ref()));
+            self.inquiries.extend(after.flatten().map(|after| Inquiry { after: Some(after), ..inquiry }));
+        }
+    }
+}
