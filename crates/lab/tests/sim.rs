@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{
     Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority,
-    run_lost_splits, run_missed_roll_call, run_restoring_seed, run_seed, run_store_stays_away,
-    run_straddled_restore, run_strained_seed,
+    run_lost_splits, run_missed_roll_call, run_restore_of_strangers, run_restoring_seed, run_seed,
+    run_store_stays_away, run_straddled_restore, run_strained_seed,
 };
 
 #[global_allocator]
@@ -77,6 +77,13 @@ fn snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_be
 #[test]
 fn a_roll_call_does_without_a_store_only_on_the_operators_word_or_if_it_had_long_been_down() {
     run_all(0..10, run_missed_roll_call);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two clusters")]
+fn known_issue_snapshots_that_have_no_store_in_common_come_back_as_two_clusters() {
+    let sides = run_restore_of_strangers(0).unwrap().counts["sides"];
+    assert!(sides < 2, "known issue: two clusters take writes");
 }
 
 #[test]

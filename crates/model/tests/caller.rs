@@ -67,10 +67,11 @@ fn a_leader_from_an_older_route_is_tried_in_the_end() {
 }
 
 #[test]
-fn a_leader_from_an_older_route_is_tried_in_the_end() {
+fn a_leader_from_an_older_route_is_tried_though_its_link_broke_in_the_restore() {
     let mut caller = posting(Some("k"), FOREVER);
     caller.learn(&route(9, 1));
-    let restored = Route { replicas: [4, 5, 6].map(NodeId).into(), ..route(1, 5) };
+    caller.on_unreachable(0, NodeId(5));
+    let restored = Route { replicas: [1, 2, 5].map(NodeId).into(), ..route(1, 5) };
     let reaches_it = (0..5_000).step_by(10).any(|now| {
         caller.tick(now);
         sent(&mut caller).into_iter().any(|(to, id)| {

@@ -28,7 +28,7 @@ pub use self::batch::Batch;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority, run_lost_splits};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
-pub use self::straddled::run_straddled_restore;
+pub use self::straddled::{run_restore_of_strangers, run_straddled_restore};
 pub use self::summary::Summary;
 pub use self::trial::{Passed, run_restoring_seed, run_seed, run_strained_seed};
 

@@ -44,9 +44,7 @@ pub fn run_straddled_restore(seed: u64) -> Result<Passed> {
         let mut snapshots = Vec::from_iter(machines.iter().map(copy));
         if retires {
             for store in &machines[..3] {
-                let retire = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{}", store.info.name));
-                client.send_retrying(&retire).await?.success()?;
-                until("a retirement", async || Ok(store.conditions().retired)).await?;
+                retire(&client, store).await?;
             }
         } else {
             let shards = client.cluster().await?.shards;
@@ -64,11 +62,7 @@ pub fn run_straddled_restore(seed: u64) -> Result<Passed> {
             }
         }
 
-        for (store, snapshot) in machines.iter_mut().zip(snapshots) {
-            store.kill().await;
-            (store.disk, store.conditions().retired) = (snapshot, false);
-        }
-        world.network().drop_packets_among(&Vec::from_iter(machines.iter().map(|store| store.info.id())));
+        put_back(&world, &mut machines, snapshots).await;
         if world.rng().random() {
             machines.rotate_left(3);
         }
@@ -100,6 +94,52 @@ pub fn run_straddled_restore(seed: u64) -> Result<Passed> {
         }
         Ok(Passed::of(&world, BTreeMap::from([("visits of the operator".into(), visits as u64)])))
     })
+}
+
+/// Three stores replace the founders between the snapshots, and are not emptied. Counts the sides that then take writes.
+pub fn run_restore_of_strangers(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores_execute: true, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, _) = found_with_data(&world).await?;
+        let _executors = machines.split_off(3);
+        let copy = |store: &Machine| store.disk.copy(&mut *world.rng());
+        let mut snapshots = Vec::from_iter(machines.iter().map(copy));
+        machines.extend((4..=6).map(|number| Machine::new(&world, Role::Store, number, number)));
+        machines.iter_mut().for_each(Machine::start);
+        sleep(WAVE).await;
+        let client = connect(&machines[3..])?;
+        for store in &machines[..3] {
+            retire(&client, store).await?;
+        }
+        snapshots.extend(machines[3..].iter().map(copy));
+        put_back(&world, &mut machines, snapshots).await;
+        // Neither side's map has a store of the other, so neither misses it.
+        let ids = Vec::from_iter(machines.iter().map(|store| store.info.id()));
+        let links =
+            ids[..3].iter().flat_map(|&old| ids[3..].iter().flat_map(move |&new| [(old, new), (new, old)]));
+        world.network().cuts.extend(links);
+        machines.iter_mut().for_each(Machine::start);
+        sleep(WAVE).await;
+        let mut sides = 0;
+        for side in machines.chunks(3) {
+            sides += u64::from(!write_where_possible(&connect(side)?, "after").await.is_empty());
+        }
+        Ok(Passed::of(&world, BTreeMap::from([("sides".into(), sides)])))
+    })
+}
+
+async fn retire(client: &Client, store: &Machine) -> Result<()> {
+    let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{}", store.info.name));
+    client.send_retrying(&request).await?.success()?;
+    until("a retirement", async || Ok(store.conditions().retired)).await
+}
+
+async fn put_back(world: &World, machines: &mut [Machine], snapshots: Vec<Disk>) {
+    for (store, snapshot) in machines.iter_mut().zip(snapshots) {
+        store.kill().await;
+        (store.disk, store.conditions().retired) = (snapshot, false);
+    }
+    world.network().drop_packets_among(&Vec::from_iter(machines.iter().map(|store| store.info.id())));
 }
 
 /// Gives the spaces and ids of the writes that were acknowledged.
