@@ -1,7 +1,9 @@
 // The documents and derived values under a prefix, as they change.
-import { type Api, ApiError, type Doc, type Update } from "./api.js";
-import { badge, code, count, form, group, h, json, muted, note, row, table } from "./dom.js";
+import { type Api, ApiError, type Doc } from "./api.js";
+import { badge, code, count, form, group, h, muted, note, row, table } from "./dom.js";
+import { json } from "./json.js";
 import { Panel, type View } from "./view.js";
+import { type Update, watch } from "./watch.js";
 
 const MOST_ROWS = 200;
 const FRESH_MS = 1500;
@@ -29,7 +31,9 @@ function docRow({ id, version, value, error }: Doc, isFresh: boolean) {
   return element;
 }
 
-function follow(api: Api, space: string, prefix: string, panel: Panel) {
+const firstOf = (docs: Iterable<Doc>) => [...docs].sort((a, b) => (a.id < b.id ? -1 : 1)).slice(0, MOST_ROWS);
+
+function follow(api: Api, space: string, name: string, prefix: string, panel: Panel) {
   const rows = new Rows();
   let shown: Doc[] | undefined;
   const show = (docs: Doc[], remark: string) => {
@@ -41,26 +45,30 @@ function follow(api: Api, space: string, prefix: string, panel: Panel) {
   const apply = ({ reset, docs }: Update) => {
     if (reset) state.clear();
     for (const doc of docs) "value" in doc || doc.error ? state.set(doc.id, doc) : state.delete(doc.id);
-    const first = [...state.values()].sort((a, b) => (a.id < b.id ? -1 : 1)).slice(0, MOST_ROWS);
+    const first = firstOf(state.values());
     show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
   };
 
-  const query = new URLSearchParams({ prefix });
+  const prefixes = prefix ? [prefix] : ["", "@"];
+  const list = async (prefix: string) => {
+    const query = new URLSearchParams({ prefix, limit: `${MOST_ROWS}` });
+    return (await api.get<{ docs: Doc[] }>(`${space}/docs?${query}`)).docs;
+  };
   let canWatch = true;
   panel.repeat(api.signal, async () => {
     try {
-      if (canWatch) await api.watch(`${space}/watch?${query}${prefix ? "" : "&prefix=@"}`, apply);
+      if (canWatch) await watch(api, { space: name, prefixes }, apply);
     } catch (error) {
       if (shown && !api.signal.aborted) show(shown, "Not current. This is what was last known.");
       if (!(error instanceof ApiError && error.code === "limit_exceeded")) throw error;
       canWatch = false;
     }
-    const { docs } = await api.get<{ docs: Doc[] }>(`${space}/docs?${query}&limit=${MOST_ROWS}`);
+    const docs = firstOf((await Promise.all(prefixes.map(list))).flat());
     show(docs, `Too much to watch, so the first ${docs.length} are polled. Give a longer prefix.`);
   });
 }
 
-export const documents: View = (api, space) => {
+export const documents: View = (api, space, name) => {
   const input = h("input", {
     "aria-label": "Prefix",
     placeholder: "Prefix, then Enter",
@@ -70,7 +78,8 @@ export const documents: View = (api, space) => {
   const start = () => {
     leaving.abort();
     leaving = new AbortController();
-    follow(api.until(leaving.signal), space, input.value, panel);
+    panel.clear();
+    follow(api.until(leaving.signal), space, name, input.value, panel);
   };
   const panel = new Panel("Documents", form(start, input));
   start();

@@ -3,9 +3,17 @@
 export type Child = Node | string | false | undefined;
 type Attributes = Record<string, string | number>;
 
+/** These would reorder the text around them unseen, so they are spelt out. */
+function visible(text: string): string {
+  return text.replace(
+    /\p{Bidi_Control}/gu,
+    (mark) => `\\u${mark.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+}
+
 function fill<Made extends Element>(element: Made, attributes: Attributes, children: Child[]): Made {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  for (const child of children) if (child) element.append(child);
+  for (const child of children) if (child) element.append(typeof child === "string" ? visible(child) : child);
   return element;
 }
 
@@ -21,7 +29,7 @@ export function svg(tag: keyof SVGElementTagNameMap, attributes: Attributes = {}
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-export const code = (text: string) => h("code", {}, text);
+export const code = (text: Child) => h("code", {}, text);
 export const muted = (text: string) => h("span", { class: "muted" }, text);
 export const empty = (text: string) => h("p", { class: "empty" }, text);
 export const note = (text: string) => h("p", { class: "note" }, text);
@@ -57,14 +65,7 @@ export function shorten(text: string, length: number): string {
   return text.length > length ? `${text.slice(0, length - 1)}…` : text;
 }
 
-/** One line, which opens to the whole value if it is long. */
-export function json(value: unknown) {
-  const line = JSON.stringify(value);
-  if (line.length <= 100) return code(line);
-  return folded(code(shorten(line, 100)), JSON.stringify(value, null, 2));
-}
-
-export function folded(summary: Child, text: string) {
+export function folded(summary: Child, text: Child) {
   return h("details", {}, h("summary", {}, summary), h("pre", {}, text));
 }
 

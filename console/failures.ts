@@ -1,6 +1,7 @@
-// Failed events and undeliverable effects, to retry or dismiss.
-import { type Problem, pause } from "./api.js";
-import { badge, button, code, empty, folded, group, h, json, muted, note, time } from "./dom.js";
+// Failed events and undeliverable effects, to retry or dismiss, and derived values that hold an error.
+import { type Api, ApiError, type Doc, type Problem } from "./api.js";
+import { badge, button, code, count, empty, folded, group, h, muted, note, time } from "./dom.js";
+import { json } from "./json.js";
 import { describe, Panel, type View } from "./view.js";
 
 type Failure = Record<"id" | "program" | "stream", string> & {
@@ -14,8 +15,9 @@ type Failure = Record<"id" | "program" | "stream", string> & {
 type Page = { failures: Failure[]; next: number | null };
 
 const MOST_FAILURES = 100;
-/** After a click the list stands still for this long, so that a second one cannot hit another failure. */
-const STILL_MS = 1500;
+
+const drawError = ({ message, stack }: Problem) =>
+  stack ? folded(code(message), stack) : group(code(message));
 
 function drawFailure(
   { id, target, program, stream, payload, attempt, failedAt, error }: Failure,
@@ -27,21 +29,42 @@ function drawFailure(
     "article",
     {},
     h("header", {}, address, badge(error.code, "bad"), ...facts, actions),
-    error.stack ? folded(code(error.message), error.stack) : group(code(error.message)),
+    drawError(error),
     h("div", { class: "payload" }, muted("Payload"), json(payload)),
   );
+}
+
+function drawDerived({ id, error }: Doc) {
+  const header = h("header", {}, h("b", {}, id), error && badge(error.code, "bad"), muted("a derived value"));
+  return h("article", {}, header, error && drawError(error));
+}
+
+/** The derived values that hold an error: how many, and the first of them if the token may read those. */
+async function failingValues(api: Api, space: string) {
+  const { derivedErrors: total } = await api.get<{ derivedErrors: number }>(space);
+  const found: Doc[] = [];
+  try {
+    for (let after: string | null = ""; after !== null && found.length < Math.min(total, MOST_FAILURES); ) {
+      const query = new URLSearchParams({ prefix: "@", after, limit: "1000" });
+      const page: { docs: Doc[]; next: string | null } = await api.get(`${space}/docs?${query}`);
+      found.push(...page.docs.filter((doc) => doc.error));
+      after = page.next;
+    }
+  } catch (error) {
+    // Failed events are shown also while derived values cannot be read.
+    if (!(error instanceof ApiError)) throw error;
+  }
+  return { total, found: found.slice(0, MOST_FAILURES) };
 }
 
 export const failures: View = (api, space) => {
   const outcome = h("span", { class: "muted", role: "status" });
   const panel = new Panel("Failures", outcome);
-  let stillUntil = 0;
 
   function actions({ id, replied }: Failure) {
     const path = `${space}/failures/${encodeURIComponent(id)}`;
     const act = async (method: string, path: string, done: string) => {
       buttons.disabled = true;
-      stillUntil = performance.now() + STILL_MS;
       try {
         await api.send(method, path);
         outcome.textContent = `${done} ${id}.`;
@@ -58,18 +81,16 @@ export const failures: View = (api, space) => {
     return buttons;
   }
 
-  const draw = ({ failures, next }: Page) =>
+  const draw = ([{ failures, next }, { total, found }]: Awaited<ReturnType<typeof load>>) =>
     group(
-      failures.length === 0 && empty("No failures."),
+      failures.length + total === 0 && empty("No failures."),
       ...failures.map((failure) => drawFailure(failure, actions(failure))),
       next !== null && note(`The oldest ${failures.length} are shown.`),
+      ...found.map(drawDerived),
+      total > found.length && note(`Derived values that hold an error: ${count(total)}.`),
     );
-  const path = `${space}/failures?limit=${MOST_FAILURES}`;
-  const follow = async () => {
-    const page = await api.get<Page>(path);
-    if (performance.now() >= stillUntil) return panel.show(page, draw);
-    await pause(stillUntil - performance.now());
-    panel.refresh();
-  };
+  const load = () =>
+    Promise.all([api.get<Page>(`${space}/failures?limit=${MOST_FAILURES}`), failingValues(api, space)]);
+  const follow = async () => panel.showUnlessInUse(await load(), draw);
   return [panel.repeat(api.signal, follow)];
 };

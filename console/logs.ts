@@ -24,10 +24,16 @@ function drawLines(lines: Line[]) {
 export const logs: View = (api, space) => {
   const panel = new Panel("Logs");
   let lines: Line[] = [];
-  const follow = async () => {
-    const path = `${space}/logs?limit=10000&after=${lines.at(-1)?.number ?? 0}`;
+  const follow = async (): Promise<void> => {
+    // The last line is asked for again. If it is gone or another, the space has been deleted or rolled back.
+    const last = lines.at(-1);
+    const path = `${space}/logs?limit=10000&after=${last ? last.number - 1 : 0}`;
     const page = await api.get<{ logs: Line[]; next: number | null }>(path);
-    lines = [...lines, ...page.logs].slice(-MOST_LINES);
+    if (last && JSON.stringify(page.logs[0]) !== JSON.stringify(last)) {
+      lines = [];
+      return follow();
+    }
+    lines = [...lines.slice(0, -1), ...page.logs].slice(-MOST_LINES);
     panel.show(lines, drawLines);
     if (page.next !== null) panel.refresh();
   };

@@ -104,7 +104,7 @@ function render(): void {
   const panels =
     name in SPACE_VIEWS && !NAME.test(space)
       ? [empty(space ? `"${space}" is not the name of a space.` : "Type the name of a space to look at.")]
-      : view(new Api(token, leaving.signal), `/v1/spaces/${space}`);
+      : view(new Api(token, leaving.signal), `/v1/spaces/${space}`, space);
   document.title = `${name} · tidewell`;
   document.body.replaceChildren(navigation(name, space), h("main", {}, ...panels));
 }

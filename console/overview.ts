@@ -8,6 +8,8 @@ type Status = Record<"seq" | "pendingEvents" | "pendingEffects" | "oldestPending
   replicas: string[];
   stuck: boolean;
   overloaded: boolean;
+  deleting: boolean;
+  restoring: boolean;
   rollbackNoticedAt: number | null;
 };
 type Backlog = { pending: number; waitingFor: string };
@@ -18,7 +20,9 @@ type Queue = {
   httpRequests: number;
 };
 
-function state({ stuck, overloaded, executor, seq }: Status) {
+function state({ deleting, restoring, stuck, overloaded, executor, seq }: Status) {
+  if (deleting) return badge("being deleted", "warn");
+  if (restoring) return badge("being restored", "warn");
   if (stuck) return badge("stuck", "bad");
   if (overloaded) return badge("overloaded", "warn");
   return executor ? badge("active", "good") : badge(seq === 0 ? "never written" : "idle");

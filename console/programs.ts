@@ -1,6 +1,7 @@
 // A space's programs, and what their derived values depend on.
-import { code, group, h, json, muted, note, row, table } from "./dom.js";
+import { code, group, h, muted, note, row, table } from "./dom.js";
 import { drawGraph } from "./graph.js";
+import { json } from "./json.js";
 import { polled, type View } from "./view.js";
 
 type Program = Record<"streams" | "derived" | "onChange" | "acceptFrom", string[]> & {

@@ -40,21 +40,17 @@ export const spaces: View = (api) => {
     placeholder: "Prefix, then Enter",
     spellcheck: "false",
   });
-  const status = h("span", { class: "muted", role: "status" });
   let chosen = "";
   const choose = () => {
     chosen = prefix.value.trim();
     panel.refresh();
   };
-  const panel = new Panel("Spaces", form(choose, status, " ", prefix));
+  const panel = new Panel("Spaces", form(choose, prefix));
   const follow = async () => {
     const query = new URLSearchParams({ order: "attention", prefix: chosen, limit: `${MOST_SPACES}` });
     // `api.get` would keep a rate such as 0.0 as it was written.
     const page: { spaces: Space[] } = JSON.parse(await api.send("GET", `/v1/spaces?${query}`));
-    // Rows change places, which must not happen to one that is about to be clicked.
-    const isInUse = panel.element.querySelector("tbody:hover, tbody:focus-within") !== null;
-    status.textContent = isInUse ? "Paused while you are in the list" : "";
-    if (!isInUse) panel.show(page.spaces, draw);
+    panel.showUnlessInUse(page.spaces, draw);
   };
   return [panel.repeat(api.signal, follow)];
 };

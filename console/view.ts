@@ -3,7 +3,7 @@ import { type Api, ApiError, pause } from "./api.js";
 import { type Child, empty, h } from "./dom.js";
 
 /** `space` is the path of the chosen space in the API. */
-export type View = (api: Api, space: string) => Node[];
+export type View = (api: Api, space: string, name: string) => Node[];
 
 const POLL_MS = 2000;
 
@@ -11,12 +11,14 @@ export class Panel {
   readonly element: HTMLElement;
   readonly #problem = h("p", { class: "problem", role: "alert" });
   readonly #body = h("div", { class: "body" }, empty("Loading…"));
+  readonly #pause = h("span", { class: "muted", role: "status" });
   #shown: string | undefined;
   #wake = () => {};
 
   constructor(title: string, tools?: Child) {
-    const header = h("header", {}, h("h2", {}, title), tools);
-    this.element = h("section", { "aria-label": title }, header, this.#problem, this.#body);
+    const header = h("header", {}, h("h2", {}, title), this.#pause, tools);
+    // The problem comes last, so that it moves no row.
+    this.element = h("section", { "aria-label": title }, header, this.#body, this.#problem);
   }
 
   /** Redraws only if the data differs, so that selected text and opened details stay. */
@@ -24,6 +26,21 @@ export class Panel {
     const text = JSON.stringify(data);
     if (text !== this.#shown) this.#body.replaceChildren(draw(data));
     this.#shown = text;
+    this.#problem.textContent = "";
+  }
+
+  /** For a list with links or buttons, whose rows must not change places before a click. */
+  showUnlessInUse<Data>(data: Data, draw: (data: Data) => Node): void {
+    const isInUse = this.#body.querySelector(":is(tr, article):is(:hover, :has(:focus-visible))") !== null;
+    this.#pause.textContent = isInUse ? "Paused while you are in the list" : "";
+    this.#problem.textContent = "";
+    if (!isInUse) this.show(data, draw);
+  }
+
+  /** What is shown answers another question than the one that is now asked. */
+  clear(): void {
+    this.#body.replaceChildren(empty("Loading…"));
+    this.#shown = undefined;
     this.#problem.textContent = "";
   }
 

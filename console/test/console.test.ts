@@ -120,6 +120,7 @@ test("one failure is retried and another dismissed, and markup in errors and log
   await failure(MARKUP).getByRole("button", { name: "Retry" }).click();
   page.once("dialog", (dialog) => dialog.accept());
   await failure("out of tea").getByRole("button", { name: "Dismiss" }).click();
+  await page.mouse.move(0, 0);
   await sees(page, "Failures", "No failures");
 
   await page.getByRole("link", { name: "Logs" }).click();
@@ -145,34 +146,34 @@ test("the graph has every input, and shows which part of a prefix a listing saw"
   await photograph(page, "inputs");
 });
 
-test("a second click on Retry does not run the next failure", async (t) => {
+test("a click acts on the failure that was pointed at, and a second one on no other", async (t) => {
   const { client, shop } = await openShop("clicks");
   const items = ["a", "b", "c"];
   for (const item of items) await assert.rejects(shop.call("sell", { item }), /out of/);
   await client.commit({ set: Object.fromEntries(items.map((item) => [`stock/${item}`, 1])) });
+  const [first, second] = (await (await ask("/v1/spaces/clicks/failures")).json()).failures;
   const page = await visit(t, "view=failures&space=clicks");
   await sees(page, "Failures", "out of c");
   const retries: string[] = [];
   page.on("request", (request) => request.method() === "POST" && retries.push(request.url()));
+  const clickAfterPolls = async (clickCount: number) => {
+    for (const _ of [1, 2]) await page.waitForRequest(/failures\?/);
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+  };
 
-  // The slowest double click there can be: its second half comes once the next failure is under the pointer.
-  await page.getByRole("button", { name: "Retry" }).first().click();
-  await page.getByText("out of a").first().waitFor({ state: "detached" });
-  await page.mouse.down({ clickCount: 2 });
-  await page.mouse.up({ clickCount: 2 });
-  assert.equal(await page.getByRole("button", { name: "Retry", disabled: false }).count(), 2);
+  await page.getByRole("button", { name: "Retry" }).nth(1).hover();
+  const dismissal = { method: "DELETE", headers: { authorization: `Bearer ${cluster.token}` } };
+  assert.ok((await fetch(`${node}/v1/spaces/clicks/failures/${first.id}`, dismissal)).ok);
+  await clickAfterPolls(1);
+  await sees(page, "Failures", `Queued again: ${second.id}`, "Paused");
+  await clickAfterPolls(2);
+  await clickAfterPolls(1);
 
-  // Two single clicks. The page's clock stands still, however long the test takes between them.
-  await page.evaluate("performance.now = ((now) => () => now)(performance.now())");
-  await page.mouse.down();
-  await page.mouse.up();
-  await sees(page, "Failures", "Queued again");
-  for (const _ of [1, 2]) await page.waitForResponse(/failures\?/);
-  await page.mouse.down();
-  await page.mouse.up();
-
-  await eventually("the second sale", async () => (await client.get("stock/b")) === 0);
-  assert.deepEqual([retries.length, await client.get("stock/c")], [2, 1]);
+  await page.mouse.move(0, 0);
+  await page.getByText("out of b").first().waitFor({ state: "detached" });
+  await eventually("the sale", async () => (await client.get("stock/b")) === 0);
+  assert.deepEqual([retries.length, await client.get("stock/c")], [1, 1]);
 });
 
 test("a node that hangs is reported, and its documents are not called live", async (t) => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Client } from "tidewell";
 import { BINARY, ENV, eventually, ROOT, reservePorts, Service } from "../../sdk/test/support.js";
@@ -8,7 +8,7 @@ import { browse, photograph, region, sees } from "./browser.js";
 
 const press = (page: Page, name: string) => page.getByRole("button", { name }).first().click();
 
-test("two tabs of the demo see each other, and its approval flow goes on without them", async (t) => {
+async function startDemo(t: TestContext) {
   const env = { ...ENV, EXAMPLES_PORT: String(await reservePorts()) };
   const examples = new Service(join(ROOT, "examples/run"), ["--stay", BINARY], ROOT, env);
   t.after(() => examples.stop());
@@ -18,6 +18,11 @@ test("two tabs of the demo see each other, and its approval flow goes on without
       /Demo: +(\S+)\nConsole: (\S+)\n/.exec(examples.output) ??
       assert.ok(examples.isRunning, examples.output),
   );
+  return { examples, demoUrl, consoleUrl };
+}
+
+test("two tabs of the demo see each other, and its approval flow goes on without them", async (t) => {
+  const { examples, demoUrl, consoleUrl } = await startDemo(t);
   const open = await browse(t);
   const [first, second] = [await open(demoUrl), await open(demoUrl)];
 
@@ -67,4 +72,31 @@ test("two tabs of the demo see each other, and its approval flow goes on without
   await sees(operator, "Nodes and shards", "3 of 3");
   await examples.stop();
   await eventually("the page's server to end", () => fetch(demoUrl).then(() => false, Boolean));
+});
+
+test("the demo pays the expense that was pointed at, and is not live while its node is silent", async (t) => {
+  const [{ demoUrl }, open] = [await startDemo(t), await browse(t)];
+  const [page, other] = [await open(demoUrl), await open(demoUrl)];
+  const submit = async (purpose: string) => {
+    await other.getByLabel("Purpose").fill(purpose);
+    await press(other, "Submit");
+  };
+  await submit("a chair");
+  await page.getByRole("button", { name: "Approve" }).hover();
+  await submit("a yacht");
+  await sees(page, "Expenses", "2 waiting");
+  await page.mouse.down();
+  await page.mouse.up();
+  await sees(page, "Expenses", "1 waiting");
+  await page.mouse.move(0, 0);
+  const expense = (hasText: string) => region(page, "Expenses").getByRole("listitem").filter({ hasText });
+  await expense("a yacht").getByText("waiting").waitFor();
+  await expense("a chair").getByText("paid").waitFor();
+
+  const status = (text: string) => page.locator("#status").getByText(text).waitFor();
+  await status("live");
+  await page.route("**/v1/spaces/**", () => {});
+  await status("connecting");
+  await page.unrouteAll();
+  await status("live");
 });

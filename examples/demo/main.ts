@@ -5,6 +5,7 @@ import type { Expense } from "../approval.js";
 import type Counter from "../counter.js";
 import type Inbox from "../inbox.js";
 import type { Message } from "../inbox.js";
+import { showRows } from "./lists.js";
 
 // An application's server would sign these once it knows the user. Here examples/run has done it.
 const session: { url: string; tokens: Record<string, string> } = await (await fetch("session.json")).json();
@@ -42,17 +43,32 @@ function button(label: string, call: () => Promise<unknown>) {
   return Object.assign(make("button", "", label), { onclick: act(call) });
 }
 
-const isLive = new Map<Selection, boolean>();
+const PROBE_PAUSE_MS = 1000;
+const PROBE_MS = 3000;
+const isLive = new Map<object, boolean>();
+
+function report(part: object, live: boolean) {
+  isLive.set(part, live);
+  const status = [...isLive.values()].every(Boolean) ? "live" : "connecting";
+  Object.assign(element("status"), { textContent: status, className: `badge ${status}` });
+}
 
 function watch(client: Client, selection: Selection, draw: (snapshot: Snapshot) => void) {
-  const onStatus = (live: boolean) => {
-    isLive.set(selection, live);
-    const status = [...isLive.values()].every(Boolean) ? "live" : "connecting";
-    Object.assign(element("status"), { textContent: status, className: `badge ${status}` });
+  const onStatus = (live: boolean) => report(selection, live);
+  const onError = (error: Error) => {
+    onStatus(false);
+    complain(error);
   };
   onStatus(false);
-  client.watch(selection, draw, { onStatus, onError: complain });
+  client.watch(selection, draw, { onStatus, onError });
 }
+
+/** A quiet watch takes 35 s to notice a node that hangs. */
+async function probe() {
+  report(probe, await team.read(["visits"], { timeoutMs: PROBE_MS }).then(Boolean, () => false));
+  setTimeout(probe, PROBE_PAUSE_MS);
+}
+setTimeout(probe, PROBE_PAUSE_MS);
 
 /** Empties a field, and returns what it held. */
 function take(id: string): string {
@@ -84,7 +100,10 @@ element("submit").onsubmit = act(() => {
 });
 watch(team, { ids: [approval.id("waiting")], prefixes: ["expenses/"] }, (snapshot) => {
   const expenses = snapshot.list<Expense>("expenses/").reverse();
-  show("expenses", ...expenses.map(({ id, value }) => expenseRow(id.slice("expenses/".length), value)));
+  showRows(
+    element("expenses"),
+    new Map(expenses.map(({ id, value }) => [id, expenseRow(id.slice("expenses/".length), value)])),
+  );
   show("waiting", `${approval.from(snapshot, "waiting")} waiting`);
 });
 watch(finance, { ids: ["budget"] }, (snapshot) => show("budget", String(snapshot.get("budget"))));
@@ -102,6 +121,6 @@ function messageRow(id: string, { text, from, read }: Message) {
 element("notify").onsubmit = act(() => inbox.call("notify", { text: take("text") }));
 watch(manager, { ids: [inbox.id("unread")], prefixes: ["inbox/messages/"] }, (snapshot) => {
   const messages = snapshot.list<Message>("inbox/messages/").reverse();
-  show("messages", ...messages.map(({ id, value }) => messageRow(id, value)));
+  showRows(element("messages"), new Map(messages.map(({ id, value }) => [id, messageRow(id, value)])));
   show("unread", `${inbox.from(snapshot, "unread")} unread`);
 });

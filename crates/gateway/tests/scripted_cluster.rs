@@ -223,6 +223,7 @@ async fn a_status_names_nodes_that_the_map_here_does_not_have_yet() {
         rollback_noticed_at: None,
         is_being_deleted: false,
         is_being_restored: false,
+        derived_errors: 0,
         unreadable: None,
     };
     let rig = Rig::new(false, [Ok(Response::Status(status))]).await;

@@ -45,6 +45,7 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "dom",
         "failures",
         "graph",
+        "json",
         "logs",
         "main",
         "metrics",
@@ -52,7 +53,8 @@ static SCRIPTS: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
         "plot",
         "programs",
         "spaces",
-        "view"
+        "view",
+        "watch"
     )
     .into()
 });

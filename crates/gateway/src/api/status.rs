@@ -35,6 +35,7 @@ pub async fn space(scope: &Scope<'_>) -> Answer {
         "rollbackNoticedAt": status.rollback_noticed_at,
         "deleting": status.is_being_deleted,
         "restoring": status.is_being_restored,
+        "derivedErrors": status.derived_errors,
     })))
 }
 

@@ -387,4 +387,6 @@ pub struct SpaceStatus {
     pub rollback_noticed_at: Option<UnixMs>,
     pub is_being_deleted: bool,
     pub is_being_restored: bool,
+    /// How many of its derived values hold an error.
+    pub derived_errors: u64,
 }

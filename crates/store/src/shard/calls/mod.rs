@@ -269,6 +269,7 @@ impl Shard {
                 rollback_noticed_at: edit.header.rollback.map(|(at, _)| at),
                 is_being_deleted: edit.header.is_being_deleted(),
                 is_being_restored: edit.header.restoring.is_some(),
+                derived_errors: edit.header.derived_errors,
             })))
         })
     }

@@ -1,0 +1,123 @@
+// The console shows nothing that is not so.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, type TestContext, test } from "node:test";
+import type { Page } from "playwright-core";
+import { Cluster, eventually, ROOT } from "../../sdk/test/support.js";
+import { browse, region, sees } from "./browser.js";
+
+const cluster = await Cluster.start(1, 1);
+const node = cluster.nodes[0]?.url ?? "";
+after(() => cluster.stop());
+
+const address = (view: string, space: string, token = cluster.token) =>
+  `${node}/console#${new URLSearchParams({ view, space, token })}`;
+const visit = async (t: TestContext, ...place: Parameters<typeof address>) =>
+  (await browse(t))(address(...place));
+const textOf = async (page: Page, name: string) => (await region(page, name).textContent()) ?? "";
+const tokenFor = (space: string, can: string) =>
+  cluster.command("token", "--space", space, "--user", "ada", "--can", can);
+
+async function choosePrefix(page: Page, prefix: string) {
+  await page.getByLabel("Prefix").fill(prefix);
+  await page.keyboard.press("Enter");
+}
+
+test("the rows of an earlier prefix are not called live once a new one is refused", async (t) => {
+  await cluster.client("refused").put("open/a", 1);
+  const page = await visit(t, "documents", "refused", await tokenFor("refused", "read:open/"));
+  await choosePrefix(page, "open/");
+  await sees(page, "Documents", "open/a1", "Live");
+  await choosePrefix(page, "closed/");
+  await sees(page, "Documents", "(forbidden)");
+  assert.doesNotMatch(await textOf(page, "Documents"), /Live|open\/a1/);
+});
+
+test("keys keep their order, and no string reorders the JSON around it", async (t) => {
+  const ordered = '{"b":1,"10":2,"~3":"4","2":{"1":"\\"0\\":","0":0}}';
+  const put = { method: "PUT", headers: { authorization: `Bearer ${cluster.token}` }, body: ordered };
+  assert.ok((await fetch(`${node}/v1/spaces/exact/docs/ordered`, put)).ok);
+  const set = {
+    forced: ["\u202e", 12345],
+    hebrew: ["\u05d0", 1, 2, "\u05d1"],
+    long: "\u00e9".repeat(50_000),
+  };
+  await cluster.client("exact").commit({ set });
+  const page = await visit(t, "documents", "exact");
+  await sees(page, "Documents", ordered, '["\\u202e",12345]', "Showing 4 of 4");
+
+  const lefts = await page.locator("code", { hasText: "\u05d0" }).evaluate((code) => {
+    const [texts, range] = [document.createTreeWalker(code, NodeFilter.SHOW_TEXT), new Range()];
+    const lefts: number[] = [];
+    for (let text = texts.nextNode(); text; text = texts.nextNode()) {
+      for (let at = 0; at < (text.nodeValue ?? "").length; at++) {
+        range.setStart(text, at);
+        range.setEnd(text, at + 1);
+        lefts.push(range.getBoundingClientRect().left);
+      }
+    }
+    return lefts;
+  });
+  assert.deepEqual([lefts.length, lefts], [13, [...lefts].sort((a, b) => a - b)]);
+});
+
+test("a space that is too large to watch shows its derived values too", async (t) => {
+  const space = await cluster.space();
+  for (const part of ["a", "b"]) {
+    const set = Object.fromEntries(Array.from({ length: 5001 }, (_, n) => [`${part}/${n}`, n]));
+    await cluster.client(space).commit({ set });
+  }
+  await sees(await visit(t, "documents", space), "Documents", "are polled", "@sample/double0");
+});
+
+test("an open view of logs drops a deleted space's lines", async (t) => {
+  const sell = async (item: string) => {
+    await cluster.command("deploy", "--space", "tenants", join(ROOT, "console/test/shop.ts"));
+    await cluster.client("tenants").put(`stock/${item}`, 1);
+    await cluster.client("tenants").program("shop").call("sell", { item });
+  };
+  await sell("tea");
+  const page = await visit(t, "logs", "tenants");
+  await sees(page, "Logs", "sold tea");
+  await cluster.command("spaces", "delete", "tenants", "--yes");
+  await sell("coffee");
+  await sees(page, "Logs", "sold coffee");
+  assert.doesNotMatch(await textOf(page, "Logs"), /sold tea/);
+});
+
+test("a derived value that holds an error is among the failures", async (t) => {
+  const [space, open] = [await cluster.space(), await browse(t)];
+  await cluster.client(space).put("count", 13);
+  const page = await open(address("failures", space));
+  await sees(page, "Failures", "@sample/double", "unlucky");
+  const mayNotRead = await open(address("failures", space, await tokenFor(space, "operate")));
+  await sees(mayNotRead, "Failures", "Derived values that hold an error: 1");
+  await cluster.client(space).put("count", 1);
+  await sees(page, "Failures", "No failures");
+});
+
+test("a space that is being deleted is not called idle", async (t) => {
+  const space = await cluster.space();
+  const status = JSON.parse(await cluster.command("status", "--space", space, "--json"));
+  const page = await visit(t, "overview", space);
+  // A real deletion is over before the view asks.
+  await page.route(`**/v1/spaces/${space}`, (route) =>
+    route.fulfill({ json: { ...status, deleting: true } }),
+  );
+  await sees(page, "Status", "being deleted");
+});
+
+test("more tabs of documents than a browser has connections are all live", async (t) => {
+  const [client, open, pages] = [cluster.client("tabs"), await browse(t), [] as Page[]];
+  await client.put("n", 1);
+  for (let tab = 0; tab < 7; tab++) pages.push(await open(address("documents", "tabs")));
+  await client.put("n", 2);
+  await eventually("all tabs at once", async () => {
+    const texts = await Promise.all(pages.map((page) => textOf(page, "Documents")));
+    return texts.every((text) => /n2.*Live/.test(text));
+  });
+});
+
+test("a token in curly quotes is not taken for an outage", async (t) => {
+  await sees(await visit(t, "spaces", "", `\u201c${cluster.token}\u201d`), "Spaces", "curly quote");
+});
