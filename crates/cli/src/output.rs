@@ -9,13 +9,17 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tabwriter::TabWriter;
 use tidewell_model::UnixMs;
 
+/// RFC 3339 ends before it.
+const YEAR_10_000: UnixMs = 253_402_300_800_000;
+
 /// The other end of standard output has closed, as after `| head`. That is no failure.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output was closed")]
 pub struct ReaderLeft;
 
+/// In one write, or a reader that has had all the text could leave before the line's end.
 pub fn line(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    match io::stdout().write_all(format!("{text}\n").as_bytes()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderLeft.into()),
         written => Ok(written?),
     }
@@ -57,6 +61,9 @@ pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Res
 }
 
 pub fn time(at: UnixMs) -> String {
+    if at >= YEAR_10_000 {
+        return format!("{at} ms after 1970");
+    }
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at)).to_string()
 }
 

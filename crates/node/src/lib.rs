@@ -31,5 +31,6 @@ pub use allocator::Allocator;
 pub use files::read_secret;
 pub use https::install_cryptography;
 pub use marker::marker_path;
+pub use membership::RETIRED;
 pub use options::{Options, role_parser};
 pub use run::run;

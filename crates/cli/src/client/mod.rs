@@ -22,7 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a node holds any request that the commands make.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const SILENCE: Duration = Duration::from_secs(20);
+/// Three of a node's heartbeats.
+const SILENCE_OF_A_STREAM: Duration = Duration::from_secs(45);
+/// A body that has been written may still wait in buffers on its way. It is allowed for at this many bytes a second...
+const SLOWEST_LINK: u64 = 20_000;
+/// ...up to the time that a node gives it.
+const LONGEST_UPLOAD_SECONDS: u64 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Client {
@@ -69,7 +75,7 @@ impl Client {
             .proxy(None)
             .max_redirects(0)
             .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_global(Some(ATTEMPT_TIMEOUT));
+            .timeout_resolve(Some(SILENCE));
         let authorization = format!("Bearer {token}");
         Ok(Self { agent: config.build().into(), urls, authorization, current: Cell::new(0) })
     }
@@ -82,7 +88,8 @@ impl Client {
     /// Tries node after node until one gives a final answer, but only while that is safe.
     pub fn send(&self, request: &Request) -> Result<Reply> {
         let deadline = Instant::now() + if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
-        let (mut refusals, mut last_failure) = (0, None);
+        // The last two are of nodes that never got the request, and of those that may have.
+        let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
         loop {
             let url = &self.urls[self.current.get()];
             let failure = match self.attempt(url, request) {
@@ -90,13 +97,13 @@ impl Client {
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
                 Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
                 Err(error @ (ureq::Error::Http(_) | ureq::Error::BadUri(_) | ureq::Error::HostNotFound)) => {
-                    return Err(anyhow!(error).context(format!("cannot send a request to {url}")));
+                    obstacle = Some(anyhow!(error).context(format!("cannot send a request to {url}")));
+                    None
                 }
-                Err(ureq::Error::Io(error))
-                    if error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>()) =>
-                {
+                Err(ureq::Error::Io(error)) if is_refused_certificate(&error) => {
                     let hint = "SSL_CERT_FILE can name the certificates to trust";
-                    return Err(anyhow!(error).context(format!("no secure connection to {url}; {hint}")));
+                    obstacle = Some(anyhow!(error).context(format!("no secure connection to {url}; {hint}")));
+                    None
                 }
                 Err(error) => Some(anyhow!(error).context(url.clone())),
             };
@@ -110,7 +117,9 @@ impl Client {
             } else {
                 refusals += 1;
                 if refusals == self.urls.len() {
-                    bail!("nothing listens at {}; is the cluster running?", self.urls.join(", "));
+                    let urls = self.urls.join(", ");
+                    return Err(obstacle
+                        .unwrap_or_else(|| anyhow!("nothing listens at {urls}; is the cluster running?")));
                 }
             }
         }
@@ -138,11 +147,12 @@ impl Client {
         if let Some(version) = request.if_match {
             head = head.header("if-match", format!("\"{version}\""));
         }
-        let mut sent = head.body(&request.body)?;
-        if request.is_endless {
-            let config = self.agent.configure_request(sent).timeout_global(None);
-            sent = config.timeout_recv_response(Some(ATTEMPT_TIMEOUT)).build();
-        }
+        let upload = (request.body.len() as u64 / SLOWEST_LINK).min(LONGEST_UPLOAD_SECONDS);
+        let silence = Some(SILENCE + Duration::from_secs(upload));
+        let config = self.agent.configure_request(head.body(&request.body)?);
+        let config = config.timeout_per_write(silence).timeout_recv_response(silence);
+        let sent =
+            config.timeout_per_read(silence.max(request.is_endless.then_some(SILENCE_OF_A_STREAM))).build();
         let (head, mut body) = self.agent.run(sent)?.into_parts();
         let status = head.status.as_u16();
         let version = head
@@ -157,6 +167,18 @@ impl Client {
         }
         Ok(reply)
     }
+}
+
+/// Other errors of TLS may come after the request has left.
+fn is_refused_certificate(error: &std::io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(
+        cause,
+        Some(
+            rustls::Error::InvalidCertificate(_)
+                | rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)
+        )
+    )
 }
 
 #[cfg(test)]

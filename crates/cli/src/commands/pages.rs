@@ -27,7 +27,7 @@ pub fn print<const N: usize>(
         for item in serde_json::from_str::<Vec<&RawValue>>(part(field)?)? {
             match as_json {
                 true => output::line(item)?,
-                false => rows.push(row(&serde_json::from_str(item.get())?)),
+                false => rows.push(row(&parse(item)?)),
             }
         }
         next = serde_json::from_str(part("next")?)?;
@@ -37,6 +37,17 @@ pub fn print<const N: usize>(
         return Ok(());
     }
     output::table([headings.map(String::from)].into_iter().chain(rows))
+}
+
+/// A user's payload stays text, since its numbers may be beyond a double, and its depth beyond the parser's.
+fn parse(item: &RawValue) -> Result<Value> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(item.get())?;
+    let field = |(name, text): (String, &RawValue)| {
+        let is_kept = name == "payload" && !text.get().starts_with('"') && text.get() != "null";
+        let value = serde_json::from_str(text.get()).ok().filter(|_| !is_kept);
+        (name, value.unwrap_or_else(|| Value::from(text.get())))
+    };
+    Ok(fields.into_iter().map(field).collect())
 }
 
 /// A value as a table shows it.

@@ -78,10 +78,16 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
 }
 
 fn print_space(space: Space) -> Result<()> {
+    let is_idle = !space.stuck && space.pending_events == 0;
     let executor = space.executor.map(|name| format!("{name} (epoch {})", space.epoch));
     let rows = [
         ("seq", space.seq.to_string()),
-        ("executor", executor.unwrap_or_else(|| "none, the space is idle".into())),
+        (
+            "executor",
+            executor.unwrap_or_else(|| {
+                if is_idle { "none, the space is idle" } else { "none, though work waits" }.into()
+            }),
+        ),
         ("leader", space.leader),
         ("copies", space.replicas.join(", ")),
         ("pending events", space.pending_events.to_string()),

@@ -1,7 +1,6 @@
 //! `tidewell watch`.
 
 use std::io::{BufRead, BufReader, Read};
-use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,8 +13,6 @@ use super::docs::Doc;
 use crate::client::{NoAnswer, Refusal, encode};
 use crate::output;
 
-/// Three of a node's heartbeats.
-const SILENCE: Duration = Duration::from_secs(45);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -50,17 +47,24 @@ impl Watch {
         let ids = self.ids.iter().map(|id| format!("id={}", encode(id)));
         let query: Vec<_> =
             ids.chain(self.prefixes.iter().map(|prefix| format!("prefix={}", encode(prefix)))).collect();
-        let request = self.place.request(Method::GET, format!("watch?{}", query.join("&"))).endless();
+        let request = self.place.request(Method::POST, "watch").body(query.join("&")).repeatable().endless();
         let client = self.place.connection.open()?;
         let mut reply = client.call(&request)?;
         loop {
             let cause = self.print_all(reply.stream.context("the answer is no stream of events")?)?;
             eprintln!("{}; reconnecting", output::one_line(&cause));
             client.try_another_node();
+            let mut told = String::new();
             reply = loop {
                 std::thread::sleep(RECONNECT_PAUSE);
                 match client.call(&request) {
-                    Err(error) if !error.is::<Refusal>() || error.is::<NoAnswer>() => {}
+                    Err(error) if !error.is::<Refusal>() || error.is::<NoAnswer>() => {
+                        let cause = output::one_line(&error.root_cause().to_string());
+                        if cause != told {
+                            eprintln!("{cause}; still trying");
+                            told = cause;
+                        }
+                    }
                     reply => break reply?,
                 }
             };
@@ -68,13 +72,8 @@ impl Watch {
     }
 
     /// Says why the stream ended, if another may do better.
-    fn print_all(&self, stream: impl Read + Send + 'static) -> Result<String> {
-        // A read cannot time out by itself, and a paused node would hold it for ever.
-        let (sender, lines) = mpsc::sync_channel(0);
-        std::thread::spawn(move || {
-            BufReader::new(stream).lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
-        });
-        while let Ok(line) = lines.recv_timeout(SILENCE) {
+    fn print_all(&self, stream: impl Read) -> Result<String> {
+        for line in BufReader::new(stream).lines().map_while(Result::ok) {
             let Some(data) = line.strip_prefix("data: ") else { continue };
             let Ok(event) = serde_json::from_str::<Event>(data) else { break };
             match event.error {

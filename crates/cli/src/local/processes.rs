@@ -92,13 +92,19 @@ impl Drop for Processes {
     }
 }
 
+#[derive(Debug)]
 pub struct Ended {
-    name: String,
+    pub name: String,
     log: PathBuf,
     status: ExitStatus,
 }
 
 impl Ended {
+    pub fn was_retired(&self) -> bool {
+        self.status.success()
+            && self.log_tail().contains(&format!("{} {}", self.name, tidewell_node::RETIRED))
+    }
+
     pub fn log_tail(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);

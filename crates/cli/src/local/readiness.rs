@@ -3,11 +3,11 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use ureq::http::Method;
 
 use super::cluster_file::{ClusterFile, Node};
-use super::processes::Processes;
+use super::processes::{Ended, Processes};
 use crate::client::cluster::Cluster;
 use crate::client::{Client, Reply, Request};
 use crate::output;
@@ -16,6 +16,10 @@ const START_TIMEOUT: Duration = Duration::from_secs(300);
 const COPIES: usize = 3;
 const COPIES_TIMEOUT: Duration = Duration::from_secs(10);
 const START_POLL: Duration = Duration::from_millis(25);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}, which ends with:\n{}", .0, .0.log_tail())]
+pub struct EndedEarly(pub Ended);
 
 /// Also returns as soon as `stopped` is true.
 pub fn wait_until_ready(
@@ -65,7 +69,7 @@ fn wait_for(
         && let Err(cause) = attempt()
     {
         if let Some(ended) = processes.take_ended()?.filter(|_| !stopped()) {
-            bail!("{ended}, which ends with:\n{}", ended.log_tail());
+            return Err(EndedEarly(ended).into());
         }
         if Instant::now() >= deadline {
             return Err(cause.context(format!("{lack} after {START_TIMEOUT:?}")));

@@ -17,7 +17,7 @@ use super::cluster_file::{ClusterFile, Node};
 use super::folder::{DEFAULT_DIR, Folder};
 use super::layout::Layout;
 use super::processes::Processes;
-use super::readiness;
+use super::readiness::{self, EndedEarly};
 use crate::output;
 use crate::signing::{expiry, read_key};
 
@@ -155,7 +155,7 @@ impl Up {
     fn supervise(
         &self,
         folder: &Folder,
-        layout: Layout,
+        mut layout: Layout,
         mut cluster: ClusterFile,
         stopped: &dyn Fn() -> bool,
     ) -> Result<()> {
@@ -163,7 +163,18 @@ impl Up {
         for node in &mut cluster.nodes {
             node.pid = processes.start(node, folder.log_path(&node.name))?;
         }
-        readiness::wait_until_ready(&cluster, layout.awaits_founding, &mut processes, stopped)?;
+        while let Err(error) =
+            readiness::wait_until_ready(&cluster, layout.awaits_founding, &mut processes, stopped)
+        {
+            // Only a `cluster remove` that reaches its end in this folder tells the layout.
+            let Some(EndedEarly(retired)) =
+                error.downcast_ref().filter(|it: &&EndedEarly| it.0.was_retired())
+            else {
+                return Err(error);
+            };
+            cluster.nodes.retain(|node| node.name != retired.name);
+            layout.retired.push(retired.name.clone());
+        }
         if !stopped() {
             Layout { awaits_founding: false, ..layout }.write(folder)?;
             folder.write_cluster_file(&cluster)?;

@@ -1,9 +1,14 @@
 //! The project's own esbuild.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::input;
 
 /// Packages are resolved as for a browser, which like the sandbox has none of Node's modules.
 const COMMON_FLAGS: [&str; 6] = [
@@ -43,7 +48,26 @@ impl Bundler {
         self.run(&[])
     }
 
+    /// esbuild reads the imports itself, and puts U+FFFD for bytes that are not UTF-8. It names them only in a run
+    /// that writes files, whose map would have other paths.
     fn run(&self, flags: &[&str]) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Metafile {
+            inputs: BTreeMap<PathBuf, IgnoredAny>,
+        }
+        let (bundle, folder) = (self.esbuild(flags)?, tempfile::tempdir()?);
+        let metafile = folder.path().join("meta.json");
+        let files =
+            [format!("--outdir={}", folder.path().display()), format!("--metafile={}", metafile.display())];
+        self.esbuild(&[flags, &files.each_ref().map(String::as_str)].concat())?;
+        let Metafile { inputs } = serde_json::from_str(&input::text(&metafile)?)?;
+        // Node.js reads a package's files in the same way.
+        let is_own = |path: &&PathBuf| path.is_file() && path.iter().all(|part| part != "node_modules");
+        inputs.keys().filter(is_own).try_for_each(|path| input::text(path).map(drop))?;
+        Ok(bundle)
+    }
+
+    fn esbuild(&self, flags: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.esbuild);
         command.arg(&self.entry).args(COMMON_FLAGS).args(flags).stdin(Stdio::null());
         let output = command.output().with_context(|| format!("cannot run {}", self.esbuild.display()))?;

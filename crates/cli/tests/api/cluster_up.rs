@@ -135,3 +135,20 @@ fn commands_pass_over_a_dead_node() {
     });
     cluster.check_health().unwrap();
 }
+
+#[test]
+fn a_folder_opens_without_a_node_that_was_retired_behind_its_back() {
+    let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(6).unwrap());
+    let dir = dir.path();
+    let line = format!("cluster up --json --stores 1 --executors 2 --threads 1 --port {}", ports.first);
+    let (mut launcher, pids) = Launcher::start(dir, &line);
+    let layout = fs::read(dir.join("layout.json")).unwrap();
+    stdout(&run(dir, "cluster remove executor-1"));
+    eventually("the node to end", || test_kill_process(pids[1]).err());
+    assert!(launcher.stop(Signal::TERM));
+    fs::write(dir.join("layout.json"), layout).unwrap();
+
+    let (_launcher, pids) = Launcher::start(dir, &line);
+    assert_eq!(pids.len(), 2);
+    stdout(&run(dir, "put --space s a 1"));
+}

@@ -187,3 +187,27 @@ fn an_empty_token_or_url_does_not_stand_for_the_local_clusters() {
         assert_contains(stderr(&get(&[], &[("TIDEWELL_URL", empty)])), "the URL is empty");
     }
 }
+
+#[test]
+fn the_list_of_timers_shows_any_date_and_any_payload() {
+    let shell = Shell::new();
+    let send = "ctx.send('p/go', [JSON.rawJSON('1e400'), 2n ** 70n], { delayMs: Number.MAX_SAFE_INTEGER })";
+    shell.space.deploy("p", &format!("on: {{ go(ctx) {{ {send}; }} }}"));
+    shell.space.run("go", "null");
+    let table = shell.prints("queue timers");
+    assert_contains(&table, "ms after 1970");
+    assert_contains(&table, "[1e400,1180591620717411303424]");
+}
+
+#[test]
+fn an_imported_file_that_is_not_utf_8_is_refused() {
+    let shell = Shell::new();
+    let packages = concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules");
+    std::os::unix::fs::symlink(packages, shell.folder.path().join("node_modules")).unwrap();
+    shell.write("p.ts", format!("import word from './word.json';\n{}", source("on: { go: () => word }")));
+    shell.write("word.json", b"\n\"caf\xe9\"");
+    assert_contains(stderr(&shell.run("deploy p.ts")), "word.json, line 2: this is not UTF-8");
+    shell.write("word.json", "\"café\"");
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "café");
+}

@@ -1,7 +1,7 @@
 //! The connections of programs' HTTP requests: how long they may last, how they may end, and what they need.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,17 +13,14 @@ use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
+use crate::command_links::address_of;
 use crate::https::write_certificate;
 use crate::requests::{CALLER, response};
 use crate::support::{Space, eventually, options};
 
 /// Makes one request, from nodes that trust the certificates in `trusted`. `serve` gets each attempt, with its number.
 fn request_to(scheme: &str, trusted: &Path, serve: impl Fn(TcpStream, usize) + Send + 'static) -> Space {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    std::thread::spawn(move || {
-        listener.incoming().zip(0..).for_each(|(it, number)| serve(it.unwrap(), number))
-    });
+    let address = address_of(serve);
     let mut cluster = LocalCluster::start(options(&format!("--allow-host {address}"))).unwrap();
     cluster.kill_all().unwrap();
     for node in &mut cluster.nodes {

@@ -5,6 +5,7 @@ mod backups;
 mod bad_input;
 mod clocks;
 mod cluster_up;
+mod command_links;
 mod commands;
 mod connections;
 mod copies;

@@ -56,7 +56,7 @@ pub async fn answer(gateway: &Arc<Gateway>, request: hyper::Request<Incoming>) -
     let plain =
         |reply: Answer| reply.unwrap_or_else(|e| error_reply(&e)).map(|body| Either::Left(body.into()));
     let mut reply = match route {
-        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &Head::of(&head))).await {
+        Some(Route::Watch(space)) => match Box::pin(watch(gateway, space, &Head::of(&head), body)).await {
             Ok(events) => events.map(|events| Either::Right(StreamBody::new(events))),
             Err(error) => plain(Err(error)),
         },
@@ -129,9 +129,18 @@ async fn watch(
     gateway: &Arc<Gateway>,
     space: &str,
     head: &Head<'_>,
+    body: Incoming,
 ) -> Result<hyper::Response<watches::Events>, ApiError> {
-    let claims = authenticate(gateway, head)?;
-    watches::serve(gateway, claims, name(space)?, head.query).await
+    let (claims, space) = (authenticate(gateway, head)?, name(space)?);
+    if head.method.is_safe() {
+        return watches::serve(gateway, claims, space, head.query).await;
+    }
+    claims.require_space(&space)?;
+    let mut upload = Upload::new(gateway.memory.account(&space), Source::Arriving(body));
+    let form = upload.read("the form", watches::FORM_BYTES).await?;
+    let form = str::from_utf8(&form).ok().filter(|_| head.query.is_empty());
+    let form = form.ok_or_else(|| bad_request("a POST has all ids and prefixes in its body, as a form"))?;
+    watches::serve(gateway, claims, space.clone(), form).await
 }
 
 fn refuse_path(path: &str) -> Reply {

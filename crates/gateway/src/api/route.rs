@@ -79,7 +79,7 @@ impl<'a> Route<'a> {
                 Some((_, "")) => return None,
                 parts => parts.unwrap_or((rest, "")),
             };
-            if (method, rest) == ("GET", "watch") {
+            if matches!((method, rest), ("GET" | "POST", "watch")) {
                 return Some(Self::Watch(space));
             }
             return SpaceRoute::find(method, rest).map(|route| Self::Space(space, route));

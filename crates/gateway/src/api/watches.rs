@@ -16,6 +16,9 @@ use crate::auth::Claims;
 use crate::http::{error_reply, query_pairs, reply_of};
 use crate::live::{Framing, HEARTBEAT, Watcher, require_rights, targets};
 
+/// Enough for as many of the longest ids as a watch may have, with every byte escaped.
+pub const FORM_BYTES: usize = 2 << 20;
+
 pub type Events = BoxStream<'static, Result<Frame<Bytes>, Infallible>>;
 
 /// Waits for the first update, so that a watch that cannot start gets a plain error.

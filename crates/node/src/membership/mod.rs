@@ -20,6 +20,8 @@ use crate::clock::Clock;
 use crate::strain::Strain;
 use crate::switchboard::Switchboard;
 
+/// Follows its name in the last words of such a node.
+pub const RETIRED: &str = "has been retired; only a node with a new name can join";
 const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
     without its data, which must never serve again; retire it with `tidewell cluster remove`, or start it with an \
     empty --data folder";
@@ -143,7 +145,7 @@ impl MembershipTask {
             }
             MemberAction::Drain => switchboard.parts().duty.begin_stopping(),
             MemberAction::Retired => {
-                tracing::warn!("{} has been retired; only a node with a new name can join", self.info.name);
+                tracing::warn!("{} {RETIRED}", self.info.name);
                 return Ok(ControlFlow::Break(()));
             }
             MemberAction::Fenced => anyhow::bail!(FENCED),

@@ -1,0 +1,71 @@
+//! The commands, when their way to a node is slow or one node cannot be trusted.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use crate::connections::{over_tls, read_head};
+use crate::https::write_certificate;
+use crate::requests::response;
+use crate::support::{BINARY, Space, assert_contains, stderr, stdout};
+
+pub fn address_of(serve: impl Fn(TcpStream, usize) + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        listener.incoming().zip(0..).for_each(|(it, number)| serve(it.unwrap(), number))
+    });
+    address
+}
+
+fn get_from(urls: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command
+        .env_clear()
+        .env("TIDEWELL_URL", urls)
+        .env("TIDEWELL_TOKEN", "any")
+        .args(["get", "--space", "s", "a"]);
+    command
+}
+
+#[test]
+fn a_node_whose_certificate_is_not_trusted_is_passed_over() {
+    let dir = tempfile::tempdir().unwrap();
+    write_certificate(dir.path(), "other");
+    let bad = format!("https://{}", address_of(over_tls(dir.path(), vec![response("200 OK", "1")])));
+    let good = address_of(|mut stream, _| {
+        read_head(&stream);
+        stream.write_all(&response("200 OK", "2")).unwrap();
+    });
+    let run =
+        |urls: &str| get_from(urls).env("SSL_CERT_FILE", dir.path().join("other.crt")).output().unwrap();
+    assert_eq!(stdout(&run(&format!("{bad},http://{good}"))), "2\n");
+    assert_contains(stderr(&run(&format!("{bad},{bad}"))), "no secure connection");
+}
+
+#[test]
+fn an_answer_that_keeps_coming_is_waited_for() {
+    let node = address_of(|mut stream, number| {
+        read_head(&stream);
+        stream.write_all(&response("200 OK", number.to_string())).unwrap();
+        // A later attempt is answered at once, to fail the test.
+        for _ in (0..21).filter(|_| number == 0) {
+            std::thread::sleep(Duration::from_secs(1));
+            let _ = stream.write_all(b" ");
+        }
+    });
+    assert_eq!(stdout(&get_from(&format!("http://{node}")).output().unwrap()).trim(), "0");
+}
+
+#[test]
+fn a_watch_takes_more_ids_than_fit_in_a_url() {
+    let space = Space::new();
+    let ids: Vec<_> = (0..1_000).map(|number| format!("{number:0>100}")).collect();
+    space.put(&ids[999], "\"last\"");
+    let mut watch = space.command(&["watch", "--json"]).args(&ids).stdout(Stdio::piped()).spawn().unwrap();
+    let mut first = String::new();
+    BufReader::new(watch.stdout.take().unwrap()).read_line(&mut first).unwrap();
+    watch.kill().and_then(|()| watch.wait()).unwrap();
+    assert_contains(first, "\"last\"");
+}
