@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewell_model::storage::{Scan, Table, View};
-use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, DiskLog, OpenError};
+use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, DiskLog, OpenError, Wiper};
 use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, WriteError};
 
 const ROWS: u64 = 2_000;
@@ -291,4 +291,45 @@ fn a_disk_that_takes_no_more_files_stops_the_engine_and_loses_nothing_flushed() 
     fs::rename(&elsewhere, &state).unwrap();
     let engine = open(folder.path()).unwrap().engine;
     assert_eq!(engine.get(Table::Data, &[0; 8]), Ok(Some(vec![0; 160].into())));
+}
+
+#[test]
+fn a_wipe_waits_for_unwanted_rows_to_go_and_then_leaves_no_trace_of_them() {
+    let folder = filled_folder();
+    let is_readable = || {
+        let files =
+            ["log", "state"].into_iter().flat_map(|part| fs::read_dir(folder.path().join(part)).unwrap());
+        let mut files = files.filter_map(|file| fs::read(file.unwrap().path()).ok());
+        files.any(|bytes| bytes.windows(7).any(|part| part == b"hunter2"))
+    };
+    fs::write(folder.path().join("UNWIPED"), "").unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    let mut wiper = Wiper::of(&disk, |_, _, value| value == b"hunter2").unwrap().unwrap();
+    let mut write = |write| {
+        let (done, is_done) = std::sync::mpsc::channel();
+        disk.engine.write(&[write]).unwrap();
+        disk.engine.flush(move |result| done.send(result).unwrap());
+        is_done.recv().unwrap().and_then(|()| disk.engine.retire_buffers()).unwrap();
+    };
+    write(EngineWrite::Put { table: Table::Data, key: b"secret", value: b"hunter2" });
+    let old = Entry { index: 1, term: 1, data: "hunter2".into() };
+    let writes = vec![(2, LogWrite::Append(vec![old])), (2, LogWrite::CutBefore(2))];
+    disk.log.write(&[LogBatch { token: ENTRIES + 1, writes }]).unwrap();
+    assert!(!wiper.try_to_wipe().unwrap() && is_readable());
+
+    write(EngineWrite::Put { table: Table::Data, key: b"secret", value: b"other" });
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while !wiper.try_to_wipe().unwrap() {
+        assert!(Instant::now() < deadline, "the wipe does not end");
+    }
+    assert!(!is_readable());
+    drop((wiper, disk));
+
+    let disk = open(folder.path()).unwrap();
+    assert!(Wiper::of(&disk, |_, _, _| true).unwrap().is_none());
+    assert_eq!(
+        disk.log.entries(1, 1, ENTRIES + 1, usize::MAX).unwrap(),
+        Vec::from_iter((1..=ENTRIES).map(entry))
+    );
+    assert_eq!(disk.engine.get(Table::Data, b"secret").unwrap().unwrap(), "other");
 }

@@ -24,7 +24,7 @@ mod stats;
 pub use admission::{Admission, Arrival, Burden};
 pub use context::{Action, Config, Context, Layers, Output};
 pub use executors::Executors;
-pub use format::contents::{Contents, Kind};
+pub use format::contents::{Contents, Kind, holds_plain_secret};
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
 pub use places::Places;

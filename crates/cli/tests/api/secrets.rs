@@ -94,10 +94,11 @@ fn a_start_with_another_secret_says_so_and_loses_nothing_and_the_old_one_carries
 }
 
 #[test]
-fn a_secret_that_format_1_stored_works_and_is_encrypted_unasked() {
+fn a_secret_that_format_1_stored_works_and_is_encrypted_and_wiped_unasked() {
     let (server, dir) = (Server::start(vec!["200 OK".into()]), tempfile::tempdir().unwrap());
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1-secret.tar.gz");
     assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&dir).status().unwrap().success());
+    assert_contains(files_with("hunter2", dir.path()), "/log/");
     let options = Options {
         dir: Some(dir.path().into()),
         ..options(&format!("--allow-host {}", server.address)).apart()
@@ -107,6 +108,10 @@ fn a_secret_that_format_1_stored_works_and_is_encrypted_unasked() {
     assert_contains(&space.wait_for_items("replies", 1)[0]["body"], "authorization: [secret]");
     assert_contains(&server.requests()[0], "authorization: Bearer hunter2");
     wait_until_all_is_encrypted(&space);
+    eventually("the wipe", || {
+        space.cluster.nodes.iter().all(|node| !node.data.join("UNWIPED").exists()).then_some(())
+    });
+    assert_eq!(files_with("hunter2", dir.path()), "");
 
     // Only an encrypted secret needs its key.
     let space = restart_with(space, &"2".repeat(32), None);

@@ -34,6 +34,7 @@ pub(super) enum Input {
     HandOver,
     ListCopies(mpsc::Sender<Vec<GroupStatus>>),
     Damaged(ShardId),
+    FlushEngine,
 }
 
 #[derive(Default)]

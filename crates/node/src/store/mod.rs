@@ -8,13 +8,14 @@ mod reserve;
 mod resolver;
 mod responses;
 mod scrub;
+mod wipe;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_replica::disk::{Disk, DiskEngine, DiskLog, Scrubber};
+use tidewell_replica::disk::{Disk, DiskEngine, DiskLog, Scrubber, Wiper};
 use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 
 use self::inbox::{Input, StoreInbox};
@@ -44,6 +45,7 @@ pub(crate) fn start(
     let node = config.replica.node;
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
+    let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
     let start_number = host.replicas().start_number();
@@ -72,6 +74,9 @@ pub(crate) fn start(
     })?;
     let scrub_inbox = inbox.clone();
     stop.spawn("scrub", move || scrub::keep_scrubbing(scrubber, period, &scrub_inbox))?;
+    if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
+        stop.spawn("wipe", move || wipe::wipe(wiper, &inbox))?;
+    }
     stop.spawn("raft", move || driver.run())?;
     Ok(inbox)
 }
@@ -166,6 +171,7 @@ impl Driver {
             Input::HttpDone(done) => self.host.on_http(done.0, done.1),
             Input::HandOver => self.host.begin_stopping(),
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
+            Input::FlushEngine => self.host.replicas().want_engine_flush(),
             Input::Damaged(group) => self.host.replicas().report_corrupt(group),
         }
         Ok(())

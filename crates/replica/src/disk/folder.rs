@@ -16,6 +16,8 @@ use super::label::{FORMAT, Label};
 const LABEL: &str = "LABEL";
 /// Left by a node that met damage which opening the folder would not find again.
 const DAMAGE_NOTE: &str = "DAMAGED";
+/// There from the raising of the format until the files have been [wiped](super::Wiper).
+const UNWIPED: &str = "UNWIPED";
 const LOG: &str = "log";
 const STATE: &str = "state";
 const ASIDE_PREFIX: &str = "corrupt-";
@@ -172,9 +174,18 @@ impl DataFolder {
     /// Keeps earlier releases out. It comes before any other write, since they would open the log and cut it.
     pub(super) fn raise_format(&self) -> Result<(), OpenError> {
         if let Some(earlier) = self.read_label()?.filter(|label| label.format != FORMAT) {
+            self.write_durably(UNWIPED, "")?;
             self.write_durably(LABEL, &Label { format: FORMAT, ..earlier }.to_text())?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_unwiped(&self) -> io::Result<bool> {
+        self.has(UNWIPED)
+    }
+
+    pub(super) fn note_wiped(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(UNWIPED))
     }
 
     /// Makes a newly created log and state durable, and declares the folder whole.

@@ -21,6 +21,7 @@ mod rocks;
 mod scrub;
 mod spares;
 mod tuning;
+mod wipe;
 mod worker;
 mod write_back;
 
@@ -32,6 +33,7 @@ pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
+pub use wipe::Wiper;
 
 /// The folder stays locked for as long as either part lives.
 pub struct Disk {

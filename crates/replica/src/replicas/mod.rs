@@ -269,6 +269,11 @@ impl<E: Engine, T> Replicas<E, T> {
         &mut self.engine
     }
 
+    /// Has the engine flushed, and so the logs cut, sooner than they would be.
+    pub fn want_engine_flush(&mut self) {
+        self.context.engine.want_flush();
+    }
+
     /// Reports the end of the flush that [`Output::flush_engine`] asked for.
     pub fn engine_flushed(&mut self) {
         self.context.engine.end_flush();

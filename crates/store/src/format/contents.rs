@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewell_model::backup::{SavedProgram, StoredRow};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::Table;
-use tidewell_model::{ApiError, DocId, HashMap, Json, Name};
+use tidewell_model::{ApiError, DocId, HashMap, Json, Name, SpaceHash};
 
 use super::rows::{
     CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, OUTBOX, PROGRAMS, REQUESTS,
@@ -41,6 +41,13 @@ impl Kind {
 pub fn secrets_in(row: &StoredRow) -> Result<Vec<StoredSecret>> {
     let carried = read(&CARRIED, row)?.map(|(_, all)| all).unwrap_or_default();
     Ok(carried.into_iter().chain(read(&SECRETS, row)?.map(|(_, secret)| secret)).collect())
+}
+
+/// Whether a row, under its whole key, is one of format 1 with the value of a secret.
+pub fn holds_plain_secret(table: Table, key: &[u8], value: &[u8]) -> bool {
+    let own = key.get(size_of::<SpaceHash>()..).and_then(|named| named.splitn(2, |&byte| byte == 0).nth(1));
+    value.first() == Some(&1)
+        && own.is_some_and(|key| SECRETS.own_key(table, key).or(CARRIED.own_key(table, key)).is_some())
 }
 
 /// One space in a backup.

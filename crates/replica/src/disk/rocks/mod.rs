@@ -4,6 +4,7 @@ mod emptied;
 mod keys;
 mod new_file;
 mod periods;
+mod rewrite;
 mod scrub;
 #[cfg(test)]
 mod tests;
