@@ -65,7 +65,7 @@ may have carried past it.
 | Finding | Outcome |
 |---|---|
 | A malformed event's stand-in cannot know the leadership in its id, so its poster could not find the outcome. | A look-up falls back to the id without one. |
-| In 7 of 300 seeds an answer quoted a secret. Lost attempts had carried it, and the restored store had no record of them. | Lost by nature, and documented. The simulated server now forgets at a restore. |
+| In 7 of 300 seeds an answer quoted a secret. Lost attempts had carried it, and the restored store had no record of them. | Lost by nature, and documented. The simulated server [forgets those attempts](bugs/an-answer-shows-a-secret-that-a-restore-has-lost.md). |
 | A running node refuses routes older than the one it knows, so it may never find a restored shard (from reading the code). | A call that keeps being redirected tries the leader that the redirect names. |
 | A map that is newer than all copies of a group stops their recovery for good (from reading the code). | Going on unasked would weaken the [guard against former members](former-members.md). The stores log it, and `cluster recover` takes the group over. A lost split has no remedy. |
 | The test of that remedy repeated `cluster recover` at once. The second survey saw the groups before the first takeover was done, and took healthy groups over again. | The order names the generation that was surveyed, and an heir that has leapt since ignores it. |

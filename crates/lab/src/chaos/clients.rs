@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use tidewell_model::{Seq, Text};
@@ -39,7 +40,8 @@ pub struct Clients {
     pub outside: Option<Text>,
     pub(super) last_tag: AtomicU32,
     answers: AtomicU64,
-    pub(super) restores: AtomicU32,
+    /// For each restore, the time up to which it has lost nothing.
+    pub(super) restores: Mutex<Vec<Micros>>,
     pub(super) overtime: AtomicBool,
 }
 
@@ -52,7 +54,7 @@ impl Clients {
             outside,
             last_tag: 0.into(),
             answers: 0.into(),
-            restores: 0.into(),
+            restores: Mutex::default(),
             overtime: false.into(),
         }
     }
@@ -63,7 +65,7 @@ impl Clients {
 
     /// While the stores are down. The first of their snapshots was taken after `since`.
     pub fn note_restore(&self, since: Micros) {
-        self.restores.fetch_add(1, Ordering::Relaxed);
+        self.restores.lock().push(since);
         self.recorder.record("", since, Entry::Restored);
     }
 

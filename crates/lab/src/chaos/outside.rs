@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::clients::Clients;
-use crate::check::history::{Attempt, Entry};
+use crate::check::history::{Attempt, Entry, Micros};
 use crate::check::script::{CallBody, SECRET, Tag, mix};
 
 const SLOWEST_MS: u64 = 1_500;
@@ -22,9 +21,14 @@ pub struct Outside {
     clients: Arc<Clients>,
     /// How many attempts at each call have been failed.
     failed: Mutex<BTreeMap<Tag, u32>>,
-    /// The secrets that each call's attempts have carried, one after another. By its key and the count of
-    /// restores, since a store cannot hide what a lost attempt carried.
-    secrets: Mutex<BTreeMap<(String, u32), String>>,
+    /// By a call's key, the secrets that its attempts have carried.
+    secrets: Mutex<BTreeMap<String, Vec<Carried>>>,
+}
+
+struct Carried {
+    secret: String,
+    at: Micros,
+    earlier_restores: usize,
 }
 
 /// What the server does with one attempt.
@@ -78,11 +82,17 @@ impl Outside {
         }
     }
 
+    /// Leaves out the attempts that a restore may have lost, since no store can hide what they carried.
     fn with_earlier_secrets(&self, key: &str, secret: &str) -> String {
-        let mut secrets = self.secrets.lock();
-        let all = secrets.entry((key.into(), self.clients.restores.load(Ordering::Relaxed))).or_default();
-        *all += secret;
-        all.clone()
+        let (mut secrets, restores) = (self.secrets.lock(), self.clients.restores.lock());
+        let all = secrets.entry(key.into()).or_default();
+        all.retain(|it| restores[it.earlier_restores..].iter().all(|&since| it.at < since));
+        all.push(Carried {
+            secret: secret.into(),
+            at: self.clients.recorder.now(),
+            earlier_restores: restores.len(),
+        });
+        all.iter().map(|it| it.secret.as_str()).collect()
     }
 
     fn is_to_fail(&self, call: &CallBody) -> bool {

@@ -411,3 +411,22 @@ fn hosts_that_hang_delay_no_request_to_another() {
         assert_eq!(world.shard.stats().pending_effects, 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: an answer shows a secret that a restore has lost")]
+fn known_issue_a_secret_that_was_set_after_a_snapshot_is_not_hidden_after_its_restore() {
+    let world = &mut requesting(1);
+    let snapshot = world.disk.tables.0.clone();
+    replace_secret(world, "later value");
+    answer_with(world, 503, &[], HttpBody::Text(String::new()));
+    world.pass(1_000);
+    assert_eq!(world.http.remove(0).headers[1].1.0, "later value");
+
+    world.disk.tables.0 = snapshot;
+    world.change_leader();
+    world.pass(10);
+    answer_with(world, 200, &[], HttpBody::Text("hunter2, later value".into()));
+    let reply = only_reply(world);
+    assert!(!reply.contains("hunter2"), "{reply}");
+    assert!(!reply.contains("later value"), "known issue: an answer shows a secret that a restore has lost");
+}

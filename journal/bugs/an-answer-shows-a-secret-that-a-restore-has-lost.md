@@ -1,0 +1,17 @@
+# An answer shows a secret that a restore has lost
+
+**Open.** Found by the simulator, in 7 of 300 seeds. A request is pending in a snapshot or backup. Its secret is then replaced, and an attempt carries the new value. After the restore, the server quotes that attempt, and the program gets the value unredacted.
+
+**Cause.** The restored store has never seen the value. Those that it knows to have been carried are hidden.
+
+**Why it stays.** Take two histories with the same snapshot and the same answer, which holds the text X. In one X was a lost value of the secret, and in the other it is ordinary text. The store cannot tell them apart, but has promised to hide X in the first and to deliver it in the second. Each way out gives up another promise, and none was built:
+
+| Option | What it breaks |
+|---|---|
+| Withhold the answer to every older request with a secret, once a new era begins | `replyTo` gets one of the server's answers. A loss of power begins an era too, so a payment that succeeded would end in an error though nothing was lost. |
+| Fix a request's secrets at its commit | Each attempt carries the present value, which is how a waiting request survives a change of keys. |
+| Send under a new `Idempotency-Key` after a restore | One key for each request. The server would act twice. |
+
+**The simulator.** Its server had been made to forget all earlier secrets at a restore. It now forgets only those of attempts after the first snapshot may have been taken, and quotes the others.
+
+**Test.** `store/tests/shard/http.rs`: `known_issue_a_secret_that_was_set_after_a_snapshot_…`, which is expected to fail.
