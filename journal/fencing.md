@@ -17,7 +17,7 @@ The first three were reasoned about, and not built.
 | Give the recovered cluster a new id | Every sound node that missed the change would be locked out too. |
 | Fence the whole store, in the handshake | Chosen. One check covers Raft, calls, feeds and maps, and needs no control group. |
 
-The price: a shard whose only copies are on fenced stores stays lost when they wake. Their folders are not touched.
+The price: a shard whose only copies are on fenced stores stays lost when they wake, until [the operator salvages it](bugs/a-fenced-stores-data-could-not-be-recovered.md). Their folders are not touched.
 
 ## Telling the old store from a new one under its name
 

@@ -97,6 +97,8 @@ enum Cluster {
     Resume(commands::resume::Resume),
     /// Bring back groups that have lost most of their copies. This may lose acknowledged writes
     Recover(members::Recover),
+    /// Let a fenced store back in, with only the shards that have no other copy
+    Salvage(members::Salvage),
 }
 
 fn main() -> ExitCode {
@@ -164,6 +166,7 @@ fn run(command: Command) -> Result<()> {
         Command::Cluster(Cluster::Init(command)) => command.run(),
         Command::Cluster(Cluster::Resume(command)) => command.run(),
         Command::Cluster(Cluster::Recover(command)) => command.run(),
+        Command::Cluster(Cluster::Salvage(command)) => command.run(),
         Command::Node(options) => run_node(*options),
     }
 }

@@ -24,7 +24,8 @@ pub struct Badge {
     pub(crate) founders: Vec<NodeId>,
     /// It has neither a map nor a copy of a group.
     pub(crate) is_empty: bool,
-    /// The fences that it knows. One around its own name is here only if it was empty when it heard of it.
+    /// The fences that it knows. One around its own name is here only if it was empty when it heard of it, or
+    /// has since been cut down to shards that nobody took over.
     pub(crate) fences: Vec<Fence>,
 }
 
@@ -35,6 +36,13 @@ pub struct Allegiance {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) fences: Vec<Fence>,
     pub(crate) is_fenced: bool,
+}
+
+impl Allegiance {
+    /// That of a fenced store which has dropped all that the cluster has gone on without. `None` if it is not fenced.
+    pub fn unfenced(self) -> Option<Self> {
+        self.is_fenced.then_some(Self { is_fenced: false, ..self })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -47,8 +47,7 @@ const FILES_IN_ADVANCE: u64 = 65_536;
 /// Runs a node until SIGINT or SIGTERM, or until it cannot go on.
 pub fn run(options: Options) -> anyhow::Result<()> {
     abort_on_panic();
-    // The data folder holds documents unencrypted.
-    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    keep_files_private();
     make_room_for_files().context("cannot raise the limit on open files")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((options.cores() / if options.role == Role::Both { 2 } else { 4 }).max(1))
@@ -70,6 +69,11 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         }
         result => result,
     }
+}
+
+/// The data folder holds documents unencrypted.
+pub(crate) fn keep_files_private() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
 }
 
 /// Each time that a process with threads outgrows its table of files, the kernel stalls the thread that

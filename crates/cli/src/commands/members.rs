@@ -1,12 +1,13 @@
-//! `tidewell cluster init`, `remove` and `recover`, for local and real clusters alike.
+//! `tidewell cluster init`, `remove`, `recover` and `salvage`, for local and real clusters alike.
 
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewell_model::Name;
+use tidewell_model::{Name, ShardId};
 use ureq::http::Method;
 
 use super::connection::Connection;
@@ -148,7 +149,8 @@ impl Recover {
         if !silent.is_empty() {
             format!("waits for {}: start them, or name them with --lost", silent.join(", "))
         } else if survivors.is_empty() {
-            "has no usable copy left".into()
+            "has no usable copy left: if a lost store's disk turns up, see `tidewell cluster salvage --help`"
+                .into()
         } else {
             format!(
                 "{} on from {}",
@@ -156,5 +158,30 @@ impl Recover {
                 survivors.join(", ")
             )
         }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Salvage {
+    /// The fenced store's data folder. The store must not be running
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The store's name
+    #[arg(long)]
+    name: Name,
+    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas. All others are
+    /// deleted from the folder
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    keep: Vec<ShardId>,
+}
+
+impl Salvage {
+    pub fn run(self) -> Result<()> {
+        tidewell_node::salvage(&self.data, &self.name, &self.keep)
+            .with_context(|| self.data.display().to_string())?;
+        output::line(format!(
+            "Start {}, and run `tidewell cluster recover` again without naming it.",
+            self.name
+        ))
     }
 }

@@ -1,6 +1,7 @@
 //! Real stores lose files, move to other addresses and meet their doubles, and come back whole.
 
 mod doubles;
+mod fenced;
 mod lost_files;
 mod moves;
 

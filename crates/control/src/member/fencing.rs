@@ -23,11 +23,13 @@ impl Member {
     pub fn badge(&self) -> Badge {
         let settled = self.settled_cluster();
         let is_first = self.atlas.version() == GENESIS_VERSION && settled.is_none();
+        let is_shown = |fence: &&Fence| !self.atlas.is_fenced || fence.store.id() != self.info.id();
         Badge {
             cluster: settled.or(self.atlas.cluster()),
             founders: self.atlas.nodes().take_while(|_| is_first).map(|(info, _)| info.id()).collect(),
             is_empty: !self.has_map() && !self.holds_copies,
-            fences: self.atlas.fences.clone(),
+            // A fenced store keeps its own fence for a salvage, and must not show it before.
+            fences: self.atlas.fences.iter().filter(is_shown).cloned().collect(),
         }
     }
 
@@ -74,6 +76,7 @@ impl Member {
         let (me, badge) = (self.info.id(), self.badge());
         if fences.iter().any(|fence| badge.is_barred_by(me, fence)) {
             self.atlas.is_fenced = true;
+            self.atlas.fences.extend(fences.iter().filter(|fence| badge.is_barred_by(me, fence)).cloned());
             self.actions.extend([MemberAction::Save, MemberAction::Fenced]);
             return;
         }

@@ -18,6 +18,7 @@ mod panics;
 mod purge;
 mod reclaim;
 mod rocks;
+mod salvage;
 mod scrub;
 mod spares;
 mod tuning;
@@ -32,6 +33,7 @@ pub use folder::{DataFolder, OpenError};
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
+pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use wipe::Wiper;
 

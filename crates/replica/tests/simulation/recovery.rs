@@ -420,3 +420,17 @@ fn two_stores_that_give_up_their_states_at_once_and_keep_their_logs_lose_nothing
         cluster.check();
     }
 }
+
+/// To nodes 0 and 1, this is the same as the death of node 2, after which they must go on.
+#[test]
+#[should_panic(expected = "known issue: stores that were named as lost acknowledge a write")]
+fn known_issue_stores_that_were_only_cut_off_acknowledge_writes_until_they_hear_of_a_takeover() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    cluster.map_lags = true;
+    cluster.isolate(2);
+    cluster.core(2).force(1, &[]).unwrap();
+    cluster.await_that("the takeover", |cluster| cluster.leader(1) == Some(2));
+    cluster.begin(0, 0, true);
+    cluster.run(1_000);
+    assert!(cluster.history.released == 0, "known issue: stores that were named as lost acknowledge a write");
+}

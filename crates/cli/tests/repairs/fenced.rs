@@ -1,0 +1,83 @@
+//! Stores that were named as lost, and are not.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tidewell_lab::chaos::until;
+use tidewell_lab::client::{Client, Method, Request};
+use tidewell_lab::local::LocalCluster;
+
+use crate::{await_exit, await_ready, client_of, start};
+
+async fn put(client: &Client, space: &str, text: &str) -> Result<()> {
+    client
+        .send_retrying(&Request::doc(Method::PUT, space, "note").json(&json!(text)))
+        .await?
+        .success()
+        .map(drop)
+}
+
+/// Repeats the command until only groups without a copy are left, and returns their ids.
+async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
+    let body = json!({ "lost": lost, "acceptDataLoss": true });
+    let (request, mut groups) = (Request::new(Method::POST, "/v1/cluster/recover").json(&body), Vec::new());
+    until("the survivors to take over", async || {
+        let mut answer = client.call::<Value>(&request).await?;
+        groups = serde_json::from_value::<Vec<Value>>(answer["groups"].take())?;
+        let is_controlled = client.send(0, &Request::get("/v1/cluster")).await?.status == 200;
+        Ok(is_controlled && groups.iter().all(|group| group["survivors"] == json!([])))
+    })
+    .await?;
+    let id = |group: &Value| Some(group["group"].as_str()?.rsplit(' ').next()?.to_owned());
+    groups.iter().map(id).collect::<Option<_>>().context("a group has no id")
+}
+
+fn salvage(cluster: &LocalCluster, store: &str, shards: &str) -> Result<String> {
+    let mut command = Command::new(&cluster.binary);
+    command.args(["cluster", "salvage", "--name", store, "--keep", shards, "--data"]);
+    Ok(String::from_utf8(command.arg(&cluster.node(store).data).output()?.stderr)?)
+}
+
+/// A space with a copy on `node-1`, or one without.
+async fn find_space(client: &Client, is_on_first: bool) -> Result<String> {
+    for space in (0..500).map(|number| format!("space-{number}")) {
+        if client.status(&space).await?.replicas.contains(&"node-1".into()) == is_on_first {
+            return Ok(space);
+        }
+    }
+    anyhow::bail!("there is no such space")
+}
+
+#[tokio::test]
+async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_else_does() -> Result<()> {
+    let mut cluster = start(4, &[]).await?;
+    let client = client_of(&cluster, "node-1")?;
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    let (survived, stranded) = (find_space(&client, true).await?, find_space(&client, false).await?);
+    put(&client, &survived, "before").await?;
+    put(&client, &stranded, "before").await?;
+    // Only a leader is sure to have the last write.
+    let returning = client.status(&stranded).await?.leader;
+    let mut lost = vec!["node-2", "node-3", "node-4"];
+    lost.iter().try_for_each(|store| cluster.kill(store))?;
+    let shards = recover(&client, &lost).await?.join(",");
+    put(&client, &survived, "after").await?;
+
+    ensure!(salvage(&cluster, &returning, &shards)?.contains("is not fenced"));
+    cluster.restart(&returning)?;
+    await_exit(&mut cluster, &returning).await?;
+    ensure!(salvage(&cluster, &returning, "99")?.contains("no whole copy of shard 99"));
+    let complaint = salvage(&cluster, &returning, &shards)?;
+    ensure!(complaint.is_empty(), "{complaint}");
+    cluster.restart(&returning)?;
+    lost.retain(|store| *store != returning);
+    until("every shard to have a copy", async || Ok(recover(&client, &lost).await?.is_empty())).await?;
+    await_ready(&cluster, &returning).await?;
+    let client = client_of(&cluster, &returning)?;
+    ensure!(
+        client.get(&stranded, "note").await? == "before" && client.get(&survived, "note").await? == "after"
+    );
+    put(&client, &stranded, "after").await?;
+    cluster.check_health()
+}
