@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::Finding;
 use crate::bench::{Plan, Run, Stage};
 use crate::chaos::{LoadMode, disturb_loads, end_load_faults, until};
-use crate::client::{Client, Request};
+use crate::client::{Client, Limits, Request};
 
 const PROGRAMS: f64 = 4_000.0;
 const EVENTS_PER_PROGRAM: u32 = 2;
@@ -34,10 +34,12 @@ pub async fn measure(run: &Arc<Run>, plan: Plan, scale: f64) -> Result<Stage> {
     run.for_each(0..programs, DEPLOYS_AT_ONCE, deploy).await?;
 
     let (events, warm_up) = (EVENTS_PER_PROGRAM * programs, plan.warm_up);
+    // They all wait at one node, and on the workload's connections would leave it none to there.
+    let client = run.client.limited(Limits { connections_per_node: events as usize, ..Limits::default() });
     let strike = async {
         sleep(warm_up).await;
         disturb_loads(&run.client, &space, PAGES, LoadMode::Flaky { ms: 3_600_000 }).await?;
-        let wait = |run: Arc<Run>, event| fail(run, space.clone(), event % programs, event);
+        let wait = |_, event| fail(client.clone(), space.clone(), event % programs, event);
         let waiters = run.for_each(0..events, events as usize, wait);
         let ((), failed_at) = tokio::try_join!(waiters, fail_loads(&run.client, &space, events))?;
         let took = failed_at.elapsed();
@@ -53,9 +55,9 @@ pub async fn measure(run: &Arc<Run>, plan: Plan, scale: f64) -> Result<Stage> {
 }
 
 /// Posts an event, and waits until it has failed as it should.
-async fn fail(run: Arc<Run>, space: Arc<str>, program: u32, number: u32) -> Result<()> {
+async fn fail(client: Client, space: Arc<str>, program: u32, number: u32) -> Result<()> {
     let event = Request::event(&space, &format!("p{program}"), "read").key(number.to_string());
-    let reply = run.client.post_and_wait(&event).await?;
+    let reply = client.post_and_wait(&event).await?;
     ensure!(reply.error["code"] == "load_failed", "{event}: expected load_failed, and got {reply:?}");
     Ok(())
 }
