@@ -1,7 +1,7 @@
 //! Code by its hash, shared by the thread's spaces. A space asks only for hashes that its own
 //! programs name, so sharing shows it nothing of another.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidewell_model::program::Code;
 use tidewell_model::{CodeHash, HashMap};
@@ -12,6 +12,8 @@ use crate::size::Size;
 pub struct Codes {
     young: HashMap<CodeHash, Arc<Code>>,
     old: HashMap<CodeHash, Arc<Code>>,
+    /// What has been dropped, but may still be held by a job.
+    dropped: HashMap<CodeHash, Weak<Code>>,
     young_bytes: usize,
     old_bytes: usize,
     generation_bytes: usize,
@@ -19,8 +21,8 @@ pub struct Codes {
 
 impl Codes {
     pub fn new(max_bytes: usize) -> Self {
-        let (young, old) = Default::default();
-        Self { young, old, young_bytes: 0, old_bytes: 0, generation_bytes: max_bytes / 2 }
+        let (young, old, dropped) = Default::default();
+        Self { young, old, dropped, young_bytes: 0, old_bytes: 0, generation_bytes: max_bytes / 2 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -31,7 +33,9 @@ impl Codes {
         if let Some(code) = self.young.get(hash) {
             return Some(code.clone());
         }
-        let code = self.old.remove(hash)?;
+        let Some(code) = self.old.remove(hash) else {
+            return self.dropped.get(hash)?.upgrade();
+        };
         self.old_bytes -= code.size();
         self.insert(code.clone());
         Some(code)
@@ -39,6 +43,8 @@ impl Codes {
 
     pub fn insert(&mut self, code: Arc<Code>) {
         if self.young_bytes >= self.generation_bytes {
+            self.dropped.extend(self.old.drain().map(|(hash, code)| (hash, Arc::downgrade(&code))));
+            self.dropped.retain(|_, code| code.strong_count() > 0);
             self.old = std::mem::take(&mut self.young);
             self.old_bytes = std::mem::take(&mut self.young_bytes);
         }

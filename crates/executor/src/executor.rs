@@ -19,6 +19,8 @@ use crate::{Config, Stats};
 const EVICTION_VISITS: usize = 2_000;
 /// After this many rounds that have freed too little, it rests until the next tick.
 const EVICTION_ROUNDS: u32 = 10;
+/// How long it trusts a measure of what it cannot free.
+const FLOOR_HOLDS_FOR: Millis = 1_000;
 
 struct Slot {
     space: Space,
@@ -49,6 +51,10 @@ pub struct Executor<R: Runner> {
     hand: SpaceId,
     /// The rounds since the last tick in which eviction freed too little.
     short_evictions: u32,
+    /// How many spaces eviction has gone through without reaching its goal.
+    swept_in_vain: usize,
+    /// What was left when it had last freed all that it could, and until when that counts.
+    floor: Option<(usize, Millis)>,
     /// Spaces have closed since the last tick, and their calls may still be out.
     has_orphans: bool,
 }
@@ -67,6 +73,8 @@ impl<R: Runner> Executor<R> {
             timers: BTreeSet::new(),
             hand: 0,
             short_evictions: 0,
+            swept_in_vain: 0,
+            floor: None,
             has_orphans: false,
         }
     }
@@ -305,12 +313,26 @@ impl<R: Runner> Executor<R> {
     }
 
     /// One clock hand goes round the cells of all spaces.
+    ///
+    /// What cannot be freed may fill the budget by itself. To empty the cache again and again would then save little, and
+    /// slow the very work whose end frees memory (thrashing). So while work waits, the cache may add an eighth to it.
     fn evict(&mut self) {
+        let has_waiting_work = self.cx.stats.parked_events + self.cx.stats.loads_in_flight > 0;
+        self.floor.take_if(|(_, until)| self.cx.now >= *until || !has_waiting_work);
+        let goal = self.cx.config.memory_budget.max(self.floor.map_or(0, |(floor, _)| floor + floor / 8));
         let mut visits = EVICTION_VISITS;
-        let mut spaces_left = 2 * self.slots.len();
         while visits > 0 && self.short_evictions < EVICTION_ROUNDS {
-            let excess = self.cx.bytes_used().saturating_sub(self.cx.config.memory_budget);
+            let excess = self.cx.bytes_used().saturating_sub(goal);
             if excess == 0 || self.slots.is_empty() {
+                self.swept_in_vain = 0;
+                return;
+            }
+            // The first time round only takes away second chances.
+            if self.swept_in_vain >= 2 * self.slots.len() {
+                mark!("what cannot be evicted fills the budget");
+                self.floor = Some((self.cx.bytes_used(), self.cx.now + FLOOR_HOLDS_FOR));
+                self.swept_in_vain = 0;
+                self.short_evictions += EVICTION_ROUNDS;
                 return;
             }
             let Some(&id) = self.round.range(self.hand..).next() else {
@@ -318,7 +340,7 @@ impl<R: Runner> Executor<R> {
                 continue;
             };
             // Freeing a little more than needed keeps a full cache from being swept at every flush.
-            let wanted = excess + self.cx.config.memory_budget / 256;
+            let wanted = excess + goal / 256;
             let slot = self.slots.get_mut(&id).expect("the round holds open spaces");
             let finished = slot.space.evict(&mut self.cx, wanted, &mut visits);
             self.hand = id + u64::from(finished);
@@ -328,8 +350,8 @@ impl<R: Runner> Executor<R> {
                 self.short_evictions = self.short_evictions.max(1);
             }
             self.account(id);
-            spaces_left = spaces_left.saturating_sub(1);
-            self.short_evictions += if spaces_left == 0 { EVICTION_ROUNDS } else { u32::from(visits == 0) };
+            self.swept_in_vain += usize::from(finished);
+            self.short_evictions += u32::from(visits == 0);
         }
     }
 }

@@ -62,8 +62,10 @@ pub enum Want {
 pub enum Priority {
     /// The whole space waits for it, so no cap holds it back.
     Space,
-    /// An event, a query or an outbox waits for it.
+    /// An event waits for it.
     Blocking(JobId),
+    /// A client's read does. These take turns with the events', since either may come in any number.
+    Reading(JobId),
     Background(JobId),
 }
 
@@ -110,6 +112,9 @@ pub struct Loader {
     pending: HashMap<Want, Pending>,
     /// May hold a load twice, after a rise in its priority.
     queue: BinaryHeap<Reverse<(Priority, u64, Want)>>,
+    /// The same for those that are for reads.
+    reads: BinaryHeap<Reverse<(Priority, u64, Want)>>,
+    last_was_read: bool,
     /// By when they are due: those that the whole space waits for, and the rest.
     retries: [BTreeMap<(Millis, u64), Want>; 2],
     next_number: u64,
@@ -147,16 +152,18 @@ impl Loader {
     }
 
     pub fn has_queued(&self) -> bool {
-        !self.queue.is_empty() || self.next_retry_at().is_some()
+        !self.queue.is_empty() || !self.reads.is_empty() || self.next_retry_at().is_some()
     }
 
     pub fn table_bytes(&self) -> usize {
-        self.queue.capacity().max(self.pending.len()) * size_of::<(Want, Want, Pending)>()
+        (self.queue.capacity() + self.reads.capacity()).max(self.pending.len())
+            * size_of::<(Want, Want, Pending)>()
     }
 
     pub fn shrink(&mut self) {
         self.pending.shrink_to(room_for(self.pending.len()));
         self.queue.shrink_to(room_for(self.queue.len()));
+        self.reads.shrink_to(room_for(self.reads.len()));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -177,17 +184,19 @@ impl Loader {
 
     /// The next load to send. Without room, only one that the whole space waits for.
     pub fn next(&mut self, has_room: bool) -> Option<Want> {
-        while self
-            .queue
-            .peek()
-            .is_some_and(|Reverse((priority, ..))| has_room || *priority == Priority::Space)
-        {
-            let Reverse((.., want)) = self.queue.pop()?;
+        loop {
+            let is_read = match self.queue.peek().map(|Reverse((priority, ..))| priority) {
+                Some(Priority::Space) => false,
+                _ if !has_room => return None,
+                Some(Priority::Blocking(_)) if self.last_was_read => false,
+                _ => !self.reads.is_empty(),
+            };
+            let Reverse((.., want)) = if is_read { &mut self.reads } else { &mut self.queue }.pop()?;
             if self.pending.get_mut(&want).is_some_and(|pending| std::mem::take(&mut pending.queued)) {
+                self.last_was_read = is_read;
                 return Some(want);
             }
         }
-        None
     }
 
     pub fn next_retry_at(&self) -> Option<Millis> {
@@ -239,6 +248,7 @@ impl Loader {
 
     fn enqueue(&mut self, want: Want, priority: Priority) {
         self.next_number += 1;
-        self.queue.push(Reverse((priority, self.next_number, want)));
+        let queue = if matches!(priority, Priority::Reading(_)) { &mut self.reads } else { &mut self.queue };
+        queue.push(Reverse((priority, self.next_number, want)));
     }
 }

@@ -23,6 +23,7 @@ mod queries;
 mod random;
 mod reference;
 mod scale;
+mod strained;
 mod told;
 mod user;
 mod wave_size;

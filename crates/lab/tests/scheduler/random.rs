@@ -174,6 +174,7 @@ impl Dice {
             ..Config::new(0, 0)
         };
         Setup {
+            wave_bytes: Setup::default().wave_bytes,
             space_bytes: u64::MAX,
             seed,
             executor,

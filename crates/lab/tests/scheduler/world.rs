@@ -39,6 +39,7 @@ pub struct Setup {
     /// The chance that a page, or a batch of answers, is cut short.
     pub short_pages: f64,
     pub space_bytes: u64,
+    pub wave_bytes: usize,
     /// What the executors' beats say.
     pub busy_permille: u16,
 }
@@ -55,6 +56,7 @@ impl Default for Setup {
             loss: 0.0,
             short_pages: 0.0,
             space_bytes: u64::MAX,
+            wave_bytes: 32 << 20,
             busy_permille: 100,
         }
     }
@@ -119,7 +121,8 @@ fn clock(now: Millis) -> Now {
 fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {
     let keyring = tidewell_store::Keyring::new(b"secret", None);
     let config = tidewell_store::Config::new(STORE, 86_400_000, 64 << 20, keyring);
-    let config = tidewell_store::Config { space_bytes: setup.space_bytes, ..config };
+    let config =
+        tidewell_store::Config { space_bytes: setup.space_bytes, wave_bytes: setup.wave_bytes, ..config };
     Shard::open(config, Leadership::draw(&[term]), HashRange::ALL, tables, clock(now)).unwrap()
 }
 

@@ -94,6 +94,10 @@ impl Footprint {
         self.docs.iter().map(|ix| &cache[*ix].id)
     }
 
+    pub fn cells(&self) -> &[CellIx] {
+        &self.docs
+    }
+
     pub fn ranges(&self) -> &[Arc<IdRange>] {
         &self.ranges
     }

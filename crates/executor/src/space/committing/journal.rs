@@ -45,7 +45,7 @@ pub struct Journal {
     sent_bytes: usize,
     open_bytes: usize,
     pub effects: u64,
-    /// Replaces `OPEN_RUNS` after a wave that was too large, and grows back with each commit.
+    /// Replaces `OPEN_RUNS` after a wave that was too large, and grows back with each that it limits.
     fewer_runs: Option<usize>,
 }
 
@@ -148,8 +148,9 @@ impl Space {
         cx.stats.events_committed += self.journal.sent.len() as u64;
         self.journal.sent_bytes = 0;
         self.causes.on_commit(seq);
-        self.journal.fewer_runs =
-            self.journal.fewer_runs.map(|runs| runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
+        if let Some(runs) = self.journal.fewer_runs.filter(|runs| self.journal.sent.len() >= *runs) {
+            self.journal.fewer_runs = Some(runs + runs / 8 + 1).filter(|&runs| runs < OPEN_RUNS);
+        }
         for run in self.journal.sent.drain(..) {
             run.footprint.release(&mut self.cache);
             self.journal.effects -= run.handled.effects.len() as u64;
@@ -184,7 +185,7 @@ impl Space {
             self.contention.on_withdrawal(cx.now, self.queue.has_turns(), self.arrears());
         }
         self.undo_writes(&withdrawn, Cause::Client);
-        self.rerun(cx, withdrawn);
+        self.rerun(cx, withdrawn, true);
     }
 
     /// Withdraws all runs but the first `count`, which saw nothing of the others.
@@ -193,7 +194,7 @@ impl Space {
         let later = self.journal.open.split_off(count.min(self.journal.open.len()));
         let hops = later.iter().map(|run| run.hops).max().unwrap_or_default();
         self.undo_writes(&later, Cause::Run { hops });
-        self.rerun(cx, later);
+        self.rerun(cx, later, false);
     }
 
     /// Takes back its writes and effects. What it read still counts, so a conflict runs it again.
@@ -244,7 +245,7 @@ impl Space {
     }
 
     /// Returns the runs' events to their lines, and starts each program's first again at once.
-    fn rerun(&mut self, cx: &mut Context, withdrawn: Vec<Run>) {
+    fn rerun(&mut self, cx: &mut Context, withdrawn: Vec<Run>, lost_to_client: bool) {
         self.withdrawn_runs += withdrawn.len() as u64;
         for run in withdrawn.iter().rev() {
             if let Some(later) = self.queue.job_of(&run.event.program) {
@@ -259,7 +260,14 @@ impl Space {
         }
         for run in withdrawn {
             let next = self.queue.next_of(&run.event.program, arrival(cx));
-            self.start_handler(cx, next, Losses { count: run.losses.count + 1, to_clients: true });
+            let to_clients = run.losses.to_clients || lost_to_client;
+            let is_first = next.is_some();
+            self.start_handler(cx, next, Losses { count: run.losses.count + 1, to_clients });
+            let Some(job) = self.queue.job_of(&run.event.program).filter(|_| is_first) else { continue };
+            // What it read has not been evicted yet, and now will not be.
+            run.footprint.cells().iter().for_each(|ix| self.hold(job, *ix));
+            // Or those that are withdrawn with it would get ahead of it again.
+            self.shield_if_starved(job, cx.now);
         }
     }
 }

@@ -3,8 +3,9 @@
 //! A job that has lost a few times gets a shield: a handler whose writes would spoil it is put off until
 //! it has finished. If it lost to clients, the space also takes its turn, during which the store holds
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
-//! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss. So a
-//! slow load holds others up for a bounded time, and the job still gets through in the end.
+//! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss.
+//! A handler's has that long for each of its loads. So a slow load holds others up for a bounded time, and the job
+//! still gets through in the end.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
@@ -132,9 +133,11 @@ impl Space {
 
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let losses = self.job(id).losses;
-        let Some(beyond) = losses.count.checked_sub(LOSSES_ALLOWED) else { return };
+        if losses.count < LOSSES_ALLOWED {
+            return;
+        }
         mark!("a job that keeps losing is shielded");
-        self.shield(id, now + backoff(FIRST_SHIELD, MAX_SHIELD, beyond));
+        self.shield(id, now + self.patience_of(id));
         if losses.to_clients {
             self.contention.want_turn();
         }
@@ -143,6 +146,16 @@ impl Space {
         if !self.jobs[&id].is_writer() && self.contention.favourite.is_none_or(is_older) {
             self.contention.favourite = Some(id);
         }
+    }
+
+    /// How long the job's shield waits for one load.
+    fn patience_of(&self, id: JobId) -> Millis {
+        backoff(FIRST_SHIELD, MAX_SHIELD, self.jobs[&id].losses.count.saturating_sub(LOSSES_ALLOWED))
+    }
+
+    /// Changes whenever the job, or what it waits for, is woken.
+    fn progress_of(&self, id: JobId) -> Option<(JobId, u32)> {
+        self.end_of_waits(id).map(|(last, _)| (last, self.jobs[&last].ticket))
     }
 
     /// Whether the turn's favourite has yet to get as far as the wave.
@@ -184,6 +197,7 @@ impl Space {
     fn shield(&mut self, id: JobId, until: Millis) {
         self.unshield(id);
         self.job(id).shield = Some(until);
+        self.job(id).progress = self.progress_of(id);
         self.contention.shields.insert((until, id));
     }
 
@@ -197,6 +211,8 @@ impl Space {
         while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
             if self.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
+            } else if self.jobs[&id].is_writer() && self.progress_of(id) != self.jobs[&id].progress {
+                self.shield(id, now + self.patience_of(id));
             } else {
                 self.lift_shield(id);
             }

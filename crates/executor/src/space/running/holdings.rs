@@ -30,9 +30,10 @@ pub struct Holding {
     /// When the job last took a step, or had a load answered.
     pub moved_at: Millis,
     /// It has been set aside since.
-    is_stalled: bool,
+    pub is_stalled: bool,
     times_stalled: u32,
-    loaded_bytes: usize,
+    /// What has been loaded for it, or for the derived values whose inputs it has kept.
+    pub loaded_bytes: usize,
     /// Its number among the thread's large readers.
     place: Option<Arc<u64>>,
 }
@@ -156,7 +157,7 @@ impl Space {
     /// It keeps its place among the large readers.
     fn set_aside(&mut self, id: JobId) {
         let place = self.job(id).holding.place.take();
-        self.start_afresh(id, true);
+        self.let_go_of_reads(id);
         self.lift_shield(id);
         self.job(id).holding.place = place;
         self.graph.unasked.remove(&id);

@@ -11,6 +11,7 @@ use tidewell_model::wave::DerivedValue;
 use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
 
 use super::holdings::Holding;
+use super::patron::Patron;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
@@ -124,12 +125,16 @@ pub struct Job {
     pub waiters: Vec<Waiter>,
     /// An event or a query depends on it.
     pub demanded: bool,
+    /// The first of those, or else itself.
+    pub patron: Patron,
     pub attempt: Attempt,
     /// The attempt has been thrown away. The job starts again when its wait ends, not before, so a
     /// busy document costs a parked job one rerun for each load and not one for each write.
     pub spoiled: bool,
     pub losses: Losses,
     pub shield: Option<Millis>,
+    /// Where it stood when it last got that.
+    pub progress: Option<(JobId, u32)>,
     pub paused: Option<RunKey>,
     pub slices: u64,
     /// It, or one that it has waited for, has taken more than one slice or batch.
@@ -163,7 +168,7 @@ impl Job {
     }
 
     pub fn priority(&self, id: JobId) -> Priority {
-        if self.demanded { Priority::Blocking(self.owner(id)) } else { Priority::Background(id) }
+        if self.demanded { self.patron.priority() } else { Priority::Background(id) }
     }
 
     pub fn is_writer(&self) -> bool {
@@ -182,6 +187,7 @@ impl Space {
         let id = self.last_job;
         let job = Job {
             demanded: !matches!(task, Task::Derive(_)),
+            patron: Patron::of(&task, id),
             task,
             wait: Wait::Nothing,
             ticket: 0,
@@ -190,6 +196,7 @@ impl Space {
             spoiled: true,
             losses,
             shield: None,
+            progress: None,
             paused: None,
             slices: 0,
             is_long: false,
@@ -299,21 +306,27 @@ impl Space {
 
     /// For a job that has done one part of its work, and needs nothing of it for the next.
     pub(in crate::space) fn start_afresh(&mut self, id: JobId, keeps_losses: bool) {
-        self.spoil(id);
-        let job = self.job(id);
-        job.held_spans = HeldSpans::default();
-        job.holding.let_go();
-        std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| self.cache.unpin(ix));
+        self.bequeath(id);
+        self.let_go_of_reads(id);
         if !keeps_losses {
             self.job(id).losses = Losses::default();
             self.lift_shield(id);
         }
     }
 
+    pub(super) fn let_go_of_reads(&mut self, id: JobId) {
+        self.spoil(id);
+        let job = self.job(id);
+        job.held_spans = HeldSpans::default();
+        job.holding.let_go();
+        std::mem::take(&mut job.held_cells).into_iter().for_each(|ix| self.cache.unpin(ix));
+    }
+
     /// Takes a job out of the space. Its waiters are the caller's to deal with, and its cells may be
     /// evicted from the next flush on.
     pub(in crate::space) fn remove_job(&mut self, id: JobId) -> Box<Job> {
         self.unshield(id);
+        self.bequeath(id);
         let mut job = self.jobs.remove(&id).expect("a job ends once");
         self.resting.forget(id, &job.wait);
         self.dropped_runs.extend(job.paused.take());

@@ -6,6 +6,7 @@
 pub mod holdings;
 mod inspect;
 pub mod job;
+mod patron;
 pub mod run;
 pub mod schedule;
 pub mod view;

@@ -184,7 +184,7 @@ impl Space {
         let Some(&Edge::Cell(cell)) = job.needs.front() else {
             unreachable!("a blocked run lacks something")
         };
-        let (owner, demanded, ticket) = (job.owner(id), job.demanded, job.ticket);
+        let (owner, demanded, patron, ticket) = (job.owner(id), job.demanded, job.patron, job.ticket);
         let is_private = match self.cache[cell].is_index() {
             true => self.view(owner).lacks_own_entries(cell),
             false => !self.jobs[&owner].attempt.writes.is_empty(),
@@ -202,7 +202,7 @@ impl Space {
         };
         self.wait_for_job(id, other);
         if demanded {
-            self.demand(other);
+            self.demand(other, patron);
         }
         if self.closes_a_ring(id, other) {
             self.break_ring(id);
@@ -220,21 +220,6 @@ impl Space {
         attempt.programs.push(program);
         attempt.overlay.get_or_insert_default().jobs.insert(cell, job);
         job
-    }
-
-    /// Moves forward the loads that an event or a query has come to depend on.
-    fn demand(&mut self, mut id: JobId) {
-        while let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.demanded) {
-            job.demanded = true;
-            match &job.wait {
-                Wait::Job(next) => id = *next,
-                Wait::Loads { wants, .. } => {
-                    wants.iter().for_each(|want| self.loader.promote(want.clone(), job.priority(id)));
-                }
-                Wait::Rest(_) => self.wake(id, true),
-                Wait::Nothing | Wait::Wave => {}
-            }
-        }
     }
 
     pub(in crate::space) fn awaited_by(&self, id: JobId) -> Option<JobId> {

@@ -1,0 +1,76 @@
+//! A derived value that is waited for works for its *patron*: the oldest event among those that wait, or else the oldest read.
+//!
+//! Its loads have the patron's place in line (priority inheritance). And a patron that has lost keeps what they brought, or
+//! in a full cache each of its attempts would wait for the same loads again, and be as likely to lose.
+
+use tidewell_model::{limits, mark};
+
+use super::job::{Task, Wait};
+use crate::cache::{Edge, JobId};
+use crate::loader::Priority;
+use crate::space::Space;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Patron {
+    is_read: bool,
+    job: JobId,
+}
+
+impl Patron {
+    /// For a job that nobody waits for yet.
+    pub fn of(task: &Task, id: JobId) -> Self {
+        let job = if let Task::Private { owner, .. } = *task { owner } else { id };
+        Self { is_read: matches!(task, Task::Answer(_)), job }
+    }
+
+    pub fn priority(self) -> Priority {
+        if self.is_read { Priority::Reading(self.job) } else { Priority::Blocking(self.job) }
+    }
+}
+
+impl Space {
+    /// Makes a job, and all that it waits for, work for the patron, unless they do for an earlier one.
+    pub(super) fn demand(&mut self, mut id: JobId, patron: Patron) {
+        while let Some(job) = self.jobs.get(&id) {
+            let is_earlier = job.patron < patron && self.jobs.contains_key(&job.patron.job);
+            if job.demanded && (job.patron == patron || is_earlier) {
+                return;
+            }
+            let job = self.jobs.get_mut(&id).expect("the job has not ended");
+            (job.demanded, job.patron) = (true, patron);
+            match &job.wait {
+                Wait::Job(next) => id = *next,
+                Wait::Loads { wants, .. } => {
+                    wants.iter().for_each(|want| self.loader.promote(want.clone(), job.priority(id)));
+                }
+                Wait::Rest(_) => self.wake(id, true),
+                Wait::Nothing | Wait::Wave => {}
+            }
+        }
+    }
+
+    /// For a job that is about to let go of its documents. The patron keeps no more than it could have read itself.
+    pub(super) fn bequeath(&mut self, id: JobId) {
+        let job = &self.jobs[&id];
+        if !job.has_waited || job.patron.job == id {
+            return;
+        }
+        let Some(patron) = self.jobs.get(&job.patron.job).filter(|patron| patron.losses.count > 0) else {
+            return;
+        };
+        let loaded_bytes = patron.holding.loaded_bytes + job.attempt.value_bytes + job.attempt.id_bytes;
+        if loaded_bytes > limits::RUN_READ_BYTES || patron.holding.is_stalled {
+            return;
+        }
+        mark!("a job that has lost keeps what was loaded for it");
+        let cell_of = |edge: &Edge| if let Edge::Cell(ix) = edge { Some(*ix) } else { None };
+        let mut cells = Vec::from_iter(job.attempt.reads.iter().filter_map(cell_of));
+        cells.extend(&job.held_cells);
+        cells.extend(if let Task::Derive(own) = job.task { Some(own) } else { None });
+        let (patron, spans) = (job.patron.job, job.held_spans.listed.clone());
+        cells.into_iter().for_each(|ix| self.hold(patron, ix));
+        let patron = self.job(patron);
+        patron.held_spans.listed.extend(spans);
+        patron.holding.loaded_bytes = loaded_bytes;
+    }
+}
