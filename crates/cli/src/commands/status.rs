@@ -21,7 +21,7 @@ pub struct Status {
     connection: Connection,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Space {
     seq: u64,
@@ -78,16 +78,9 @@ fn print_cluster(cluster: Cluster) -> Result<()> {
 }
 
 fn print_space(space: Space) -> Result<()> {
-    let is_idle = !space.stuck && space.pending_events == 0;
-    let executor = space.executor.map(|name| format!("{name} (epoch {})", space.epoch));
     let rows = [
         ("seq", space.seq.to_string()),
-        (
-            "executor",
-            executor.unwrap_or_else(|| {
-                if is_idle { "none, the space is idle" } else { "none, though work waits" }.into()
-            }),
-        ),
+        ("executor", executor_of(&space)),
         ("leader", space.leader),
         ("copies", space.replicas.join(", ")),
         ("pending events", space.pending_events.to_string()),
@@ -106,4 +99,25 @@ fn print_space(space: Space) -> Result<()> {
         ("rolled back", format!("found at {at} to have lost acknowledged work"))
     });
     output::table(rows.into_iter().chain(rollback).map(|(name, value)| [name.into(), value]))
+}
+
+fn executor_of(space: &Space) -> String {
+    match &space.executor {
+        Some(name) => format!("{name} (epoch {})", space.epoch),
+        None if space.stuck || space.pending_events > 0 => "none, though work waits".into(),
+        None => "none, the space is idle".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_space_without_an_executor_is_idle_only_if_nothing_waits() {
+        let is_idle = |space| executor_of(&space).contains("idle");
+        assert!(is_idle(Space::default()));
+        assert!(!is_idle(Space { stuck: true, ..Space::default() }));
+        assert!(!is_idle(Space { pending_events: 1, ..Space::default() }));
+    }
 }
