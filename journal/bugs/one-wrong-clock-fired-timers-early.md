@@ -6,10 +6,12 @@
 
 **Fix.** A node asks up to four stores on other machines for their time, and carries their answers forward by its monotonic clock. If its own is over a second from the median, it goes by that. All of a node reads the time in one place, so no rule had to change.
 
-**What failed.** At first a node asked only at intervals, and in two runs of three a restarted store led its shards before it had an answer. It now asks as soon as it has a map, and again ahead of its replies to any store that has not answered. With one answer it takes the earlier time.
+**What failed.** At first a node asked only at intervals, and in two runs of three a restarted store led its shards before it had an answer. It now asks as soon as it has a map, and again ahead of its replies to any store that has not answered.
+
+With one answer it first took the earlier time. A tester of that fix showed that a clock which was a day behind then spread to a right machine, whose 16 timers of an hour all fired when the third machine came. Now it keeps its own time, and only fires timers by the earlier.
 
 **Considered.** Timing delays by the age clock, which stands still while a cluster is down, so timers would be late by the length of every outage.
 
-**Cost.** Four questions from each node every 5 s, and up to four more links. With two clocks left, of which the slower is wrong, the node goes by the wrong one. The simulator's nodes have no such correction, and go on testing the rules under wrong clocks.
+**Cost.** Four questions from each node every 5 s, and up to four more links. While only two machines run and their clocks differ, timers wait for the slower, and the wrong one stamps its own events wrongly, as before. The simulator's nodes have no such correction, and go on testing the rules under wrong clocks.
 
-**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_node_goes_by_the_median_of_the_clocks`.
+**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_timer_waits_for_as_long_as_the_clock_may_be_ahead`, and those of `node/src/clock.rs`.

@@ -4,7 +4,6 @@
 //! Their readings are carried forward by the monotonic clock, so a jump of its own wall clock never shows.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -35,15 +34,6 @@ struct State {
     stores: BTreeMap<NodeId, Text>,
     /// Those that are asked, with their clocks' origins.
     asked: BTreeMap<NodeId, Option<i64>>,
-}
-
-/// With its own, the median of all lies here. Of two clocks the earlier counts, since a timer that has fired stays so.
-fn middle_of(mut origins: Vec<i64>) -> RangeInclusive<i64> {
-    origins.sort_unstable();
-    let Some(outliers) = (origins.len() / 2).checked_sub(1) else {
-        return 0..=origins.first().copied().unwrap_or(i64::MAX);
-    };
-    origins[outliers]..=origins[origins.len() - 1 - outliers]
 }
 
 impl Timekeeper {
@@ -98,7 +88,7 @@ impl Timekeeper {
         let asked = &mut self.state.lock().asked;
         *asked.get_mut(&from)? = Some(wall as i64 - (asked_at + round_trip / 2) as i64);
         self.lacks_answers.store(asked.values().any(Option::is_none), Relaxed);
-        self.clock.set_origins(middle_of(asked.values().flatten().copied().collect()));
+        self.clock.set_others(asked.values().flatten().copied().collect());
         None
     }
 }
@@ -116,29 +106,5 @@ pub(crate) async fn keep_time(switchboard: Arc<Switchboard>) {
             tracing::warn!(ahead_ms, "this machine's clock is wrong, so the node goes by the others'");
         }
         was_wrong = is_wrong;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const HOUR: i64 = 3_600_000;
-
-    /// By how many hours a node's time differs from its machine's, if the other machines' differ by these.
-    fn correction(others: &[i64]) -> i64 {
-        let clock = Clock::start();
-        let own = Clock::own_wall() as i64;
-        clock.set_origins(middle_of(others.iter().map(|hours| own + hours * HOUR).collect()));
-        (clock.now().wall as i64 - own + HOUR / 2).div_euclid(HOUR)
-    }
-
-    #[test]
-    fn a_node_goes_by_the_median_of_the_clocks() {
-        assert_eq!([correction(&[5, 5]), correction(&[-5, -5, -5]), correction(&[0, 5, 5, 5])], [5, -5, 5]);
-        assert_eq!(correction(&[-5]), -5);
-        for others in [&[][..], &[5], &[0, 5], &[-5, 5], &[0, 5, 5], &[0, 0, 5, 5]] {
-            assert_eq!(correction(others), 0, "{others:?}");
-        }
     }
 }

@@ -66,6 +66,7 @@ fn drive(
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
         let (woke, now) = (clock.elapsed(), clock.now());
+        lane.set_clock_doubt(clock.doubt(now));
         lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.

@@ -128,14 +128,15 @@ impl Shard {
     }
 
     fn fire_timers(&mut self, context: &mut Context<'_>) {
-        let mut budget = TIMERS_PER_TICK;
+        let (mut budget, now) = (TIMERS_PER_TICK, context.now.wall.saturating_sub(self.timers_held_back));
         while budget > 0
-            && let Some(space) = self.timers.first_due(context.now.wall)
+            && let Some(space) = self.timers.first_due(now)
         {
-            let fire = |edit: &mut Edit<'_>| edit.fire_timers(&mut budget).map(|()| edit.header.next_timer);
-            let next = self.chore(context, &space, fire).unwrap_or(Some(context.now.wall + RETRY_AFTER));
+            let fire =
+                |edit: &mut Edit<'_>| edit.fire_timers(now, &mut budget).map(|()| edit.header.next_timer);
+            let next = self.chore(context, &space, fire).unwrap_or(Some(now + RETRY_AFTER));
             // One that has more to fire goes behind the others that are due.
-            self.timers.set(&space, next.map(|next| next.max(context.now.wall)));
+            self.timers.set(&space, next.map(|next| next.max(now)));
             budget = budget.saturating_sub(COST_OF_A_SPACE);
         }
     }

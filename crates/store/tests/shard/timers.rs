@@ -175,3 +175,16 @@ fn a_wave_of_markers_is_refused_before_all_their_timers_are_read() {
     assert_eq!(world.judge("a", wave), Verdict::TooLarge);
     assert!(world.disk.reads.get() < 20 * 17 / 2, "{}", world.disk.reads.get());
 }
+
+#[test]
+fn a_timer_waits_for_as_long_as_the_clock_may_be_ahead() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 100, None), send_later("2", 600, None)]);
+    world.shard.hold_timers_back(500);
+    world.pass(800);
+    assert_eq!(sent(world), ["1"]);
+    world.shard.hold_timers_back(0);
+    world.pass(10);
+    assert_eq!(sent(world), ["1", "2"]);
+}

@@ -138,8 +138,8 @@ impl Edit<'_> {
     }
 
     /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
-    pub fn fire_timers(&mut self, budget: &mut usize) -> Result<()> {
-        self.take_up_due_timers(budget)?;
+    pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
+        self.take_up_due_timers(now, budget)?;
         let mut removed = Vec::new();
         self.stored.scan(&ORPHANS, &Span::all(), |key, row| {
             removed.extend(name_in(key).zip(decode(row)));
@@ -149,11 +149,11 @@ impl Edit<'_> {
     }
 
     /// Fires them, or puts them behind a marker.
-    fn take_up_due_timers(&mut self, budget: &mut usize) -> Result<()> {
+    fn take_up_due_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
         let Some(floor) = self.header.next_timer else { return Ok(()) };
         let (mut due, mut next) = (Vec::new(), None);
         self.stored.scan(&TIMERS, &Span::all().from(&floor), |key, row| {
-            next = number_in(key).filter(|&at| at > self.setting.now.wall || *budget == 0);
+            next = number_in(key).filter(|&at| at > now || *budget == 0);
             if next.is_none() {
                 *budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
                 due.push((key.to_vec(), TIMERS.decode(row)));
