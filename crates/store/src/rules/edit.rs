@@ -46,6 +46,8 @@ pub struct Setting<'a> {
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,
+    /// A restore waits for its followed values to catch up.
+    pub is_closing: bool,
 }
 
 pub struct Edit<'a> {

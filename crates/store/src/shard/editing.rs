@@ -46,6 +46,7 @@ impl Shard {
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
+            is_closing: self.restores.waiting_to_close(space, context.now.mono).is_some(),
         };
         let resident = self.residents.load(context.txn, space)?;
         let (before, cached_before) = (resident.header, resident.cache.bytes());

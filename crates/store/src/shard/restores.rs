@@ -6,8 +6,9 @@ use tidewell_model::backup::{PutBack, RestoreStep, Restoring, being_restored};
 use tidewell_model::request::Request;
 use tidewell_model::{ErrorCode, Millis, Name, Text};
 
-use super::Shard;
+use super::{Shard, report};
 use crate::Context;
+use crate::format::Followed;
 use crate::problem::{Problem, Result};
 
 /// Longer than the command waits before it asks again.
@@ -16,8 +17,8 @@ const CLOSING: Millis = 1_000;
 #[derive(Debug, Default)]
 pub struct Restores {
     closed: BTreeMap<Name, Restoring>,
-    /// Those that could not be closed yet, and until when their writers are kept off.
-    closing: BTreeMap<Name, Millis>,
+    /// Those that could not be closed yet, until when their writers are kept off, and for which restore.
+    closing: BTreeMap<Name, (Millis, u64)>,
 }
 
 impl Restores {
@@ -32,6 +33,10 @@ impl Restores {
         self.closed.contains_key(space)
     }
 
+    pub fn waiting_to_close(&self, space: &Name, now: Millis) -> Option<u64> {
+        self.closing.get(space).filter(|(until, _)| now < *until).map(|(_, id)| *id)
+    }
+
     pub fn furthest(&self) -> Option<(Restoring, Name)> {
         self.closed.iter().map(|(space, restoring)| (*restoring, space.clone())).max()
     }
@@ -40,9 +45,7 @@ impl Restores {
     pub fn check(&self, space: &Name, request: &Request, now: Millis) -> Result<()> {
         use Request::*;
         match (self.closed.get(space), request) {
-            (None, Post { .. } | Commit(_) | Guarded(..))
-                if self.closing.get(space).is_some_and(|&until| now < until) =>
-            {
+            (None, Post { .. } | Commit(_) | Guarded(..)) if self.waiting_to_close(space, now).is_some() => {
                 Err(Problem::Refused(being_restored(space)))
             }
             (None, _)
@@ -55,6 +58,16 @@ impl Restores {
 }
 
 impl Shard {
+    /// Follows a wave. By the command's next try, handlers would have put the derived values behind again.
+    pub(super) fn close_if_caught_up(&mut self, context: &mut Context<'_>, space: &Name) {
+        if let Some(id) = self.restores.waiting_to_close(space, context.now.mono)
+            && self.header(context, space).is_ok_and(|header| header.followed_values() != Followed::Behind)
+            && let Err(problem) = self.restore(context, space, id, RestoreStep::PutBack(PutBack::Close))
+        {
+            report(context, space, problem);
+        }
+    }
+
     pub(super) fn restore(
         &mut self,
         context: &mut Context<'_>,
@@ -65,10 +78,10 @@ impl Shard {
         let was_closed = self.restores.has_closed(space);
         let (closes, now) = (step == RestoreStep::PutBack(PutBack::Close), context.now.mono);
         let result = self.edit_in_any_state(context, space, |edit| edit.restore(id, step));
-        self.restores.closing.retain(|other, until| other != space && now < *until);
+        self.restores.closing.retain(|other, (until, _)| other != space && now < *until);
         // It waits for derived values, which steady writers could keep behind for ever.
         if closes && matches!(&result, Err(Problem::Refused(error)) if error.code == ErrorCode::Unavailable) {
-            self.restores.closing.insert(space.clone(), now + CLOSING);
+            self.restores.closing.insert(space.clone(), (now + CLOSING, id));
         }
         let stopped_at = result?;
         if !was_closed && self.restores.has_closed(space) {

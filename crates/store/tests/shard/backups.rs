@@ -1,6 +1,7 @@
 use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow};
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
+use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{ErrorCode, Message};
 use tidewell_store::{Contents, Pins};
 
@@ -277,4 +278,17 @@ fn writers_are_kept_off_while_a_restore_waits_for_the_triggers_of_earlier_writes
     world.ok("a", write());
     world.commit_wave("a", |_| {});
     world.ok("a", put_back(2, PutBack::Close));
+}
+
+#[test]
+fn a_restore_closes_a_space_whose_handlers_keep_its_followed_values_behind() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
+    assert_eq!(code_of(world.call("a", put_back(1, PutBack::Close))), ErrorCode::Unavailable);
+    let wave = Wave { writes: vec![write("doc", "1")], followed_are_current: false, ..world.wave("a") };
+    assert_eq!(world.judge("a", wave), Verdict::FollowedFirst);
+    let caught_up = world.wave("a");
+    world.ok("a", Request::Wave(caught_up.into()));
+    assert!(world.status("a").is_being_restored);
+    world.ok("a", put_back(1, PutBack::Close));
 }

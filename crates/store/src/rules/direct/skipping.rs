@@ -38,8 +38,9 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
+        let followed = self.header.followed_values();
         let must_wait = !wave.writes.is_empty()
-            && self.header.followed_values() == Followed::Muted
+            && (followed == Followed::Muted || (followed == Followed::Behind && self.setting.is_closing))
             && self.follows_derived_values()?;
         if must_wait {
             mark!("a wave's writes wait for values that skip triggers");

@@ -150,7 +150,9 @@ impl Shard {
                 Ok(Some(position.map_or(Response::Done, Response::Channel)))
             }
 
-            Request::Wave(wave) => self.wave(call, &wave),
+            Request::Wave(wave) => {
+                self.wave(call, &wave).inspect(|_| self.close_if_caught_up(call.context, call.space))
+            }
             Request::Load(ref batch) => {
                 // What the holder makes of it commits only after all that it sees, so it waits for no commit.
                 let job = self.read_job(call, batch.min_seq, request);
