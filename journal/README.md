@@ -16,4 +16,5 @@ entries mention were made by models.
 | Copies and disks | [Replication](replication.md), [recovery](recovery.md), [former members](former-members.md), [state engine](state-engine.md), [write-back](write-back.md), [restarts](restarts.md), [restores](restores.md), [backups](backups.md), [long round trips](long-round-trips.md) |
 | The cluster | [Transport](transport.md), [placement](placement.md), [failover](failover.md), [a repair under load](repair-under-load.md), [overload](overload.md), [fleet runs](fleet-runs.md), [admission](admission.md), [control plane](control-plane.md), [founding](founding.md), [fencing](fencing.md), [a silent leader](silent-leader.md), [1,000 machines](thousand-machines.md) |
 | Speed and size | [An event's budget](event-budget.md), [a message's cost](per-message-costs.md), [tail latency](tail-latency.md), [cold starts](cold-start.md), [an idle cluster](idle.md), [program shapes](program-shapes.md), [full size](full-size.md), [memory](memory.md), [build flags](build-flags.md) |
+| Bugs | [One entry for each](bugs): who found it, its cause, its fix and its test |
 | Finding bugs | [Checker](checker.md), [simulator](simulator.md), [the output gate](checking-the-output-gate.md) |
