@@ -14,6 +14,10 @@
 
 **Not taken.** Letting a handler that has lost five times put off every other handler. Its slow loads would then hold up programs that have nothing to do with it.
 
+**What failed.** At first that eighth counted towards a shortage of memory, and every waiting run was started again. On a busy machine, `bench --fault loads` then made other spaces wait 4 to 9 s. Neither is so now, but the machine was quieter when that was measured.
+
+**Seeds.** Before, 1 of 117 new strained seeds failed. Afterwards 250 passed. That is too few to show that none can fail.
+
 **Cost.** The cache can stay an eighth above what cannot be evicted.
 
 **Tests.** Those of `crates/lab/tests/scheduler/strained.rs`, one or more for each row.

@@ -4,7 +4,7 @@
 
 **Cause.** A waiting run kept all that it had read, so the lane stayed short of memory. A space then has only 16 handlers under way, and the waiting ones counted. Nothing held back runs that had begun, so each could go on to 256 MiB.
 
-**Fix.** While memory is short, a job whose load has failed, or that has not moved for 1 s, lets go of its reads and no longer counts. That second doubles each time, so a run with many slow loads still ends. From 16 MiB beyond that shortage, one job on a lane may read more than 2 MiB, and the others take turns.
+**Fix.** While memory is short, a job whose load has failed, or that has not moved for 1 s, no longer counts, and lets go of its reads if those are over 1 KiB. That second doubles each time, so a run with many slow loads still ends. From 16 MiB beyond that shortage, one job on a lane may read more than 2 MiB, and the others take turns.
 
 **Cost.** A run that was set aside loads and runs again from its start. Under a shortage, large runs go one at a time.
 

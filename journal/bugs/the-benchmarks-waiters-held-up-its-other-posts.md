@@ -6,4 +6,6 @@
 
 **Fix.** The waiters have connections of their own, and all 8,000 now wait at once.
 
+**Measured** at 2,500 events a second, beside other work. The longest wait of other spaces was 10.4 s on 0.2.0's nodes, and 0.66 s on the same nodes with the mended generator. On today's unoptimized build it was 0.27 s.
+
 **Test.** None: it shows only as a time, and only with thousands of connections.

@@ -61,6 +61,8 @@ pub struct Context {
     pub waits: WaitMeter,
     pub window: Window,
     pub large_readers: LargeReaders,
+    /// What eviction leaves in the cache on purpose, beyond the budget. It is no sign of a shortage.
+    pub spared_bytes: usize,
 }
 
 impl Context {
@@ -75,6 +77,7 @@ impl Context {
             waits: WaitMeter::default(),
             window: Window::default(),
             large_readers: LargeReaders::default(),
+            spared_bytes: 0,
             config,
         }
     }
@@ -112,6 +115,7 @@ impl Context {
     }
 
     fn shortage(&self) -> usize {
-        self.bytes_used().saturating_sub(self.config.memory_budget + self.config.memory_budget / 4)
+        let budget = self.config.memory_budget;
+        self.bytes_used().saturating_sub(budget + budget / 4 + self.spared_bytes)
     }
 }

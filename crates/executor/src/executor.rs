@@ -319,7 +319,9 @@ impl<R: Runner> Executor<R> {
     fn evict(&mut self) {
         let has_waiting_work = self.cx.stats.parked_events + self.cx.stats.loads_in_flight > 0;
         self.floor.take_if(|(_, until)| self.cx.now >= *until || !has_waiting_work);
-        let goal = self.cx.config.memory_budget.max(self.floor.map_or(0, |(floor, _)| floor + floor / 8));
+        let floor = self.floor.map_or(0, |(floor, _)| floor);
+        self.cx.spared_bytes = floor / 8;
+        let goal = self.cx.config.memory_budget.max(floor + self.cx.spared_bytes);
         let mut visits = EVICTION_VISITS;
         while visits > 0 && self.short_evictions < EVICTION_ROUNDS {
             let excess = self.cx.bytes_used().saturating_sub(goal);

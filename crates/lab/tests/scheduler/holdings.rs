@@ -1,6 +1,7 @@
 //! Runs that wait for loads, and what that costs the others: in memory, in turns and in refusals.
 
 use tidewell_executor::Config;
+use tidewell_model::EventErrorCode;
 use tidewell_model::request::LoadFault;
 
 use crate::language::{Op, get, id, padded};
@@ -114,4 +115,21 @@ fn spaces_without_programs_are_given_back_as_soon_as_the_cache_is_full() {
     let budget = bounce(&mut World::default()) * 9 / 10;
     let used = bounce(&mut with_budget(budget));
     assert!(used <= budget, "{used} of {budget} bytes are held by idle spaces");
+}
+
+#[test]
+fn runs_that_have_read_next_to_nothing_are_not_run_again_and_keep_no_other_from_starting() {
+    let mut world = with_budget(1);
+    world.fault("cold/", LoadFault::Flaky(600_000));
+    let programs = Vec::from_iter((0..40).map(|n| format!("p{n}")));
+    programs.iter().for_each(|program| world.deploy_plain(&[program]));
+    world.deploy_plain(&["well"]);
+    let events = Vec::from_iter(programs.iter().map(|it| world.post(it, vec![get("cold/doc")])));
+    world.run("well", Vec::new());
+    world.run_for(3_000);
+    world.take_started();
+    world.fault("cold/", LoadFault::Fail);
+    assert!(events.iter().all(|event| world.error(event) == EventErrorCode::LoadFailed));
+    assert_eq!(world.take_started(), [""; 0]);
+    world.finish();
 }

@@ -10,15 +10,17 @@ use std::sync::{Arc, Weak};
 
 use tidewell_model::{Millis, mark};
 
-use super::job::{Task, Wait};
+use super::job::{Job, Task, Wait};
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
-use crate::size::MIB;
+use crate::size::{KIB, MIB};
 use crate::space::Space;
 
 /// What any job may read, though memory has run out.
 const SMALL_READS: usize = 2 * MIB;
+/// A job that has read no more keeps it, as it takes about as much itself.
+const NOT_WORTH_A_RERUN: usize = KIB;
 const FIRST_PATIENCE: Millis = 1_000;
 const LOOKS_EVERY: Millis = 100;
 /// A job that waits for its turn to read much looks again after this long for each that is ahead of it, up to a bound.
@@ -100,8 +102,6 @@ impl Space {
         if ahead > 0 {
             self.set_aside(id);
             self.rest(id, cx.now + LONGEST_WAIT.min(ahead * WAIT_PER_PLACE));
-        } else {
-            self.set_aside.handlers.remove(&id);
         }
         ahead > 0
     }
@@ -140,6 +140,14 @@ impl Space {
     }
 
     fn set_aside_as_stalled(&mut self, id: JobId, failed: Option<&Want>) {
+        let Job { attempt, holding, held_cells, held_spans, .. } = self.job(id);
+        let read = attempt.value_bytes + attempt.id_bytes + holding.loaded_bytes;
+        let holds_more =
+            !held_cells.is_empty() || held_spans.iter().next().is_some() || holding.place.is_some();
+        if read <= NOT_WORTH_A_RERUN && !holds_more {
+            holding.is_stalled = true;
+            return self.stop_counting(id);
+        }
         mark!("a job that gets nowhere lets go of its reads");
         let wants = if let Wait::Loads { wants, .. } = &self.jobs[&id].wait { &wants[..] } else { &[] };
         // A load that nobody holds is called off, and with the last of them its wait would end.
@@ -160,6 +168,10 @@ impl Space {
         self.let_go_of_reads(id);
         self.lift_shield(id);
         self.job(id).holding.place = place;
+        self.stop_counting(id);
+    }
+
+    fn stop_counting(&mut self, id: JobId) {
         self.graph.unasked.remove(&id);
         if matches!(self.jobs[&id].task, Task::Handle(_)) {
             self.set_aside.handlers.insert(id);

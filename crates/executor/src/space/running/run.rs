@@ -45,6 +45,7 @@ impl Space {
         let Some(job) = self.jobs.get_mut(&id) else { return Progress::Little };
         self.preempted.retain(|other| *other != id);
         job.holding.note_move(cx.now);
+        self.set_aside.handlers.remove(&id);
         if job.spoiled {
             if self.rests_if_costly(id, cx.now) || self.rests_for_memory(cx, id) {
                 return Progress::Little;
