@@ -54,15 +54,19 @@ fn a_process_that_was_replaced_while_it_stalled_makes_no_quorum_and_stops() {
 fn an_emptied_copy_does_not_recover_on_the_answer_of_a_replaced_process() {
     let mut cluster = without_demotions(1, 3);
     let earlier = replace_node_0(&mut cluster);
-    cluster.crash(2);
+    cluster.write(0);
+    cluster.run(500);
+    cluster.isolate(2);
     cluster.write(0);
     let later = cluster.stall(0);
+    cluster.crash(1);
+    cluster.run(100);
     cluster.wake(0, earlier);
     cluster.restart_with(1, Disk::default());
     cluster.fetch_map(1);
     cluster.run(3_000);
     let _earlier = cluster.stall(0);
-    cluster.start(2);
+    cluster.cuts.clear();
     demand_no_answer(&mut cluster, 10_000);
     cluster.wake(0, later);
     cluster.check();
@@ -169,13 +173,14 @@ fn a_replaced_leader_does_not_commit_its_own_entries_on_heartbeats_for_its_succe
     });
     let earlier = cluster.stall(0);
     cluster.cuts.clear();
-    cluster.write(1);
+    cluster.await_that("another leader", |cluster| cluster.leader(1).is_some());
     cluster.start(0);
     cluster.await_that("the replacement", |cluster| cluster.is_whole());
     let later = cluster.stall(0);
     cluster.wake(0, earlier);
     cluster.cuts.extend([(0, 1), (0, 2)]);
     let applied = cluster.status(0, 1).unwrap().applied_index;
+    assert!((1..3).any(|node| cluster.begin(node, 1, false)));
     cluster.run(500);
     assert_eq!(cluster.status(0, 1).unwrap().applied_index, applied);
     cluster.cuts.clear();
