@@ -26,7 +26,8 @@ async fn a_stalled_store_that_was_replaced_stops_when_it_wakes() -> Result<()> {
     cluster.resume("node-2");
     let said = await_exit(&mut cluster, "node-2").await?;
     ensure!(said.contains("has been started again elsewhere"), "{said}");
-    cluster.resume("double");
+    // The double may still be a learner, and then makes no majority with `node-3`.
+    ["double", "node-1"].into_iter().for_each(|node| cluster.resume(node));
     ensure!(client_of(&cluster, "double")?.get("shop", "note").await? == "kept");
     cluster.check_health()
 }
