@@ -14,7 +14,7 @@ use tidewell_model::{CodeHash, DocId, EventError, Json, Name};
 
 use crate::Shared;
 use crate::calls::{Ending, Job, Task, exceeded};
-use crate::machine::{Export, Image, Machine, Pool, Snapshot};
+use crate::machine::{Export, Image, Loan, Machine, Pool, Snapshot};
 use crate::mailbox::Mailbox;
 
 /// Copying in a snapshot of this size and undoing it costs about as much as changing machines.
@@ -77,36 +77,50 @@ impl Modules {
 }
 
 pub async fn run(pool: Arc<Pool>, job: Job, mailbox: Arc<Mailbox>) -> Ending {
-    match &job.task {
-        Task::IndexAll(name, ids) => Box::pin(index_each(&pool, &job, name, ids, mailbox)).await,
-        _ => run_one(&pool, job, mailbox, &mut None).await,
+    if let Task::IndexAll(name, ids) = &job.task {
+        return Box::pin(index_each(&pool, &job, name, ids, mailbox)).await;
     }
+    let (mut machine, _) = load(&pool, job, mailbox).await?;
+    perform(&mut machine).await
 }
 
 /// Each document has a fresh module, so that its entry cannot depend on which others share its batch.
 async fn index_each(pool: &Pool, job: &Job, name: &Name, ids: &[DocId], mailbox: Arc<Mailbox>) -> Ending {
-    let (mut entries, mut kept) = (Vec::from(b"["), None);
-    for (at, id) in ids.iter().enumerate() {
-        let (entry, _) =
-            run_one(pool, job.with(Task::Index(name.clone(), id.clone())), mailbox.clone(), &mut kept)
-                .await?;
-        // Nothing shows an index's logs.
-        mailbox.lock().logs.clear();
-        entries.extend((at > 0).then_some(b','));
-        entries.extend(entry.as_bytes());
-        if entries.len() > DOC_BYTES {
-            return Err(exceeded(format!("{DOC_BYTES} bytes for the index's keys")));
+    let job_for = |id: &DocId| job.with(Task::Index(name.clone(), id.clone()));
+    let mut entries = Vec::from(b"[");
+    if let Some(first) = ids.first() {
+        let (mut machine, mut prepared) = load(pool, job_for(first), mailbox.clone()).await?;
+        // Nothing shows an index's logs, and a snapshot for one batch need not fit in the cache.
+        if ids.len() > 1 && matches!(prepared, Prepared::Bytecode(_)) {
+            prepared = capture(&mut machine, usize::MAX).unwrap_or(prepared);
+        }
+        for (at, id) in ids.iter().enumerate() {
+            if at > 0 {
+                let code = machine.run().job.code.clone();
+                machine.reset()?;
+                machine.begin(Job { code, ..job_for(id) }, mailbox.clone());
+                enter(&mut machine, &prepared).await?;
+                entries.push(b',');
+            }
+            entries.extend(perform(&mut machine).await?.0.as_bytes());
+            mailbox.lock().logs.clear();
+            if entries.len() > DOC_BYTES {
+                return Err(exceeded(format!("{DOC_BYTES} bytes for the index's keys")));
+            }
         }
     }
     entries.push(b']');
     Ok((Json::from_compact(entries), Vec::new()))
 }
 
-/// `kept` holds a module that had to be prepared, since the cache does not take one that is too large.
-async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>, kept: &mut Option<Module>) -> Ending {
+/// Gives a machine in which the job's module has been evaluated, and the way to bring that about again.
+async fn load(
+    pool: &Pool,
+    mut job: Job,
+    mailbox: Arc<Mailbox>,
+) -> Result<(Loan<'_>, Prepared), Box<EventError>> {
     let modules = &pool.shared().modules;
-    let (code, prepared) =
-        kept.clone().or_else(|| modules.cache.get(&job.code.hash)).map(|it| (it.code, it.prepared)).unzip();
+    let (code, prepared) = modules.cache.get(&job.code.hash).map(|it| (it.code, it.prepared)).unzip();
     // A stack must be read with the map of the code that ran.
     job.code = match code {
         Some(code) => code,
@@ -115,12 +129,22 @@ async fn run_one(pool: &Pool, mut job: Job, mailbox: Arc<Mailbox>, kept: &mut Op
     let mut machine =
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
     machine.begin(job, mailbox);
-    match prepared {
-        Some(Prepared::Evaluated(snapshot)) => machine.restore(snapshot).await?,
-        Some(Prepared::Resident(image)) => machine.hold(image).await?,
-        Some(Prepared::Bytecode(bytecode)) => evaluate(&mut machine, bytecode).await?,
-        None => *kept = Box::pin(prepare(&mut machine, modules)).await?,
+    let prepared = match prepared {
+        Some(prepared) => enter(&mut machine, &prepared).await.map(|()| prepared)?,
+        None => Box::pin(prepare(&mut machine, modules)).await?,
+    };
+    Ok((machine, prepared))
+}
+
+async fn enter(machine: &mut Machine, prepared: &Prepared) -> Result<(), Box<EventError>> {
+    match prepared.clone() {
+        Prepared::Evaluated(snapshot) => machine.restore(snapshot).await,
+        Prepared::Resident(image) => machine.hold(image).await,
+        Prepared::Bytecode(bytecode) => evaluate(machine, bytecode).await,
     }
+}
+
+async fn perform(machine: &mut Machine) -> Ending {
     machine.call(Export::Run).await?;
     machine.run().take_ending()
 }
@@ -136,28 +160,31 @@ async fn evaluate(machine: &mut Machine, bytecode: Bytes) -> Result<(), Box<Even
 }
 
 /// Evaluates a module that is not in the cache, and puts it there.
-async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<Option<Module>, Box<EventError>> {
+async fn prepare(machine: &mut Machine, modules: &Modules) -> Result<Prepared, Box<EventError>> {
     let bytecode = compile(machine).await?;
     evaluate(machine, bytecode.clone()).await?;
     // The code of a source that is being described has no manifest yet, so it must not be handed out.
     if matches!(machine.run().job.task, Task::Describe) {
-        return Ok(None);
+        return Ok(Prepared::Bytecode(bytecode));
     }
-    let prepared = match machine.run().is_untouched.then(|| machine.snapshot()).flatten() {
-        Some(small) if small.byte_len() <= MAX_COPIED_BYTES.min(modules.max_snapshot_bytes) => {
-            Prepared::Evaluated(Arc::new(small))
-        }
-        Some(large) if large.byte_len() <= modules.max_snapshot_bytes => {
-            Prepared::Resident(Arc::new(Image::of(&large, machine.base())))
-        }
-        _ => Prepared::Bytecode(bytecode),
-    };
+    // Each run's log has the lines of the top level.
+    let captured = if machine.run().has_logged { None } else { capture(machine, modules.max_snapshot_bytes) };
+    let prepared = captured.unwrap_or(Prepared::Bytecode(bytecode));
     let Code { hash, javascript, source_map, manifest, .. } = &*machine.run().job.code;
     let (javascript, source_map, manifest) = (javascript.clone(), source_map.clone(), manifest.clone());
     let code = Arc::new(Code { hash: *hash, source: String::new(), javascript, source_map, manifest });
-    let module = Module { code, prepared };
-    modules.cache.insert(*hash, module.clone());
-    Ok(Some(module))
+    modules.cache.insert(*hash, Module { code, prepared: prepared.clone() });
+    Ok(prepared)
+}
+
+/// Of the module that was just evaluated, unless that learnt something of its run.
+fn capture(machine: &mut Machine, max_bytes: usize) -> Option<Prepared> {
+    let snapshot = machine.run().is_untouched.then(|| machine.snapshot())??;
+    match snapshot.byte_len() {
+        bytes if bytes > max_bytes => None,
+        ..=MAX_COPIED_BYTES => Some(Prepared::Evaluated(Arc::new(snapshot))),
+        _ => Some(Prepared::Resident(Arc::new(Image::of(&snapshot, machine.base())))),
+    }
 }
 
 async fn compile(machine: &mut Machine) -> Result<Bytes, Box<EventError>> {

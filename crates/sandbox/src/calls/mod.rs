@@ -39,8 +39,9 @@ pub struct Run {
     pub mailbox: Arc<Mailbox>,
     /// What the guest is to compile or load. Compiling replaces it with the bytecode.
     pub input: Bytes,
-    /// The guest has neither learnt anything about this run nor done anything in it.
+    /// The guest has neither learnt anything about this run nor done anything in it but log.
     pub is_untouched: bool,
+    pub has_logged: bool,
     /// Where the guest says that its heap ended when the module had been evaluated. `None` until then.
     pub heap_end: Option<usize>,
     pub failure: Option<Box<EventError>>,
@@ -60,6 +61,7 @@ impl Run {
             mailbox,
             input: Bytes::new(),
             is_untouched: true,
+            has_logged: false,
             heap_end: None,
             failure: None,
             result: None,
@@ -193,7 +195,8 @@ impl Run {
         {
             return within(arguments.len(), text::CALL_BYTES, "bytes of text for a URL or for Intl");
         }
-        self.is_untouched = false;
+        self.is_untouched &= call == Log;
+        self.has_logged |= call == Log;
         Ok(())
     }
 

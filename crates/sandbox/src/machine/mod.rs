@@ -21,7 +21,7 @@ use wasmtime::{
 
 pub use cards::Snapshot;
 pub use image::Image;
-pub use pool::Pool;
+pub use pool::{Loan, Pool};
 
 use crate::abi::{self, CARD_TABLE_BYTES, Call, INITIAL_MEMORY_BYTES, STACK_BYTES};
 use crate::calls::{Job, Run, out_of_memory, out_of_stack};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewell_model::DocId;
 use tidewell_model::EventErrorCode::LimitExceeded;
 use tidewell_model::limits::SEND_HOPS;
 use tidewell_model::run::{Runner, Step};
@@ -182,4 +183,30 @@ fn a_long_run_gives_way_and_time_spent_paused_is_free() {
     let step = space.runner.resume(run, &mut space.docs);
     space.put("stop", "true");
     assert_eq!(space.finish(step).outcome, Ok(json("1")));
+}
+
+/// A top level for each document would take the run's time many times over.
+#[test]
+fn a_module_that_logs_is_evaluated_once_for_an_indexs_batch_and_is_fresh_for_each_document() {
+    // The first module's snapshot is copied in for each document, and the second one's stays in its machine.
+    for cells in [1, 20_000] {
+        let code = compile(&format!(
+            "const cells = new Array({cells}).fill(0);
+            for (let turn = 0; turn < 300_000; turn++);
+            console.log('ready');
+            export default {{
+                indexes: {{ by: {{ prefix: '', key: (n) => [n, cells[0]++] }} }},
+                on: {{ go() {{}} }},
+            }}"
+        ));
+        let mut space = Space::new();
+        let ids = Vec::from_iter((0..1000).map(|n| DocId::new(&n.to_string()).unwrap()));
+        ids.iter().for_each(|id| space.put(id, id));
+        let entries = Vec::from_iter(ids.iter().map(|id| format!("[[{id},0],0]"))).join(",");
+        // Once with the module unknown, and once with it in the cache.
+        for _ in 0..2 {
+            assert_eq!(space.index(&code, &ids).outcome, Ok(json(&format!("[{entries}]"))));
+            assert_eq!(space.handle(&code).logs.len(), 1);
+        }
+    }
 }

@@ -150,6 +150,15 @@ impl Space {
         self.finish(step)
     }
 
+    /// The entries of these documents in the index `by`.
+    pub fn index(&mut self, code: &Arc<Code>, ids: &[DocId]) -> RunOutput {
+        let entry = Entry::Index(&name("by"), ids);
+        let spec =
+            RunSpec { space: &self.name, program: &self.event.program, config: &Json::NULL, code, entry };
+        let step = self.runner.start(spec, &mut self.docs);
+        self.finish(step)
+    }
+
     /// The result of a handler with this body.
     #[track_caller]
     pub fn result(&mut self, body: &str) -> String {
