@@ -8,6 +8,6 @@
 
 What the old code had derived would have stayed wrong until an input changed. So a header of format 1 or 2 is read as saying that all its space's derived values and indexes are stale.
 
-**Cost.** An old program is compiled again each time that a node loads it, two at a time. The first use of each space after the upgrade computes all its derived values and scans its indexes, and their readers wait for that. If this release refuses its source, its runs fail with the line until it is deployed again.
+**Cost.** An old program is compiled again each time that a node loads it, two at a time. After the upgrade each space computes all its derived values and scans its indexes, at once if it has a trigger and otherwise at its first use, and their readers wait for that. A source that this release refuses [keeps running](the-upgrade-stopped-sound-programs.md).
 
 **Tests.** `what_an_earlier_release_compiled_is_compiled_again`, and on a folder that 0.2.0 wrote, `a_program_that_was_miscompiled_is_right_without_a_deploy_and_so_is_what_it_derived`.

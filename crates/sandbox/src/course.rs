@@ -124,7 +124,7 @@ async fn load(
     // A stack must be read with the map of the code that ran.
     job.code = match code {
         Some(code) => code,
-        None => Box::pin(renew(pool.shared(), job.code, &mailbox)).await?,
+        None => Box::pin(renew(pool.shared(), job.code, &mailbox)).await,
     };
     let mut machine =
         if let Some(Prepared::Resident(image)) = &prepared { pool.lend_for(image) } else { pool.lend() };
@@ -149,7 +149,7 @@ async fn perform(machine: &mut Machine) -> Ending {
     machine.run().take_ending()
 }
 
-async fn renew(shared: &Shared, code: Arc<Code>, mailbox: &Mailbox) -> Result<Arc<Code>, Box<EventError>> {
+async fn renew(shared: &Shared, code: Arc<Code>, mailbox: &Mailbox) -> Arc<Code> {
     mailbox.lock().is_compiling = true;
     shared.renewals.renew(&shared.workers, code).await
 }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{Class, ImportDeclaration, TSLiteral, TSType, TSTypeName};
+use oxc::ast::ast::{CallExpression, Class, ImportDeclaration, TSLiteral, TSType, TSTypeName};
 use oxc::ast_visit::Visit;
 use oxc::parser::{ParseOptions, Parser, ParserReturn};
 use oxc::span::{SourceType, Span};
@@ -13,7 +13,7 @@ use oxc::span::{SourceType, Span};
 use super::origin::Origin;
 use super::strip::Fault;
 
-const AMBIGUOUS: &str = "this is a comparison in JavaScript and a type in TypeScript; \
+pub const AMBIGUOUS: &str = "this is a comparison in JavaScript and a type in TypeScript; \
     end the source with `//# sourceURL=program.js` or `//# sourceURL=program.ts`";
 
 pub fn parse<'a>(
@@ -88,6 +88,8 @@ struct Names<'a> {
     declared: HashSet<&'a str>,
     classes: HashSet<&'a str>,
     used_as_types: HashSet<&'a str>,
+    /// The type arguments of reads such as `ctx.get`, which nobody compares with a number.
+    of_reads: HashSet<Span>,
     doubtful: Option<Span>,
 }
 
@@ -104,7 +106,14 @@ impl<'a> Visit<'a> for Names<'a> {
             AstKind::BindingIdentifier(it) => _ = self.declared.insert(it.name.as_str()),
             AstKind::Class(Class { id: Some(id), .. }) => _ = self.classes.insert(id.name.as_str()),
             AstKind::TSTypeReference(it) => self.used_as_types.extend(first_name(&it.type_name)),
-            AstKind::TSTypeParameterInstantiation(it) if are_doubtful(&it.params) => {
+            AstKind::CallExpression(CallExpression { callee, type_arguments: Some(types), .. }) => {
+                let method = callee.as_member_expression().and_then(|it| it.static_property_name());
+                self.of_reads
+                    .extend(matches!(method, Some("get" | "getMany" | "list")).then_some(types.span));
+            }
+            AstKind::TSTypeParameterInstantiation(it)
+                if are_doubtful(&it.params) && !self.of_reads.contains(&it.span) =>
+            {
                 self.doubtful.get_or_insert(it.span);
             }
             _ => {}

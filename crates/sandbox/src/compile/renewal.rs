@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tidewell_model::program::Code;
-use tidewell_model::{CodeHash, EventError, EventErrorCode, HashMap};
+use tidewell_model::{CodeHash, HashMap};
 
+use super::language::AMBIGUOUS;
 use super::strip::Stripped;
 use super::{CompileError, Workers};
+use crate::stack::SOURCE_NAME;
 
 /// Deploys keep the other workers.
 const AT_ONCE: usize = 2;
@@ -27,35 +29,23 @@ pub const STAMP: &str = "//# edition=3\n";
 
 #[derive(Default)]
 pub struct Renewals {
-    /// `None` while it is under way. A result stays until it is taken, and a refusal for good.
-    by_hash: Mutex<HashMap<CodeHash, Option<Result<Stripped, CompileError>>>>,
+    /// `None` while it is under way. A result stays until it is taken.
+    by_hash: Mutex<HashMap<CodeHash, Option<Stripped>>>,
     done: Condvar,
 }
 
 impl Renewals {
-    pub async fn renew(
-        self: &Arc<Self>,
-        workers: &Arc<Workers>,
-        code: Arc<Code>,
-    ) -> Result<Arc<Code>, Box<EventError>> {
+    pub async fn renew(self: &Arc<Self>, workers: &Arc<Workers>, code: Arc<Code>) -> Arc<Code> {
         if code.javascript.ends_with(STAMP) {
-            return Ok(code);
+            return code;
         }
-        let result = poll_fn(|_| self.take(workers, &code).map_or(Poll::Pending, Poll::Ready)).await;
-        let Stripped { javascript, source_map } = result.map_err(|error| {
-            let message =
-                format!("this release refuses the program's source, so it must be deployed again: {error}");
-            Box::new(EventError::new(EventErrorCode::HandlerThrew, message))
-        })?;
+        let Stripped { javascript, source_map } =
+            poll_fn(|_| self.take(workers, &code).map_or(Poll::Pending, Poll::Ready)).await;
         let (hash, manifest) = (code.hash, code.manifest.clone());
-        Ok(Arc::new(Code { hash, source: String::new(), javascript, source_map, manifest }))
+        Arc::new(Code { hash, source: String::new(), javascript, source_map, manifest })
     }
 
-    fn take(
-        self: &Arc<Self>,
-        workers: &Arc<Workers>,
-        code: &Arc<Code>,
-    ) -> Option<Result<Stripped, CompileError>> {
+    fn take(self: &Arc<Self>, workers: &Arc<Workers>, code: &Arc<Code>) -> Option<Stripped> {
         let mut by_hash = self.by_hash.lock();
         if !by_hash.contains_key(&code.hash) && by_hash.values().filter(|it| it.is_none()).count() < AT_ONCE {
             let (this, workers, owned) = (self.clone(), workers.clone(), code.clone());
@@ -67,22 +57,36 @@ impl Renewals {
         if !matches!(by_hash.get(&code.hash), Some(Some(_))) {
             self.done.wait_for(&mut by_hash, PATIENCE);
         }
-        match by_hash.get(&code.hash)?.as_ref()? {
-            Ok(_) => by_hash.remove(&code.hash)?,
-            Err(refusal) => Some(Err(refusal.clone())),
-        }
+        by_hash.get(&code.hash)?.as_ref()?;
+        by_hash.remove(&code.hash)?
     }
 
+    /// A deployed program never stops for a refusal: its values would turn absent, and their followers act on that.
     fn compile(&self, workers: &Workers, code: &Code) {
-        let result = loop {
-            let result = workers.turn().strip(&code.source);
-            // The node's own fault must not become an event's outcome.
-            if !result.as_ref().is_err_and(|error| error.retryable) {
-                break result;
+        let stripped = match strip(workers, &code.source) {
+            // Earlier releases read it as TypeScript.
+            Err(refusal) if refusal.message == AMBIGUOUS => {
+                strip(workers, &format!("{}\n//# sourceURL={SOURCE_NAME}", code.source))
             }
-            thread::sleep(PAUSE_WITHOUT_A_WORKER);
+            result => result,
         };
-        self.by_hash.lock().insert(code.hash, Some(result));
+        let stripped = stripped.unwrap_or_else(|_| Stripped {
+            // With the stamp, since the copy in the cache has no source to try again.
+            javascript: format!("{}\n{STAMP}", code.javascript),
+            source_map: code.source_map.clone(),
+        });
+        self.by_hash.lock().insert(code.hash, Some(stripped));
         self.done.notify_all();
+    }
+}
+
+fn strip(workers: &Workers, source: &str) -> Result<Stripped, CompileError> {
+    loop {
+        let result = workers.turn().strip(source);
+        // The node's own fault must not decide which code runs.
+        if !result.as_ref().is_err_and(|error| error.retryable) {
+            return result;
+        }
+        thread::sleep(PAUSE_WITHOUT_A_WORKER);
     }
 }

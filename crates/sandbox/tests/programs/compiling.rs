@@ -7,6 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use tidewell_model::CodeHash;
 use tidewell_model::limits::SOURCE_BYTES;
 use tidewell_model::program::{Code, Manifest};
+use tidewell_model::run::Runner;
 
 use crate::support::*;
 
@@ -107,12 +108,31 @@ fn what_an_earlier_release_compiled_is_compiled_again() {
     assert_eq!(space.handle(&code).outcome, Ok(json("5")));
     space.event.payload = json("true");
     assert!(space.handle(&code).outcome.unwrap_err().stack.unwrap().contains("program.ts:2:"));
+}
 
-    let refused = compiled_earlier("\nnamespace N { export let { a } = { a: 1 } } export default {}");
-    for _ in 0..2 {
-        let message = space.handle(&refused).outcome.unwrap_err().message;
-        assert!(message.contains("must be deployed again: line 2"), "{message}");
+#[test]
+fn a_deployed_program_that_a_deploy_would_now_refuse_keeps_running() {
+    let ambiguous = "const same = (it) => it; export default { on: { go: () => same<1 | 2>(2) } }";
+    let unsupported = "namespace N { export let { a } = { a: 1 } } export default {}";
+    for (source, result) in [(ambiguous, "2"), (unsupported, r#""old""#)] {
+        SANDBOX.compile(source).unwrap_err();
+        let (mut space, code) = (Space::new(), compiled_earlier(source));
+        assert_eq!(space.handle(&code).outcome, Ok(json(result)));
+
+        // The cache hands out code without its source, and may have dropped the module by the next run.
+        let handed_out = Code::clone(&space.runner.known_code(&code.hash).unwrap());
+        let uncached = Code { hash: CodeHash::of(&format!("{source};")), ..handed_out };
+        assert_eq!(space.handle(&Arc::new(uncached)).outcome, Ok(json(result)));
     }
+}
+
+#[test]
+fn numbers_as_the_type_of_a_read_are_no_comparison() {
+    let mut space = Space::new();
+    space.put("level", "2");
+    let reads =
+        "return [ctx.get<1 | 2 | 3>('level'), ctx.getMany<0 | 2>(['level']), ctx.list<0 | 2>('l').length]";
+    assert_eq!(space.result(reads), "[2,[2],1]");
 }
 
 #[test]
