@@ -6,8 +6,9 @@
 
 **Cause.** The planner left both out, found one taker for two places, and ordered nothing.
 
-**Fix.** If takers are too few, members that are leaving but sound fill the remaining places. It costs nothing.
+**Fix.** If takers are too few, members that are leaving but sound fill the remaining places. That alone left the shards whose only free machine was the draining one with two copies. So with fewer than three
+other stores, it takes new copies too.
 
-**What is left.** A draining store is given no new copy. A shard whose only free machine is the draining one keeps two copies until a store is added.
+**What it cost.** That drain ends only once a store is added.
 
 **Test.** `a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_one`.

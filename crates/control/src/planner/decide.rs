@@ -183,6 +183,18 @@ impl<'a> Subject<'a> {
                 kept.push(node);
             }
         }
+        // A drain that has no other store to go to would otherwise leave the group with two copies for good.
+        let is_spare = |&node: &NodeId| {
+            !members.contains(&node)
+                && !fleet.shares_machine(node, &kept)
+                && self.fits_on(fleet, node, ROOM_FOR_A_REPAIR)
+        };
+        let lacks_one =
+            kept.len() + 1 == COPIES && members.iter().any(|node| self.report.lost.contains(node));
+        if lacks_one && fleet.open_stores() < COPIES as u64 {
+            let spare = fleet.draining_with_budget().find(is_spare);
+            kept.extend(spare);
+        }
         let gains = kept.iter().any(|node| !members.contains(node));
         let is_enough = kept.len() >= COPIES.min(members.len()) && (gains || kept.len() < members.len());
         if !is_enough || !can_finish || !self.leader_has_budget(fleet) {

@@ -187,6 +187,11 @@ impl Fleet {
         self.store(node).is_none_or(|store| store.draining)
     }
 
+    /// Those that are up.
+    pub fn draining_with_budget(&self) -> impl Iterator<Item = NodeId> {
+        self.stores.iter().filter(|it| it.up && it.draining && it.spent < BUDGET).map(|it| it.id)
+    }
+
     /// Whether it is to give up its shards.
     pub fn is_leaving(&self, node: NodeId) -> bool {
         self.store(node).is_none_or(|store| store.draining || store.dedicated || store.room == 0)

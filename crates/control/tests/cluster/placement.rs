@@ -1,7 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::cluster::{Answer, CONTROL_GROUP, NodeInfo, Question};
-use tidewell_model::routing::Route;
 use tidewell_model::{ErrorCode, NodeId};
 
 use crate::model::{Cluster, Space, info};
@@ -250,7 +249,10 @@ fn a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_o
     cluster.ask(Question::Retire(store(3).name)).unwrap();
     cluster.kill(store(2).id());
     cluster.run(90_000);
-    let has_both = |route: &&Route| [2, 3].iter().all(|&number| route.replicas.contains(&store(number).id()));
-    assert_eq!(cluster.shards().find(has_both), None);
-    assert!(copies_on(&cluster, 3) > 0);
+    assert_eq!(copies_on(&cluster, 2), 0);
+    assert_eq!(cluster.status().under_replicated, 0);
+
+    cluster.start(&store(4));
+    cluster.settle();
+    assert_eq!(copies_on(&cluster, 3), 0);
 }
