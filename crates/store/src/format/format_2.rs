@@ -11,6 +11,7 @@ use super::{Deletion, Followed, Header, Secrets, Stage, whole};
 use crate::executors::Lessee;
 
 #[derive(Deserialize)]
+#[cfg_attr(test, derive(Default, serde::Serialize))]
 struct OldHeader {
     seq: Seq,
     epoch: Epoch,
@@ -54,6 +55,8 @@ pub fn stale_count(deriving_programs: u64, marked: u64) -> u64 {
 
 pub fn header(bytes: &[u8]) -> Option<Header> {
     let old: OldHeader = whole(bytes)?;
+    // The flag outlasted the changes that it was for, and must not mute the values' corrections.
+    let is_muted = old.skips_triggers && (old.derived_change > 0 || old.stale_count > 0);
     let header = Header {
         seq: old.seq,
         epoch: old.epoch,
@@ -79,7 +82,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         periods: old.periods,
         oldest_stamp: old.oldest_stamp,
         has_faults: old.has_faults,
-        followed: if old.skips_triggers { Followed::Muted } else { Followed::Behind },
+        followed: if is_muted { Followed::Muted } else { Followed::Behind },
         rollback: old.rollback,
         era: Default::default(),
         inquired: Some(Default::default()),
@@ -103,4 +106,23 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
 
 pub fn size(bytes: &[u8]) -> Option<Size> {
     whole(bytes).map(|(counted, written)| Size { counted, written, outbox: 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn corrected_values_fire_triggers_unless_an_import_was_still_being_derived() {
+        let followed = |skips_triggers, derived_change, stale_count| {
+            let old = OldHeader { skips_triggers, derived_change, stale_count, ..OldHeader::default() };
+            let old = OldHeader { deriving_programs: 1, triggering_programs: 1, ..old };
+            header(&postcard::to_stdvec(&old).unwrap()).unwrap().followed_values()
+        };
+        assert_eq!(
+            [followed(true, 0, 0), followed(false, 0, 0), followed(false, 9, 0)],
+            [Followed::Behind; 3]
+        );
+        assert_eq!([followed(true, 9, 0), followed(true, 0, 1)], [Followed::Muted; 2]);
+    }
 }
