@@ -66,6 +66,12 @@ pub(crate) enum ToMember {
         since: u64,
     },
     Shown(Option<Delta>),
+    /// From a retired store, with the version of its map.
+    Leaving {
+        version: u64,
+    },
+    /// The sender has saved a current map that is as late, so the retired store may exit.
+    Farewell,
     /// From the store's own steering, for as long as it needs a `Census`.
     CallRoll,
     /// No roll call is to wait for these stores, which the fences keep out.

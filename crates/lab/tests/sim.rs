@@ -92,6 +92,16 @@ fn a_roll_call_does_without_a_store_only_on_the_operators_word_or_if_it_had_long
 }
 
 #[test]
+fn a_loss_of_power_as_a_removed_store_exits_leaves_nobody_waiting_for_it() {
+    run_all(0..16, tidewell_lab::sim::run_power_loss_at_a_retirement);
+}
+
+#[test]
+fn a_restored_store_that_alone_knows_of_its_retirement_is_heard_before_it_exits() {
+    run_all(0..6, tidewell_lab::sim::run_restore_of_a_retired_store);
+}
+
+#[test]
 #[should_panic(expected = "known issue: two clusters")]
 fn known_issue_snapshots_that_have_no_store_in_common_come_back_as_two_clusters() {
     let sides = run_restore_of_strangers(0).unwrap().counts["sides"];

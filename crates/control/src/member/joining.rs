@@ -124,7 +124,7 @@ impl Member {
         self.ask_whereabouts(seed);
     }
 
-    fn find_seeds(&mut self) {
+    pub(super) fn find_seeds(&mut self) {
         (0..self.seed_addresses).for_each(|index| self.find_seed(index));
     }
 

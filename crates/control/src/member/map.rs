@@ -63,7 +63,7 @@ impl Member {
 
     pub(super) fn announce(&mut self, since: u64) {
         let me = self.info.id();
-        if self.atlas.is_retired(me) {
+        if self.is_retired() && !self.info.role.stores() {
             return self.actions.push(MemberAction::Retired);
         }
         self.actions.push(MemberAction::Map(self.atlas.change_since(since)));
@@ -82,8 +82,7 @@ impl Member {
     /// The first current map is saved at once, because the store's readiness waits for it.
     pub(super) fn vouch_for_map(&mut self) {
         let version = self.atlas.version();
-        let is_current = self.current_version.is_some_and(|current| version >= current);
-        if !self.info.role.stores() || !is_current || self.vouched_version == version {
+        if !self.has_current_map() || self.vouched_version == version {
             return;
         }
         if self.vouched_version == 0 && self.saved_version < version {
@@ -96,7 +95,11 @@ impl Member {
         }
     }
 
-    fn save(&mut self) {
+    pub(super) fn has_current_map(&self) -> bool {
+        self.info.role.stores() && self.current_version.is_some_and(|current| self.atlas.version() >= current)
+    }
+
+    pub(super) fn save(&mut self) {
         self.saved_version = self.atlas.version();
         self.actions.push(MemberAction::Save);
     }

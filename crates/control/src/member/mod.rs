@@ -6,6 +6,7 @@
 mod fencing;
 mod founding;
 mod joining;
+mod leaving;
 mod map;
 mod relaying;
 mod reporting;
@@ -21,6 +22,7 @@ use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId}
 
 use self::founding::Canvass;
 use self::joining::Greetings;
+use self::leaving::{Leaving, concerns_the_retired};
 use self::relaying::Watch;
 use self::reporting::Uplink;
 use self::roll_call::RollCall;
@@ -98,6 +100,7 @@ pub struct Member {
     roll_call: Option<RollCall>,
     /// The operator has had these fenced during this start, so no roll call waits for them.
     excused: BTreeSet<NodeId>,
+    leaving: Option<Leaving>,
     actions: Vec<MemberAction>,
 }
 
@@ -136,6 +139,7 @@ impl Member {
             salvage: None,
             roll_call: None,
             excused: BTreeSet::new(),
+            leaving: None,
             actions: Vec::new(),
         };
         member.shown_badge = member.badge();
@@ -155,7 +159,10 @@ impl Member {
 
     /// The question or its answer may be lost: ask again.
     pub fn ask(&mut self, now: Millis, number: u64, question: Question) {
-        if question == Question::Found {
+        if self.is_retired() {
+            let answer = Err(ApiError::new(ErrorCode::Unavailable, "this node is retired: ask another"));
+            self.actions.push(MemberAction::Answer { number, answer });
+        } else if question == Question::Found {
             self.canvass(now, number);
         } else if !self.has_map() {
             self.actions.push(MemberAction::Answer { number, answer: Err(self.lack_of_a_cluster()) });
@@ -237,6 +244,9 @@ impl Member {
 
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {
         self.save_if_due(now);
+        if self.is_retired() {
+            return self.ask_to_leave(now);
+        }
         self.vouch_for_map();
         self.conclude_canvass(now);
         self.conclude_salvage(now);
@@ -250,7 +260,12 @@ impl Member {
 
     pub fn receive(&mut self, now: Millis, from: NodeId, bytes: &[u8]) {
         let Ok(message) = postcard::from_bytes(bytes) else { return };
+        if self.is_retired() && !concerns_the_retired(&message) {
+            return;
+        }
         match message {
+            ToMember::Leaving { version } => self.see_off(from, version),
+            ToMember::Farewell => self.leave(),
             ToMember::Hello(role) => self.welcome(from, role),
             ToMember::NoCluster(seed, crowd) => {
                 self.seeds_without_map.insert(from, seed);

@@ -40,7 +40,7 @@ impl Member {
     }
 
     pub(super) fn hear_of_moves(&mut self, stores: Vec<NodeInfo>) {
-        if self.has_lost_the_controller() {
+        if self.has_lost_the_controller() || self.is_retired() {
             self.whereabouts.detours.extend(stores.iter().map(NodeInfo::id));
             self.actions.extend(stores.into_iter().map(MemberAction::Meet));
         }

@@ -72,17 +72,11 @@ pub fn run_straddled_restore(seed: u64) -> Result<Passed> {
             written.extend(write_where_possible(&connect(&machines[..count])?, wave).await);
         }
 
-        let recover = Request::new(Method::POST, "/v1/cluster/recover")
-            .json(&json!({ "lost": [], "acceptDataLoss": true }));
         machines.append(&mut executors);
         let client = connect(machines.iter().filter(|machine| !machine.conditions().retired))?;
-        let mut visits = 0;
-        while client.call::<Value>(&recover).await?["groups"] != json!([]) {
-            visits += 1;
-            ensure!(visits <= OPERATORS_VISITS, "the operator's command does not bring every group back");
-            written.extend(write_where_possible(&client, &format!("visit-{visits}")).await);
-            sleep(WAVE).await;
-        }
+        let write =
+            async |visit| written.extend(write_where_possible(&client, &format!("visit-{visit}")).await);
+        let visits = recover_all(&client, write).await?;
         await_three_copies(&client).await?;
         let is_ready = |store: &Machine| {
             store.hardware.readings.lock().as_ref().is_some_and(|it| it.readiness().is_ok())
@@ -130,13 +124,27 @@ pub fn run_restore_of_strangers(seed: u64) -> Result<Passed> {
     })
 }
 
-async fn retire(client: &Client, store: &Machine) -> Result<()> {
+/// Repeats the operator's command until it finds nothing more, and counts the visits that found something.
+pub(super) async fn recover_all(client: &Client, mut after_visit: impl AsyncFnMut(usize)) -> Result<usize> {
+    let recover = Request::new(Method::POST, "/v1/cluster/recover")
+        .json(&json!({ "lost": [], "acceptDataLoss": true }));
+    let mut visits = 0;
+    while client.call::<Value>(&recover).await?["groups"] != json!([]) {
+        visits += 1;
+        ensure!(visits <= OPERATORS_VISITS, "the operator's command does not bring every group back");
+        after_visit(visits).await;
+        sleep(WAVE).await;
+    }
+    Ok(visits)
+}
+
+pub(super) async fn retire(client: &Client, store: &Machine) -> Result<()> {
     let request = Request::new(Method::DELETE, format!("/v1/cluster/nodes/{}", store.info.name));
     client.send_retrying(&request).await?.success()?;
     until("a retirement", async || Ok(store.conditions().retired)).await
 }
 
-async fn put_back(world: &World, machines: &mut [Machine], snapshots: Vec<Disk>) {
+pub(super) async fn put_back(world: &World, machines: &mut [Machine], snapshots: Vec<Disk>) {
     for (store, snapshot) in machines.iter_mut().zip(snapshots) {
         store.kill().await;
         (store.disk, store.conditions().retired) = (snapshot, false);
