@@ -77,6 +77,8 @@ pub struct Header {
     /// Format 1 kept neither count.
     pub failures_uncounted: bool,
     pub deletion: Option<Deletion>,
+    /// The seqs between these two were leapt over at its last change of era, so whoever has seen one shows a rollback.
+    pub leapt: Option<(Seq, Seq)>,
     /// Bytes written that the row of its size does not include yet.
     pub unsaved_growth: u64,
     /// The age at which it last forgot keys, and how far back those reached that it kept.
@@ -158,6 +160,10 @@ impl Header {
         // No reader may come to ask for a stale value that a trigger follows.
         let must_derive = self.derived_change > 0 || (self.stale_count > 0 && self.triggering_programs > 0);
         (self.pending_events > 0 || self.outbox_rows > 0 || must_derive) && !self.is_off_limits()
+    }
+
+    pub fn has_leapt_over(&self, seq: Seq) -> bool {
+        self.leapt.is_some_and(|(from, to)| from < seq && seq < to)
     }
 
     pub fn is_erasing(&self) -> bool {

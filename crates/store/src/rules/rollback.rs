@@ -20,7 +20,9 @@ impl Edit<'_> {
         let last = std::mem::replace(&mut self.header.era, self.setting.era);
         if last != self.setting.era {
             mark!("a seq leaps into a new era");
-            self.header.seq = self.setting.era.leap(self.header.seq, last, self.setting.leadership);
+            let from = self.header.seq;
+            self.header.seq = self.setting.era.leap(from, last, self.setting.leadership);
+            self.header.leapt = Some((from, self.header.seq));
         }
     }
 
@@ -54,6 +56,7 @@ impl Edit<'_> {
         mark!("a rollback is noticed");
         self.header.rollback = Some((self.setting.now.wall, leadership));
         self.header.seq = self.next_seq().max(seen).saturating_add(SEQ_LEAP);
+        self.header.leapt = None;
         self.rollback = Some(evidence);
     }
 }

@@ -16,6 +16,7 @@ mod periods;
 mod pins;
 mod programs;
 mod random;
+mod rollbacks;
 mod room;
 mod secrets;
 mod shorthand;

@@ -2,7 +2,6 @@
 
 mod holder;
 
-use tidewell_model::era::SEQ_LEAP;
 use tidewell_model::event::{EventId, EventStatus};
 use tidewell_model::message::{Issued, ReadJob};
 use tidewell_model::request::{Guard, InjectedFault, Refusal, Request, Response, Selection, SpaceStatus};
@@ -128,14 +127,9 @@ impl Shard {
                 let position =
                     self.channels.watch(call.asker, call.space, targets, stamp, call.context.now.mono)?;
                 // Every edit of a watched space grants a lease if it has none.
-                let inherited = self.inherited.get(call.space).copied();
                 self.run(call, |edit| {
-                    let is_skipped = inherited.is_some_and(|it| {
-                        it < seen && seen < it + SEQ_LEAP && it + SEQ_LEAP <= edit.header.seq
-                    });
-                    if seen > edit.header.seq || is_skipped {
-                        let evidence =
-                            format!("a watcher has seen seq {seen}, and it is at {}", edit.header.seq);
+                    if seen > edit.header.seq || edit.header.has_leapt_over(seen) {
+                        let evidence = format!("a watcher has seen seq {seen}, which it never had");
                         edit.notice_rollback(seen, evidence);
                     }
                     Ok(Response::Channel(position))

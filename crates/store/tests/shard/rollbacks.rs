@@ -1,0 +1,30 @@
+//! Noticing that a space has lost commits.
+
+use tidewell_model::era::Era;
+use tidewell_model::request::Request;
+use tidewell_model::watch::Target;
+
+use crate::shorthand::*;
+use crate::world::*;
+
+#[test]
+fn a_watcher_or_a_holder_shows_a_rollback_also_after_the_seq_has_leapt_past_what_it_saw() {
+    for (is_rolled_back, is_watcher) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        world.post("a");
+        let snapshot = world.disk.clone();
+        let (seen, epoch) = (world.put("a", "doc", "1"), world.status("a").epoch);
+        if is_rolled_back {
+            world.disk = snapshot;
+        }
+        let start = Era::after(world.route.term).start();
+        (world.route.term, world.route.generation) = (start, start);
+        world.change_leader();
+        world.put("a", "doc", "2");
+        world.change_leader();
+        let watch = Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1, seen };
+        world.ok("a", if is_watcher { watch } else { Request::CheckLease { epoch, committed: seen } });
+        assert_eq!(world.rollbacks, Vec::from_iter(is_rolled_back.then(|| name("a"))));
+    }
+}
