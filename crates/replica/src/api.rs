@@ -128,6 +128,8 @@ pub struct GroupStatus {
     pub damaged: bool,
     /// It has not started empty, and is not known to have forgotten anything.
     pub seems_sound: bool,
+    /// While it recovers: how many other copies have answered that they have all rows, and know of no damage.
+    pub sound_sources: usize,
     pub voters: Vec<NodeId>,
     /// The silent voters that keep it out of a group without a leader.
     pub awaited: Vec<NodeId>,

@@ -182,6 +182,8 @@ impl EngineQueue {
     pub fn end_flush(&mut self) {
         assert!(self.flushes_done < self.flushes_begun, "no flush of the engine was asked for");
         self.flushes_done += 1;
+        // A snapshot from before keeps the deleted rows on the disk.
+        self.writes += 1;
     }
 
     pub fn is_flushed(&self, flush: u64) -> bool {

@@ -1,5 +1,6 @@
 //! Data folders that are in use, foreign, incomplete or damaged.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewell_model::storage::{Scan, Table, View};
-use tidewell_replica::disk::{DataFolder, Disk, DiskEngine, DiskLog, OpenError, Wiper};
-use tidewell_replica::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, WriteError};
+use tidewell_replica::disk::{Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wiper};
+use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Role, WriteError};
 
 const ROWS: u64 = 2_000;
 const ENTRIES: u64 = 20;
@@ -332,4 +333,78 @@ fn a_wipe_waits_for_unwanted_rows_to_go_and_then_leaves_no_trace_of_them() {
         Vec::from_iter((1..=ENTRIES).map(entry))
     );
     assert_eq!(disk.engine.get(Table::Data, b"secret").unwrap().unwrap(), "other");
+}
+
+/// One copy, which has its rows again from the second look on.
+struct Refetched {
+    room: u64,
+    sound_sources: usize,
+    has_state: Cell<bool>,
+}
+
+impl Copies for Refetched {
+    fn list(&self) -> Vec<GroupStatus> {
+        vec![GroupStatus {
+            group: 1,
+            role: Role::Recovering,
+            route: None,
+            applied_index: 0,
+            has_state: self.has_state.replace(true),
+            damaged: false,
+            seems_sound: false,
+            sound_sources: self.sound_sources,
+            voters: Vec::new(),
+            awaited: Vec::new(),
+            size_bytes: 0,
+            copies: Vec::new(),
+        }]
+    }
+
+    fn replace(&self, _: u64) {}
+
+    fn room(&self) -> Option<u64> {
+        Some(self.room)
+    }
+}
+
+#[test]
+fn a_state_that_was_given_up_is_deleted_only_for_lack_of_room_and_with_two_sound_copies_elsewhere() {
+    for (room, sound_sources, is_kept) in [(1 << 30, 2, true), (0, 1, true), (1_000, 2, false)] {
+        let folder = filled_folder();
+        fs::write(folder.path().join("DAMAGED"), "state: a block is bad").unwrap();
+        let disk = Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap();
+        let copies = Refetched { room, sound_sources, has_state: Cell::new(false) };
+        Scrubber::new(&disk, Arc::default()).make_room_for_repair(&copies);
+        assert_eq!(folder.path().join("corrupt-1/state").exists(), is_kept, "{room} {sound_sources}");
+    }
+}
+
+#[test]
+fn an_emptied_space_frees_its_disk_once_the_last_older_snapshot_has_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let Disk { mut engine, .. } = open(folder.path()).unwrap();
+    let keys = Vec::from_iter((0..100u64).map(|row| [7u64.to_be_bytes(), row.to_be_bytes()].concat()));
+    let flush = |engine: &mut DiskEngine| {
+        let (done, flushed) = std::sync::mpsc::channel();
+        engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+        engine.retire_buffers().unwrap();
+    };
+    for key in &keys {
+        let value = Vec::from_iter(rand::random_iter::<u8>().take(60_000));
+        engine.write(&[EngineWrite::Put { table: Table::Data, key, value: &value }]).unwrap();
+    }
+    flush(&mut engine);
+    let older = engine.snapshot();
+    keys.iter().for_each(|key| engine.write(&[EngineWrite::Delete { table: Table::Data, key }]).unwrap());
+    flush(&mut engine);
+    // Time for a compaction that comes too early. The right outcome does not depend on it.
+    std::thread::sleep(Duration::from_secs(1));
+    drop(older);
+    let began = Instant::now();
+    while engine.size(tidewell_model::storage::HashRange::ALL) > 1 << 20 {
+        assert!(began.elapsed() < Duration::from_secs(60), "the rows still take their disk");
+        engine.retire_buffers().unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

@@ -140,6 +140,7 @@ impl Driver {
                 self.host.replicas().set_busy((1e3 * busy.div_duration_f32(ended - measured_since)) as u16);
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
+                self.host.replicas().engine_mut().compact_unread();
                 let room = self.reserve.room();
                 self.host.set_room(room);
                 if room == Some(0) {

@@ -18,6 +18,7 @@ pub fn keep_scrubbing(
     period: Duration,
     inbox: &StoreInbox,
 ) -> Result<(), WriteError> {
+    scrubber.make_room_for_repair(inbox);
     std::thread::sleep((period / FIRST_WAIT_SHARE).mul_f64(rand::random_range(1.0..2.0)));
     loop {
         let began = Instant::now();
@@ -36,6 +37,10 @@ impl Copies for StoreInbox {
                 std::thread::park();
             }
         })
+    }
+
+    fn room(&self) -> Option<u64> {
+        self.readings.lock().as_ref()?.1.activity.room
     }
 
     fn replace(&self, group: ShardId) {

@@ -3,8 +3,8 @@
 //! The log is the source of truth, so applied writes may wait in memory. Another thread sorts a full buffer,
 //! leaves out the rows that were rewritten or soon deleted, and gives the rest to RocksDB as one file.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
@@ -14,7 +14,7 @@ use tidewell_model::{ShardId, SpaceHash};
 use super::buffer::BatchNumber;
 use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
 use super::reclaim::Reclaimer;
-use super::rocks::Rocks;
+use super::rocks::{Rocks, RocksSnapshot};
 use super::spares::Spares;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
@@ -39,6 +39,9 @@ pub struct DiskEngine {
     written: Receiver<Written>,
     /// Takes the spaces that have shrunk.
     compactor: Worker<Vec<SpaceHash>>,
+    /// RocksDB as the buffers have found it, oldest first, each with the spaces that had shrunk by then. A compaction
+    /// would keep their rows while an earlier one lives.
+    bases: VecDeque<(Weak<RocksSnapshot>, Vec<SpaceHash>)>,
     failure: Option<WriteError>,
     pub(super) rocks: Arc<Rocks>,
     _reclaimer: Reclaimer,
@@ -60,8 +63,10 @@ impl DiskEngine {
         // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
         let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
+        let base = Arc::new(rocks.snapshot());
         Ok(DiskEngine {
-            top: Layer::new(buffers[0].clone(), Below::Rocks(Arc::new(rocks.snapshot()))),
+            bases: VecDeque::from([(Arc::downgrade(&base), Vec::new())]),
+            top: Layer::new(buffers[0].clone(), Below::Rocks(base)),
             buffers,
             spares,
             last_batch: 0,
@@ -121,17 +126,25 @@ impl DiskEngine {
             match self.written.recv().expect("the write-back thread has panicked") {
                 Ok((base, shrunk)) => {
                     let oldest = self.buffers.pop().expect("a written buffer is among the layers");
+                    let base = Arc::new(base);
+                    self.bases.push_back((Arc::downgrade(&base), shrunk));
                     self.top.keep_buffers(self.buffers.len(), base);
                     self.spares.keep(oldest, &self.buffers);
-                    // Only now, since the snapshot before would have kept their rows.
-                    if !shrunk.is_empty() {
-                        self.compactor.give(shrunk);
-                    }
                 }
                 Err(failure) => self.failure = Some(failure),
             }
         }
+        self.compact_unread();
         self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Has the emptied spaces compacted whose rows no snapshot can read any more.
+    pub fn compact_unread(&mut self) {
+        while self.bases.pop_front_if(|(base, _)| base.strong_count() == 0).is_some() {
+            if let Some((_, shrunk)) = self.bases.front_mut().filter(|(_, shrunk)| !shrunk.is_empty()) {
+                self.compactor.give(std::mem::take(shrunk));
+            }
+        }
     }
 }
 

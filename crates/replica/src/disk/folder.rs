@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
+use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::label::{FORMAT, Label};
@@ -60,6 +61,8 @@ pub struct DataFolder {
     path: PathBuf,
     name: String,
     handle: File,
+    /// The state that this process has set aside while it kept the log.
+    pub(super) given_up: Mutex<Option<PathBuf>>,
 }
 
 impl DataFolder {
@@ -71,7 +74,12 @@ impl DataFolder {
             TryLockError::WouldBlock => OpenError::Locked,
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
-        Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
+        Ok(DataFolder {
+            path: path.canonicalize()?,
+            name: name.to_owned(),
+            handle,
+            given_up: Mutex::default(),
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -95,6 +103,7 @@ impl DataFolder {
         create_empty()?;
         self.handle.sync_all()?;
         self.move_parts(&[DAMAGE_NOTE], &aside)?;
+        *self.given_up.lock() = Some(aside.join(STATE));
         Ok(aside)
     }
 
@@ -245,7 +254,7 @@ impl DataFolder {
     }
 }
 
-fn bytes_in(folder: &Path) -> u64 {
+pub(super) fn bytes_in(folder: &Path) -> u64 {
     let files = WalkDir::new(folder).into_iter().flatten().filter_map(|entry| entry.metadata().ok());
     files.map(|file| file.len()).sum()
 }

@@ -47,10 +47,10 @@ impl Layer {
     }
 
     /// Puts `base` in the place of all but this many buffers, for snapshots too.
-    pub fn keep_buffers(&self, count: usize, base: RocksSnapshot) {
+    pub fn keep_buffers(&self, count: usize, base: Arc<RocksSnapshot>) {
         match self.below() {
             Below::Layer(next) if count > 1 => next.keep_buffers(count - 1, base),
-            _ => *self.below.write() = Below::Rocks(Arc::new(base)),
+            _ => *self.below.write() = Below::Rocks(base),
         }
     }
 

@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, ReadError};
 
+use super::folder::bytes_in;
 use super::rocks::{Rereader, Rocks};
 use super::{Disk, DiskLog};
 use crate::command::Territory;
@@ -21,7 +22,7 @@ use crate::{GroupStatus, Role, WriteError};
 
 /// In bytes a second. A store that is too large for it goes as fast as its period needs.
 const LEAST_RATE: f64 = (8 << 20) as f64;
-const REPAIR_POLL: Duration = Duration::from_secs(1);
+const REPAIR_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub struct ScrubCounts {
@@ -34,6 +35,8 @@ pub struct ScrubCounts {
 pub trait Copies {
     fn list(&self) -> Vec<GroupStatus>;
     fn replace(&self, group: ShardId);
+    /// The free bytes beyond the disk's reserve, if they are known.
+    fn room(&self) -> Option<u64>;
 }
 
 pub struct Scrubber {
@@ -48,6 +51,28 @@ pub struct Scrubber {
 impl Scrubber {
     pub fn new(disk: &Disk, counts: Arc<ScrubCounts>) -> Self {
         Self { log: disk.log.clone(), rocks: disk.engine.rocks.clone(), counts, reported: BTreeMap::new() }
+    }
+
+    /// Waits while a state that was set aside is fetched anew. Deletes the old one if the disk is short of room for
+    /// both, but only while every group is sound on two other stores.
+    pub fn make_room_for_repair(&self, copies: &impl Copies) {
+        let Some(old) = self.rocks.folder.given_up.lock().clone() else { return };
+        let size = bytes_in(&old);
+        loop {
+            let listed = copies.list();
+            let is_spare = !listed.is_empty() && listed.iter().all(is_sound_elsewhere);
+            if is_spare && copies.room().is_some_and(|room| room < size) {
+                tracing::warn!(folder = %old.display(), "deleting the corrupt state, to make room for a sound one");
+                if let Err(error) = std::fs::remove_dir_all(&old) {
+                    tracing::error!(%error, "cannot delete the corrupt state");
+                }
+                return;
+            }
+            if listed.iter().all(|copy| copy.has_state) {
+                return;
+            }
+            std::thread::sleep(REPAIR_POLL);
+        }
     }
 
     /// Reads everything once, in about `period` at most. After an error the store must stop.
@@ -100,7 +125,7 @@ impl Scrubber {
                 && let Err(error) = rereader.reread(Territory::of(copy.group, route.range), pace)
                 && self.report(copies, copy, &error)
             {
-                while !copies.list().iter().all(is_one_of_three) {
+                while !may_give_up_state(copies) {
                     std::thread::sleep(REPAIR_POLL);
                 }
                 self.rocks.give_up_if_still_there(&error)?;
@@ -115,6 +140,16 @@ impl Scrubber {
         self.counts.findings.fetch_add(1, Relaxed);
         (copy.voters.len() > 1).then(|| copies.replace(copy.group)).is_some()
     }
+}
+
+/// A replacement that does not fit beside the old rows never ends. It has dropped them only after reading the new ones.
+fn may_give_up_state(copies: &impl Copies) -> bool {
+    let is_full = copies.room() == Some(0);
+    copies.list().iter().all(|copy| if is_full { is_sound_elsewhere(copy) } else { is_one_of_three(copy) })
+}
+
+fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
+    is_one_of_three(copy) || (!copy.has_state && copy.sound_sources >= 2)
 }
 
 fn is_one_of_three(copy: &GroupStatus) -> bool {

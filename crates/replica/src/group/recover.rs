@@ -275,8 +275,11 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
-        let may_take_more = !context.engine_is_full
-            && (context.pace.has_room() && !context.is_nearly_full || !self.is_learner(context));
+        // Entries may hold the deletion that frees the disk.
+        let lacks_room = context.is_nearly_full
+            && self.recovery().is_some_and(|recovery| matches!(recovery.step, Step::Installing(..)));
+        let may_take_more =
+            !context.engine_is_full && (context.pace.has_room() && !lacks_room || !self.is_learner(context));
         let is_due = |recovery: &mut Recovery| {
             context.now >= recovery.resend_at && (may_take_more || matches!(recovery.step, Step::Probing))
         };
@@ -284,6 +287,14 @@ impl<T> Group<T> {
         if self.is_synced(context) && self.recovery().is_some_and(is_due) {
             self.send_requests(context);
         }
+    }
+
+    /// How many others have told this recovery of a state with no known damage, which its log could go on from.
+    pub fn sound_sources(&self) -> usize {
+        let Phase::Recovering(recovery) = &self.phase else { return 0 };
+        let is_sound =
+            |it: &&Answer| it.record.contents == Contents::Whole && it.last.index >= self.log().base().index;
+        recovery.answers.values().filter(is_sound).count()
     }
 
     fn send_requests(&mut self, context: &mut Context<T>) {

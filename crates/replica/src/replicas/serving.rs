@@ -63,7 +63,7 @@ impl<E: Engine, T> Replicas<E, T> {
         self.groups.values().filter_map(|group| group.quorum_lag()).min().unwrap_or(0)
     }
 
-    /// Changes whenever a [`Replicas::snapshot`] would.
+    /// Changes whenever a [`Replicas::snapshot`] would, and after each flush.
     pub fn engine_writes(&self) -> u64 {
         self.context.engine.writes()
     }

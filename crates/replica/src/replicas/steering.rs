@@ -40,6 +40,7 @@ impl<E: Engine, T> Replicas<E, T> {
             has_state: group.record().has_state(),
             damaged: group.record().contents == Contents::Damaged,
             seems_sound: group.seems_sound(&self.context),
+            sound_sources: group.sound_sources(),
             voters: group.record().layout.voters().collect(),
             awaited: group.awaited(&self.context),
             size_bytes: group

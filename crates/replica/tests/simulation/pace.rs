@@ -179,3 +179,60 @@ fn a_nearly_full_store_takes_in_a_new_copy_only_once_it_has_room() {
     cluster.core(3).set_nearly_full(false);
     cluster.check();
 }
+
+/// Node 2 comes back nearly full, after it has been demoted and has missed some writes. Says whether it applies them.
+fn catches_up_while_nearly_full(tune: fn(&mut Config)) -> bool {
+    let mut cluster = Cluster::new(1, 3, 1, tune);
+    fill(&mut cluster);
+    cluster.crash(2);
+    cluster.run(30_000);
+    fill(&mut cluster);
+    let missed = applied(&cluster, 0);
+    cluster.start(2);
+    cluster.core(2).set_nearly_full(true);
+    cluster.run(60_000);
+    applied(&cluster, 2) >= missed
+}
+
+#[test]
+fn a_nearly_full_store_that_was_demoted_applies_the_entries_that_it_has_missed() {
+    assert!(catches_up_while_nearly_full(|config| config.demote_ms = 3_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a nearly full learner takes no snapshot")]
+fn known_issue_a_nearly_full_store_that_is_behind_the_logs_never_catches_up() {
+    assert!(catches_up_while_nearly_full(tiny), "known issue: a nearly full learner takes no snapshot");
+}
+
+#[test]
+fn a_copy_without_rows_counts_only_the_sound_ones_among_the_others() {
+    for (is_damaged, sound) in [(false, 2), (true, 1)] {
+        let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+        fill(&mut cluster);
+        if is_damaged {
+            cluster.core(1).report_corrupt(1);
+        }
+        cluster.restart_with(2, Disk::default());
+        let mut most = 0;
+        cluster.await_that("the rows", |cluster| {
+            let Some(status) = cluster.status(2, 1) else { return false };
+            most = most.max(status.sound_sources);
+            status.has_state
+        });
+        assert_eq!(most, sound);
+    }
+}
+
+#[test]
+fn a_flush_calls_for_new_snapshots_even_if_nothing_is_written() {
+    let mut cluster = Cluster::new(1, 3, 1, |_| {});
+    cluster.write_everywhere();
+    cluster.run(5_000);
+    let core = cluster.core(0);
+    core.want_engine_flush();
+    assert!(core.flush().unwrap().flush_engine);
+    let before = core.engine_writes();
+    core.engine_flushed();
+    assert_ne!(core.engine_writes(), before);
+}

@@ -43,7 +43,7 @@ type Sizes = BTreeMap<(SpaceHash, SpaceHash), u64>;
 
 pub struct Rocks {
     db: DB,
-    folder: Arc<DataFolder>,
+    pub(super) folder: Arc<DataFolder>,
     compaction: Leisure,
     /// For [`Rocks::write`], whose caller knows how much time there is.
     pub write_back: Leisure,
