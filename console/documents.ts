@@ -3,7 +3,7 @@ import { type Api, ApiError, type Doc } from "./api.js";
 import { badge, code, count, form, group, h, muted, note, row, table } from "./dom.js";
 import { json } from "./json.js";
 import { Panel, type View } from "./view.js";
-import { type Update, watch } from "./watch.js";
+import { NeverOpened, type Update, watch } from "./watch.js";
 
 const MOST_ROWS = 200;
 const FRESH_MS = 1500;
@@ -54,17 +54,25 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
     const query = new URLSearchParams({ prefix, limit: `${MOST_ROWS}` });
     return (await api.get<{ docs: Doc[] }>(`${space}/docs?${query}`)).docs;
   };
+  const poll = async (why: string, advice: string) => {
+    const docs = firstOf((await Promise.all(prefixes.map(list))).flat());
+    show(docs, `${why}, so the first ${docs.length} are polled. ${advice}`);
+  };
+  const watchOrPoll = () =>
+    watch(api, { space: name, prefixes }, apply).catch((error) => {
+      if (!(error instanceof NeverOpened)) throw error;
+      return poll("No WebSocket reaches the node", "A proxy must pass them for a live view.");
+    });
   let canWatch = true;
   panel.repeat(api.signal, async () => {
     try {
-      if (canWatch) await watch(api, { space: name, prefixes }, apply);
+      if (canWatch) return await watchOrPoll();
     } catch (error) {
       if (shown && !api.signal.aborted) show(shown, "Not current. This is what was last known.");
       if (!(error instanceof ApiError && error.code === "limit_exceeded")) throw error;
       canWatch = false;
     }
-    const docs = firstOf((await Promise.all(prefixes.map(list))).flat());
-    show(docs, `Too much to watch, so the first ${docs.length} are polled. Give a longer prefix.`);
+    await poll("Too much to watch", "Give a longer prefix.");
   });
 }
 

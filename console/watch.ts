@@ -13,6 +13,9 @@ const PROBE_PAUSE_MS = 1000;
 const PROBE_MS = 3000;
 const BAD_TOKEN = 4401;
 
+/** The node is away, or a proxy before it passes no WebSockets. */
+export class NeverOpened extends Error {}
+
 /** Fails as soon as it cannot tell that `listener` has the newest state. */
 export async function watch(api: Api, subject: Subject, listener: Listener): Promise<never> {
   const end = new AbortController();
@@ -37,23 +40,24 @@ function listen({ token, signal }: Api, subject: Subject, listener: Listener): P
   const socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/connect`);
   let silence: ReturnType<typeof setTimeout> | undefined;
   let [missingParts, joined] = [0, ""];
+  let hasOpened = false;
   return new Promise<never>((_, fail) => {
+    const lose = (why: string) => fail(hasOpened ? new Error(why) : new NeverOpened(why));
     const heard = () => {
       clearTimeout(silence);
-      silence = setTimeout(() => fail(new Error("the watch has fallen silent")), SILENCE_MS);
+      silence = setTimeout(() => lose("the watch has fallen silent"), SILENCE_MS);
     };
     heard();
     signal.addEventListener("abort", () => fail(signal.reason));
     socket.onopen = () => {
+      hasOpened = true;
       socket.send(JSON.stringify({ id: 0, token, parts: true }));
       socket.send(JSON.stringify({ id: 1, watch: subject }));
     };
     socket.onclose = ({ code, reason: message }) =>
-      fail(
-        code === BAD_TOKEN
-          ? new ApiError({ code: "unauthorized", message })
-          : new Error("the watch has ended"),
-      );
+      code === BAD_TOKEN
+        ? fail(new ApiError({ code: "unauthorized", message }))
+        : lose("the watch has ended");
     socket.onmessage = ({ data }) => {
       heard();
       joined += data;

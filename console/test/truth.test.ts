@@ -1,6 +1,10 @@
 // The console shows nothing that is not so.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, get } from "node:http";
+import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { after, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Cluster, eventually, ROOT } from "../../sdk/test/support.js";
@@ -68,6 +72,32 @@ test("a space that is too large to watch shows its derived values too", async (t
     await cluster.client(space).commit({ set });
   }
   await sees(await visit(t, "documents", space), "Documents", "are polled", "@sample/double0");
+});
+
+test("documents are polled for as long as a proxy passes no WebSockets", async (t) => {
+  const proxy = createServer(({ url, headers: { authorization = "" } }, response) => {
+    get(node + url, { headers: { authorization } }, (answer) => {
+      answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+    }).on("error", () => response.destroy());
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => void proxy.close());
+  const [client, open] = [cluster.client("proxied"), await browse(t)];
+  await client.put("n", "first");
+  const front = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const page = await open(address("documents", "proxied").replace(node, front));
+  await sees(page, "Documents", "first", "No WebSocket reaches the node");
+  await client.put("n", "second");
+  await sees(page, "Documents", "second");
+  assert.doesNotMatch(await textOf(page, "Documents"), /Live|No answer|Not current/);
+
+  proxy.on("upgrade", ({ url, headers }, browser) => {
+    const behind = connect(Number(new URL(node).port), "127.0.0.1");
+    const lines = Object.entries(headers).map((header) => header.join(": "));
+    behind.write([`GET ${url} HTTP/1.1`, ...lines, "", ""].join("\r\n"));
+    pipeline(browser, behind, browser, () => {});
+  });
+  await sees(page, "Documents", "Live");
 });
 
 test("an open view of logs drops a deleted space's lines", async (t) => {

@@ -6,7 +6,6 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use crate::input;
 
@@ -53,7 +52,12 @@ impl Bundler {
     fn run(&self, flags: &[&str]) -> Result<String> {
         #[derive(Deserialize)]
         struct Metafile {
-            inputs: BTreeMap<PathBuf, IgnoredAny>,
+            inputs: BTreeMap<PathBuf, Input>,
+        }
+        #[derive(Deserialize)]
+        struct Input {
+            #[serde(default)]
+            with: BTreeMap<String, String>,
         }
         let (bundle, folder) = (self.esbuild(flags)?, tempfile::tempdir()?);
         let metafile = folder.path().join("meta.json");
@@ -63,7 +67,9 @@ impl Bundler {
         let Metafile { inputs } = serde_json::from_str(&input::text(&metafile)?)?;
         // Node.js reads a package's files in the same way.
         let is_own = |path: &&PathBuf| path.is_file() && path.iter().all(|part| part != "node_modules");
-        inputs.keys().filter(is_own).try_for_each(|path| input::text(path).map(drop))?;
+        let is_text = |input: &Input| input.with.get("type").is_none_or(|kind| kind != "bytes");
+        let texts = inputs.iter().filter_map(|(path, input)| is_text(input).then_some(path));
+        texts.filter(is_own).try_for_each(|path| input::text(path).map(drop))?;
         Ok(bundle)
     }
 

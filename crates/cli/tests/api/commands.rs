@@ -199,11 +199,32 @@ fn the_list_of_timers_shows_any_date_and_any_payload() {
     assert_contains(&table, "[1e400,1180591620717411303424]");
 }
 
-#[test]
-fn an_imported_file_that_is_not_utf_8_is_refused() {
+fn shell_with_esbuild() -> Shell {
     let shell = Shell::new();
     let packages = concat!(env!("CARGO_MANIFEST_DIR"), "/../../node_modules");
     std::os::unix::fs::symlink(packages, shell.folder.path().join("node_modules")).unwrap();
+    shell
+}
+
+#[test]
+fn a_file_that_is_imported_as_bytes_may_hold_any() {
+    let shell = shell_with_esbuild();
+    let (import, program) =
+        ("import table from './table.bin' with { type: 'bytes' };", source("on: { go: () => table.join() }"));
+    shell.write("table.bin", b"\xc3\x00\xfe\x80");
+    shell.write("p.ts", format!("{import}\n{program}"));
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "195,0,254,128");
+
+    shell.write("table.txt", b"\xc3\x00\xfe\x80");
+    let as_both = "import a from './table.txt' with { type: 'bytes' }; import table from './table.txt';";
+    shell.write("p.ts", format!("{as_both}\nconsole.log(a);\n{program}"));
+    assert_contains(stderr(&shell.run("deploy p.ts")), "table.txt, line 1: this is not UTF-8");
+}
+
+#[test]
+fn an_imported_file_that_is_not_utf_8_is_refused() {
+    let shell = shell_with_esbuild();
     shell.write("p.ts", format!("import word from './word.json';\n{}", source("on: { go: () => word }")));
     shell.write("word.json", b"\n\"caf\xe9\"");
     assert_contains(stderr(&shell.run("deploy p.ts")), "word.json, line 2: this is not UTF-8");

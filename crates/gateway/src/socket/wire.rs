@@ -254,7 +254,10 @@ pub fn in_parts(mut text: Bytes) -> impl Iterator<Item = Bytes> {
     let mut parts = Vec::new();
     while !text.is_empty() {
         let end = (PART_BYTES..text.len()).find(|&at| starts_character(text[at]));
-        parts.push(text.split_to(end.unwrap_or(text.len())));
+        let part = text.split_to(end.unwrap_or(text.len()));
+        // Node's WebSocket drops a U+FEFF that begins a message. In JSON it can only be within a string.
+        let escaped = part.strip_prefix("\u{feff}".as_bytes()).map(|rest| [br"\ufeff", rest].concat());
+        parts.push(escaped.map_or(part, Bytes::from));
     }
     std::iter::once(format!(r#"{{"parts":{}}}"#, parts.len()).into()).chain(parts)
 }
@@ -266,4 +269,28 @@ pub fn message(id: u64, mut reply: Reply) -> Bytes {
 
 pub fn refusal(id: u64, error: &ApiError) -> Bytes {
     message(id, error_reply(error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_survive_a_decoder_that_drops_byte_order_marks() {
+        for unit in ["\u{feff}", "\u{feff}x", "\\\u{feff}"] {
+            for padding in 0..5 {
+                let value = "-".repeat(padding) + &unit.repeat(PART_BYTES);
+                let mut joined = String::new();
+                for part in in_parts(serde_json::to_vec(&value).unwrap().into()).skip(1) {
+                    assert!(part.len() < PART_BYTES + 8, "a part of {} bytes", part.len());
+                    let part = str::from_utf8(&part).unwrap();
+                    joined += part.strip_prefix('\u{feff}').unwrap_or(part);
+                }
+                assert!(
+                    serde_json::from_str::<String>(&joined).unwrap() == value,
+                    "{unit:?} after {padding}"
+                );
+            }
+        }
+    }
 }
