@@ -1,5 +1,6 @@
 //! The limit on what a space stores.
 
+use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::request::Request;
 use tidewell_model::{ErrorCode, EventErrorCode};
 
@@ -64,4 +65,18 @@ fn spaces_that_are_full_of_letters_to_themselves_or_each_other_can_be_emptied() 
         world.pass(3_000);
         assert!(takes_a_write(world, "doc", 1));
     }
+}
+
+#[test]
+fn documents_that_were_put_back_count_once_before_an_executor_has_seen_them() {
+    let world = &mut limited(Mode::Warm);
+    world.ok("a", deploy("p", code("deriving", &["d"], &[])));
+    let documents = vec![(id("large"), json(&text(LIMIT * 6 / 10)))];
+    for step in [PutBack::Close, PutBack::Documents { after: None, documents, is_last: true }, PutBack::Open]
+    {
+        world.ok("a", Request::Restore(1, RestoreStep::PutBack(step)));
+    }
+    world.pass(3_000);
+    assert!(takes_a_write(world, "doc", 1));
+    world.emit("a", vec![]);
 }
