@@ -4,7 +4,7 @@
 
 **Cause.** One bit muted derived values' triggers. It was set only if all values were current, and any other write or deploy cleared it. In between, the commit was neither refused nor muted.
 
-**Fix.** A wave cannot say what part each write had in a change, so the two kinds are kept apart. The header says whether followed values are behind ordinary writes, behind skipping ones, or current, and each wave says whether they have caught up. A change of the other kind gets 503 until then. A wave with writes is refused, and its holder runs no handler until the values are through. Values that nobody follows do not count. All changes of a restore skip triggers.
+**Fix.** A wave cannot say what part each write had in a change, so the two kinds are kept apart. The header says whether followed values are behind ordinary writes, behind skipping ones, or current, and each wave says whether they have caught up. A change of the other kind [waits](steady-skipping-commits-starved-other-writers.md) until then. A wave with writes is refused, and its holder runs no handler until the values are through. Values that nobody follows do not count. All changes of a restore skip triggers.
 
 **Cost.** Only in spaces with triggers on derived values: after a skipping commit, other writers wait until those are computed, which takes an executor. There a direct write is answered with a wave within 20 ms, and no longer within a second.
 

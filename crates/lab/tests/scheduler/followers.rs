@@ -179,8 +179,8 @@ fn an_import_waits_for_followed_values_but_not_for_others_and_fires_nothing() {
     world.put("a", 1);
     world.put("b", 1);
     world.run_for(100);
-    assert_eq!(import(&mut world, "a", 2), Err(ErrorCode::Unavailable));
-    world.run_until("the import is taken", |world| import(world, "a", 2).is_ok());
+    assert_eq!(told(&world), NOTHING);
+    assert_eq!(import(&mut world, "a", 2), Ok(()));
     assert!(world.history.waves.values().next_back().unwrap().stale_count > 0);
     world.settle();
     assert_eq!(told(&world), [(Some(0), Some(1))]);

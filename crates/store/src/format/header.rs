@@ -99,6 +99,11 @@ pub enum Followed {
 }
 
 impl Followed {
+    /// Whether they are behind changes of the other kind.
+    pub fn keeps_off(self, skips_triggers: bool) -> bool {
+        self == if skips_triggers { Self::Behind } else { Self::Muted }
+    }
+
     pub fn is_muted(self) -> bool {
         matches!(self, Self::Muted | Self::CaughtUp)
     }

@@ -46,8 +46,8 @@ pub struct Setting<'a> {
     pub keyring: &'a Keyring,
     pub executors: &'a Executors,
     pub is_watched: bool,
-    /// A restore waits for its followed values to catch up.
-    pub is_closing: bool,
+    /// A restore, or a commit that skips triggers, waits for its followed values to catch up.
+    pub skipping_is_next: bool,
 }
 
 pub struct Edit<'a> {

@@ -30,6 +30,7 @@ impl Shard {
             mark!("a turn lapses");
             self.end_turn(context, &space);
         }
+        self.move_lapsed_lines(context);
         self.end_lapsed_hold(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
@@ -46,6 +47,7 @@ impl Shard {
     pub fn has_deadline_within(&self, now: Now, span: Millis) -> bool {
         self.leases.has_work_to_watch()
             || !self.inquiries.is_empty()
+            || self.alternation.any_waits()
             || self.turns.any_is_taken()
             || self.deletions.any_is_under_way()
             || self.timers.first_due(now.wall + span).is_some()

@@ -101,6 +101,7 @@ impl Shard {
             self.waiters.refuse_all_of(space, &being_deleted(space).into_error(), &mut context.out.held);
             self.channels.close_those_watching(space);
             self.end_turn(context, space);
+            self.end_line(context, space);
         }
         Ok(is_complete)
     }

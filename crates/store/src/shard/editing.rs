@@ -46,7 +46,8 @@ impl Shard {
             keyring: &self.config.keyring,
             executors: context.executors,
             is_watched: self.channels.is_watched(space),
-            is_closing: self.restores.waiting_to_close(space, context.now.mono).is_some(),
+            skipping_is_next: self.restores.waiting_to_close(space, context.now.mono).is_some()
+                || self.alternation.skipping_is_next(space),
         };
         let resident = self.residents.load(context.txn, space)?;
         let (before, cached_before) = (resident.header, resident.cache.bytes());

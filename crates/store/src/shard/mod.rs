@@ -4,6 +4,7 @@
 //! So a new leader needs nothing but the spaces' headers.
 
 mod agenda;
+mod alternation;
 mod calls;
 mod channels;
 mod chores;
@@ -31,6 +32,7 @@ use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{HashMap, Leadership, Message, Millis, Name, NodeId, Now, Seq, mark};
 
 use self::agenda::Agenda;
+use self::alternation::Alternation;
 use self::channels::Channels;
 use self::counts::Counts;
 use self::cuts::Holds;
@@ -67,6 +69,9 @@ pub struct Shard {
     residents: Residents,
     leases: Leases,
     turns: Turns,
+    alternation: Alternation,
+    /// The writes that come now have waited in a line, and must not join it again.
+    is_serving_a_line: bool,
     holds: Holds,
     unreadable: Unreadable,
     waiters: Waiters,
@@ -135,6 +140,8 @@ impl Shard {
             residents: Residents::new(config.cache_bytes),
             leases: Leases::default(),
             turns: Turns::default(),
+            alternation: Alternation::default(),
+            is_serving_a_line: false,
             holds: Holds::default(),
             unreadable: Unreadable::default(),
             waiters: Waiters::default(),
@@ -212,6 +219,7 @@ impl Shard {
         let queued = self
             .turns
             .into_askers()
+            .chain(self.alternation.into_askers())
             .chain(self.holds.into_askers())
             .map(|asker| (asker, Refusal::Elsewhere(None)));
         let waiting = self.waiters.into_askers().map(|asker| (asker, Refusal::Unsure));

@@ -87,6 +87,7 @@ impl Shard {
         if !was_closed && self.restores.has_closed(space) {
             self.channels.close_those_watching(space);
             self.end_turn(context, space);
+            self.end_line(context, space);
         }
         Ok(stopped_at)
     }

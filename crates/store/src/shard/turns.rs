@@ -18,8 +18,8 @@ const MAX_DOUBLINGS: u32 = 3;
 /// How long the end of a turn bears on the next.
 const MEMORY: Millis = 30_000;
 /// For one space, and for all of a shard's.
-const SPACE_QUEUE_BYTES: usize = 16 << 20;
-const SHARD_QUEUE_BYTES: usize = 64 << 20;
+pub const SPACE_QUEUE_BYTES: usize = 16 << 20;
+pub const SHARD_QUEUE_BYTES: usize = 64 << 20;
 pub const REQUEST_BYTES: usize = 1_024;
 
 #[derive(Debug)]

@@ -13,18 +13,15 @@ use crate::rules::Edit;
 impl Edit<'_> {
     /// Refuses a change while followed values catch up with changes of the other kind.
     pub(in crate::rules) fn check_followed_values(&mut self, skips_triggers: bool) -> Result<()> {
-        let message = match (self.header.followed_values(), skips_triggers) {
-            (Followed::Behind, true) => {
-                "triggers cannot be skipped while derived values catch up with other writes"
-            }
-            (Followed::Muted, false) => "derived values are catching up with writes that skipped triggers",
-            _ => return Ok(()),
-        };
-        if self.follows_derived_values()? {
-            Err(Problem::refused(ErrorCode::Unavailable, message))
-        } else {
-            Ok(())
+        if !self.header.followed_values().keeps_off(skips_triggers) || !self.follows_derived_values()? {
+            return Ok(());
         }
+        let message = if skips_triggers {
+            "triggers cannot be skipped while derived values catch up with other writes"
+        } else {
+            "derived values are catching up with writes that skipped triggers"
+        };
+        Err(Problem::refused(ErrorCode::Unavailable, message))
     }
 
     /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
@@ -40,7 +37,8 @@ impl Edit<'_> {
     pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
         let followed = self.header.followed_values();
         let must_wait = !wave.writes.is_empty()
-            && (followed == Followed::Muted || (followed == Followed::Behind && self.setting.is_closing))
+            && (followed == Followed::Muted
+                || (followed == Followed::Behind && self.setting.skipping_is_next))
             && self.follows_derived_values()?;
         if must_wait {
             mark!("a wave's writes wait for values that skip triggers");

@@ -221,7 +221,7 @@ impl Edit<'_> {
         Ok(ids)
     }
 
-    pub(in crate::rules) fn follows_derived_values(&mut self) -> Result<bool> {
+    pub fn follows_derived_values(&mut self) -> Result<bool> {
         Ok(self.header.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
     }
 

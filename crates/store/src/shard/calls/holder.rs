@@ -79,6 +79,7 @@ impl Shard {
         {
             self.end_turn(call.context, call.space);
         }
+        self.move_line_after(call.context, call.space, wave, verdict);
         match verdict {
             Some(Verdict::Committed | Verdict::Conflict) if wave.takes_turn => {
                 self.take_turn(call, wave.epoch)

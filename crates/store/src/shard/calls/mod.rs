@@ -69,6 +69,13 @@ impl Shard {
                 mark!("a direct write waits for a turn");
                 self.turns.enqueue(call.space, call.asker, request).map(|()| None)
             }
+            _ if can_outdate_a_wave(&request)
+                && self.must_wait_in_line(call.context, call.space, &request)? =>
+            {
+                self.alternation
+                    .enqueue(call.space, call.asker, request, call.context.now.mono)
+                    .map(|()| None)
+            }
             Request::Commit(commit) => {
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
                 verdict.map(|seq| Some(Response::Committed(seq))).map_err(Problem::Refused)

@@ -1,0 +1,217 @@
+//! Commits that skip triggers, other changes, and handlers go by turns where triggers follow derived values.
+//!
+//! The values must catch up between the two kinds of change, which they never would under a steady flow of one kind.
+//! So a change that has to wait is held, and holds back all of the other kind that come after it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewell_model::request::Request;
+use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::{Millis, Name, Seq};
+
+use super::Shard;
+use super::turns::{REQUEST_BYTES, SHARD_QUEUE_BYTES, SPACE_QUEUE_BYTES, too_many_writes};
+use crate::Context;
+use crate::context::Asker;
+use crate::format::Header;
+use crate::problem::Result;
+
+/// How long the first in a line may hold up the others.
+const PATIENCE: Millis = 8_000;
+/// How long handlers may go on with a backlog after their first commit.
+const HANDLERS_SHARE: Millis = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Party {
+    Skipping,
+    Firing,
+    Handlers,
+}
+
+impl Party {
+    fn of(request: &Request) -> Self {
+        match request.unguarded() {
+            Request::Commit(commit) if commit.skips_triggers => Self::Skipping,
+            _ => Self::Firing,
+        }
+    }
+
+    fn skips(self) -> bool {
+        self == Self::Skipping
+    }
+}
+
+#[derive(Debug)]
+struct Waiting {
+    party: Party,
+    writes: Vec<(Asker, Request)>,
+    bytes: usize,
+    /// For handlers, the space's seq when they were refused. Their turn is for all events up to it.
+    refused_at: Seq,
+}
+
+/// Has each party at most once, and is never empty.
+#[derive(Debug)]
+struct Line {
+    parties: VecDeque<Waiting>,
+    lapses_at: Millis,
+}
+
+#[derive(Debug, Default)]
+pub struct Alternation {
+    lines: BTreeMap<Name, Line>,
+    bytes: usize,
+}
+
+impl Alternation {
+    pub fn any_waits(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    pub fn skipping_is_next(&self, space: &Name) -> bool {
+        self.first(space) == Some(Party::Skipping)
+    }
+
+    pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request, now: Millis) -> Result<()> {
+        if self.parties(space).map(|it| it.bytes).sum::<usize>() >= SPACE_QUEUE_BYTES
+            || self.bytes >= SHARD_QUEUE_BYTES
+        {
+            return Err(too_many_writes());
+        }
+        let bytes = REQUEST_BYTES + crate::format::encoded_size(&request);
+        self.bytes += bytes;
+        let waiting = self.join(space, Party::of(&request), now);
+        waiting.bytes += bytes;
+        waiting.writes.push((asker, request));
+        Ok(())
+    }
+
+    pub fn into_askers(self) -> impl Iterator<Item = Asker> {
+        self.lines
+            .into_values()
+            .flat_map(|line| line.parties)
+            .flat_map(|it| it.writes)
+            .map(|(asker, _)| asker)
+    }
+
+    fn parties(&self, space: &Name) -> impl Iterator<Item = &Waiting> {
+        self.lines.get(space).into_iter().flat_map(|line| &line.parties)
+    }
+
+    fn first(&self, space: &Name) -> Option<Party> {
+        self.parties(space).next().map(|it| it.party)
+    }
+
+    fn join(&mut self, space: &Name, party: Party, now: Millis) -> &mut Waiting {
+        let new = Line { parties: VecDeque::new(), lapses_at: now + PATIENCE };
+        let parties = &mut self.lines.entry(space.clone()).or_insert(new).parties;
+        let at = parties.iter().position(|it| it.party == party).unwrap_or_else(|| {
+            parties.push_back(Waiting { party, writes: Vec::new(), bytes: 0, refused_at: 0 });
+            parties.len() - 1
+        });
+        &mut parties[at]
+    }
+
+    fn on_runs(&mut self, space: &Name, header: &Header, now: Millis) {
+        let Some(handlers) = self.parties(space).find(|it| it.party == Party::Handlers) else { return };
+        if header.pending_events == 0 || header.first_event > handlers.refused_at {
+            self.leave(space, Party::Handlers, now);
+        } else if let Some(line) =
+            self.lines.get_mut(space).filter(|line| line.parties[0].party == Party::Handlers)
+        {
+            line.lapses_at = line.lapses_at.min(now + HANDLERS_SHARE);
+        }
+    }
+
+    fn leave(&mut self, space: &Name, party: Party, now: Millis) -> Option<Waiting> {
+        let line = self.lines.get_mut(space)?;
+        let at = line.parties.iter().position(|it| it.party == party)?;
+        let waiting = line.parties.remove(at)?;
+        self.bytes -= waiting.bytes;
+        if line.parties.is_empty() {
+            self.lines.remove(space);
+        } else if at == 0 {
+            line.lapses_at = now + PATIENCE;
+        }
+        Some(waiting)
+    }
+}
+
+impl Shard {
+    /// Without a holder the values cannot catch up, so nothing is held for them.
+    pub(super) fn must_wait_in_line(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        request: &Request,
+    ) -> Result<bool> {
+        let skips = Party::of(request).skips();
+        Ok(!self.is_serving_a_line
+            && (self.alternation.parties(space).any(|it| it.party.skips() != skips)
+                || self.is_behind_other_kind(context, space, skips)?)
+            && self.header(context, space)?.lease.is_some())
+    }
+
+    fn is_behind_other_kind(&mut self, context: &mut Context<'_>, space: &Name, skips: bool) -> Result<bool> {
+        Ok(self.header(context, space)?.followed_values().keeps_off(skips)
+            && self.edit(context, space, |edit| edit.follows_derived_values())?)
+    }
+
+    pub(super) fn move_line_after(
+        &mut self,
+        context: &mut Context<'_>,
+        space: &Name,
+        wave: &Wave,
+        verdict: Option<Verdict>,
+    ) {
+        if (verdict == Some(Verdict::FollowedFirst) || self.alternation.first(space).is_some())
+            && let Ok(header) = self.header(context, space)
+        {
+            match verdict {
+                Some(Verdict::FollowedFirst) => {
+                    self.alternation.join(space, Party::Handlers, context.now.mono).refused_at = header.seq;
+                }
+                Some(Verdict::Committed) if !wave.handled.is_empty() => {
+                    self.alternation.on_runs(space, &header, context.now.mono);
+                }
+                _ => {}
+            }
+        }
+        self.move_line(context, space);
+    }
+
+    fn move_line(&mut self, context: &mut Context<'_>, space: &Name) {
+        // A write that goes on after a failed check meets the failure itself, and reports it.
+        while let Some(party @ (Party::Skipping | Party::Firing)) = self.alternation.first(space)
+            && !self.turns.is_taken(space)
+            && !self.is_behind_other_kind(context, space, party.skips()).unwrap_or(false)
+        {
+            self.serve_first(context, space);
+        }
+    }
+
+    /// The rules refuse its writes if the values are still behind.
+    fn serve_first(&mut self, context: &mut Context<'_>, space: &Name) {
+        let first = self.alternation.first(space);
+        let waiting = first.and_then(|party| self.alternation.leave(space, party, context.now.mono));
+        let writes = waiting.into_iter().flat_map(|it| it.writes);
+        self.is_serving_a_line = true;
+        self.let_through(context, writes.map(|(asker, request)| (asker, space.clone(), request)).collect());
+        self.is_serving_a_line = false;
+    }
+
+    /// For a space that has been closed to writes: none of those that wait may reach what it becomes.
+    pub(super) fn end_line(&mut self, context: &mut Context<'_>, space: &Name) {
+        while self.alternation.first(space).is_some() {
+            self.serve_first(context, space);
+        }
+    }
+
+    pub(super) fn move_lapsed_lines(&mut self, context: &mut Context<'_>) {
+        let lapsed = self.alternation.lines.iter().filter(|(_, line)| context.now.mono >= line.lapses_at);
+        for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
+            self.serve_first(context, &space);
+            self.move_line(context, &space);
+        }
+    }
+}

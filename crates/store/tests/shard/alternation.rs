@@ -1,0 +1,115 @@
+//! Commits that skip triggers beside other writers, where a trigger follows a derived value.
+
+use tidewell_model::ErrorCode;
+use tidewell_model::request::{Commit, Request};
+use tidewell_model::wave::{Verdict, Wave};
+
+use crate::shorthand::*;
+use crate::world::*;
+
+fn following() -> World {
+    let mut world = World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
+    world.commit_wave("a", |_| {});
+    world
+}
+
+fn change(skips_triggers: bool) -> Request {
+    Request::Commit(Commit { skips_triggers, ..commit(&[("doc", Some("1"))]) })
+}
+
+/// The holder's next wave, which handles an event with a write if `runs`, while these changes overtake it.
+fn overtaken_wave(world: &mut World, runs: bool, kinds: &[bool], sent: &mut Vec<u64>) -> Verdict {
+    let mut wave = Wave { followed_are_current: true, ..world.wave("a") };
+    if runs {
+        if world.pending("a").is_empty() {
+            world.post("a");
+        }
+        wave.handled.push(handled(world.pending("a")[0].seq, vec![]));
+        wave.writes.push(write("count", "1"));
+    }
+    sent.extend(kinds.iter().map(|&skips| world.send("a", change(skips))));
+    world.judge("a", wave)
+}
+
+fn is_taken(world: &World, call: u64) -> bool {
+    matches!(world.replies.get(&call), Some(Ok(_)))
+}
+
+#[test]
+fn a_steady_flow_of_one_kind_of_change_lets_the_other_kind_in() {
+    let install = deploy("q", code("plain", &[], &[]));
+    for (flow, other) in [(true, change(false)), (true, install), (false, change(true))] {
+        let (world, mut sent) = (&mut following(), Vec::new());
+        world.ok("a", change(flow));
+        sent.push(world.send("a", other));
+        for _ in 0..2 {
+            overtaken_wave(world, false, &[flow], &mut sent);
+        }
+        assert!(sent.iter().all(|&call| is_taken(world, call)), "{:?}", world.replies);
+    }
+}
+
+#[test]
+fn handlers_and_both_kinds_of_change_all_get_on() {
+    for kinds in [&[true][..], &[true, false], &[false, true]] {
+        let (world, mut sent) = (&mut following(), Vec::new());
+        let (mut runs, mut commits) = (true, 0);
+        for _ in 0..30 {
+            let verdict = overtaken_wave(world, runs, kinds, &mut sent);
+            commits += usize::from(runs && verdict == Verdict::Committed);
+            runs = verdict != Verdict::FollowedFirst;
+        }
+        assert!(commits >= 4, "{kinds:?}: {commits}");
+        assert!(sent[..sent.len() / 2].iter().all(|&call| is_taken(world, call)), "{kinds:?}");
+    }
+}
+
+#[test]
+fn runs_that_were_refused_together_may_come_again_one_by_one() {
+    let world = &mut following();
+    let runs = [(); 3].map(|()| handled(world.post("a").seq, vec![]));
+    world.ok("a", change(true));
+    let all = Wave { handled: runs.to_vec(), writes: vec![write("count", "3")], ..world.wave("a") };
+    assert_eq!(world.judge("a", all), Verdict::FollowedFirst);
+    let call = world.send("a", change(true));
+    world.commit_wave("a", |_| {});
+    for run in runs {
+        assert!(!is_taken(world, call));
+        world.commit_wave("a", |wave| (wave.handled, wave.writes) = (vec![run], vec![write("count", "1")]));
+    }
+    assert!(is_taken(world, call));
+}
+
+#[test]
+fn a_backlog_of_events_holds_a_skipping_commit_only_briefly() {
+    let (world, mut sent) = (&mut following(), Vec::new());
+    world.ok("a", change(true));
+    (0..2).for_each(|_| _ = world.post("a"));
+    assert_eq!(overtaken_wave(world, true, &[], &mut sent), Verdict::FollowedFirst);
+    overtaken_wave(world, false, &[true], &mut sent);
+    assert_eq!(overtaken_wave(world, true, &[], &mut sent), Verdict::Committed);
+    assert!(!is_taken(world, sent[0]));
+    world.pass(500);
+    assert!(is_taken(world, sent[0]));
+}
+
+#[test]
+fn a_change_is_refused_and_holds_up_no_other_once_the_values_have_taken_too_long() {
+    let world = &mut following();
+    world.ok("a", change(false));
+    let calls = [true, false].map(|skips| world.send("a", change(skips)));
+    assert!(world.replies.is_empty());
+    world.pass(8_000);
+    assert_eq!(code_of(world.replies.remove(&calls[0]).unwrap()), ErrorCode::Unavailable);
+    assert!(is_taken(world, calls[1]));
+}
+
+#[test]
+fn a_change_that_waits_does_not_outlast_its_space() {
+    let world = &mut following();
+    let seen = world.put("a", "doc", "0");
+    let call = world.send("a", change(true));
+    world.ok("a", Request::Delete { seen, key: None });
+    assert!(world.replies[&call].is_err());
+}
