@@ -30,9 +30,14 @@ pub fn options(flags: &str) -> Options {
     Options { binary: Some(BINARY.into()), flags, ..Options::default() }
 }
 
+static RUNNING: Mutex<Weak<LocalCluster>> = Mutex::new(Weak::new());
+
+fn is_shared(cluster: &Arc<LocalCluster>) -> bool {
+    RUNNING.lock().unwrap_or_else(PoisonError::into_inner).as_ptr() == Arc::as_ptr(cluster)
+}
+
 /// It stops when its last user ends.
 fn shared_cluster() -> Arc<LocalCluster> {
-    static RUNNING: Mutex<Weak<LocalCluster>> = Mutex::new(Weak::new());
     let mut running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
     running.upgrade().unwrap_or_else(|| {
         let cluster = Arc::new(LocalCluster::start(options("--allow-faults")).unwrap());
@@ -180,8 +185,12 @@ impl Space {
                 headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
             let (head, mut body) = self.agent.run(request.body(body.as_ref()).unwrap()).unwrap().into_parts();
             let text = body.with_config().read_to_string().unwrap();
+            // Other tests can overload a lane of the shared cluster. A limit on this test's own space still shows.
+            let is_crowded_out = head.status == 429
+                && text.contains("the cluster gets more requests")
+                && is_shared(&self.cluster);
             Some(Reply { status: head.status.as_u16(), text, headers: head.headers })
-                .filter(|it| it.status != 503)
+                .filter(|it| it.status != 503 && !is_crowded_out)
         })
     }
 
