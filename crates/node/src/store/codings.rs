@@ -4,43 +4,76 @@ use std::io::{self, Read};
 
 use brotli_decompressor::Decompressor;
 use encoding_rs::Encoding;
-use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
+use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use tidewell_model::limits::PAYLOAD_BYTES;
 
 pub(super) const ACCEPTED: &str = "gzip,deflate,br";
 /// Bounds the work. No server has a reason for more than two.
 const MOST_CODINGS: usize = 4;
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 
 pub(super) fn too_large() -> String {
     format!("over the limit of {PAYLOAD_BYTES} bytes")
 }
 
 /// `codings` are in lower case, in the order in which they were applied. An error is to follow "a body".
-pub(super) fn undo(codings: &[String], mut bytes: Vec<u8>) -> Result<Vec<u8>, String> {
+pub(super) fn undo(
+    codings: &[String],
+    charset: &'static Encoding,
+    mut bytes: Vec<u8>,
+) -> Result<Vec<u8>, String> {
     if codings.len() > MOST_CODINGS {
         return Err(format!("in more than {MOST_CODINGS} encodings"));
     }
+    let mut was_gzip = false;
     for coding in codings.iter().rev() {
         let mut rest = &bytes[..];
         let unpacked = match coding.as_str() {
             _ if bytes.is_empty() => break,
-            "gzip" | "x-gzip" => up_to_the_limit(MultiGzDecoder::new(&mut rest)),
+            // A server and its proxy may both name the one coding.
+            "gzip" | "x-gzip" if was_gzip && !rest.starts_with(GZIP_MAGIC) => continue,
+            "gzip" | "x-gzip" => {
+                was_gzip = true;
+                gzip_members(&mut rest)
+            }
             "deflate" if has_zlib_header(rest) => up_to_the_limit(ZlibDecoder::new(&mut rest)),
             "deflate" => up_to_the_limit(DeflateDecoder::new(&mut rest)),
-            "br" => up_to_the_limit(Decompressor::new(&mut rest, 4_096)),
+            // With a larger buffer it would take bytes beyond its end.
+            "br" => up_to_the_limit(Decompressor::new(&mut rest, 1)),
             "identity" | "none" => continue,
             // Some servers put a charset or nonsense there, before plain text.
-            _ if Encoding::for_label(coding.as_bytes()).is_some() || str::from_utf8(rest).is_ok() => continue,
+            _ if Encoding::for_label(coding.as_bytes()).is_some() || is_text(rest, charset) => continue,
             _ => return Err(format!("in the unsupported encoding {coding}")),
         };
         bytes = match unpacked {
             Ok(unpacked) if unpacked.len() > PAYLOAD_BYTES => return Err(too_large()),
-            Ok(unpacked) if rest.is_empty() => unpacked,
+            Ok(unpacked) if is_padding(rest) => unpacked,
             Ok(_) => return Err("that cannot be decompressed: more follows its end".into()),
             Err(error) => return Err(format!("that cannot be decompressed: {error}")),
         };
     }
     if bytes.len() > PAYLOAD_BYTES { Err(too_large()) } else { Ok(bytes) }
+}
+
+fn gzip_members(rest: &mut &[u8]) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        bytes.extend(up_to_the_limit(GzDecoder::new(&mut *rest))?);
+        if is_padding(rest) || bytes.len() > PAYLOAD_BYTES {
+            return Ok(bytes);
+        }
+    }
+}
+
+fn is_padding(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0 || byte.is_ascii_whitespace())
+}
+
+/// Any bytes are valid Latin-1, so only control characters tell compressed ones from text.
+fn is_text(bytes: &[u8], charset: &'static Encoding) -> bool {
+    let (text, _, is_malformed) = charset.decode(bytes);
+    let has_controls = text.contains(|it: char| it.is_control() && !it.is_whitespace());
+    str::from_utf8(bytes).is_ok() || !(is_malformed || has_controls)
 }
 
 /// RFC 1950, 2.2. Some servers leave it out.
@@ -50,8 +83,50 @@ fn has_zlib_header(bytes: &[u8]) -> bool {
 
 fn up_to_the_limit(decoder: impl Read) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let mut decoder = decoder.take(PAYLOAD_BYTES as u64 + 1);
-    decoder.read_to_end(&mut bytes)?;
-    // Brotli's tells only at a read beyond the end that it has taken bytes which follow.
-    decoder.read_to_end(&mut bytes).map(|_| bytes)
+    decoder.take(PAYLOAD_BYTES as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use encoding_rs::WINDOWS_1252;
+    use flate2::Compression;
+    use flate2::bufread::{GzEncoder, ZlibEncoder};
+
+    use super::*;
+
+    const TEXT: &[u8] = b"tide";
+
+    fn undone(codings: &str, parts: &[&[u8]]) -> Result<Vec<u8>, String> {
+        undo(&codings.split(',').map(String::from).collect::<Vec<_>>(), WINDOWS_1252, parts.concat())
+    }
+
+    fn gzip(bytes: &[u8]) -> Vec<u8> {
+        up_to_the_limit(GzEncoder::new(bytes, Compression::fast())).unwrap()
+    }
+
+    #[test]
+    fn only_padding_may_follow_a_compressed_body() {
+        let deflate = up_to_the_limit(ZlibEncoder::new(TEXT, Compression::fast())).unwrap();
+        let brotli = b"\x8b\x01\x80tide\x03".to_vec();
+        for (coding, body) in [("gzip", gzip(TEXT)), ("deflate", deflate), ("br", brotli)] {
+            assert_eq!(undone(coding, &[&body, b"\r\n\0"]).unwrap(), TEXT, "{coding}");
+            assert!(undone(coding, &[&body, b"\nmore"]).is_err(), "{coding}");
+            assert!(undone(coding, &[&body, b"x"]).is_err(), "{coding}");
+            assert!(undone(coding, &[&body[..body.len() - 1]]).is_err(), "{coding}");
+        }
+        assert_eq!(undone("gzip", &[&gzip(b"ti"), &gzip(b"de"), b"\n"]).unwrap(), TEXT);
+    }
+
+    #[test]
+    fn gzip_that_is_named_twice_may_be_applied_once_or_twice() {
+        for body in [gzip(TEXT), gzip(&gzip(TEXT))] {
+            assert_eq!(undone("gzip,gzip", &[&body]).unwrap(), TEXT);
+        }
+    }
+
+    #[test]
+    fn an_unknown_coding_passes_only_before_text() {
+        assert_eq!(undone("binary", &[b"mar\xe9e\n"]).unwrap(), b"mar\xe9e\n");
+        assert!(undone("zstd", &[b"\x28\xb5\x2f\xfd\x04"]).is_err());
+    }
 }

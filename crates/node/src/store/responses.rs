@@ -25,10 +25,12 @@ pub(super) async fn read(mut response: Response) -> HttpResult {
     let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
     let is_framed = is_chunked || headers.contains_key(CONTENT_LENGTH);
     let bytes = bytes(&mut response, is_framed).await;
-    let body = match bytes.and_then(|bytes| codings::undo(&codings, bytes).map_err(HttpBody::Unusable)) {
-        Ok(bytes) => HttpBody::Text(charset(&headers).unwrap_or(UTF_8).decode(&bytes).0.into_owned()),
-        Err(none) => none,
-    };
+    let charset = charset(&headers).unwrap_or(UTF_8);
+    let body =
+        match bytes.and_then(|bytes| codings::undo(&codings, charset, bytes).map_err(HttpBody::Unusable)) {
+            Ok(bytes) => HttpBody::Text(charset.decode(&bytes).0.into_owned()),
+            Err(none) => none,
+        };
     // They tell of bytes that the program does not get.
     if headers.remove(CONTENT_ENCODING).is_some() {
         headers.remove(CONTENT_LENGTH);
