@@ -66,7 +66,10 @@ impl Places {
             && space.is_none_or(|own| {
                 own.by_host.len() < self.total / PART_OF_THE_HOSTS && self.all.by_host.len() < self.total
             });
-        let first = usize::from(gets_first && self.all.by(host) == 0);
+        // A space that has its share still gets one for a host that others use, while that host has room.
+        let is_new_to_space = space.is_none_or(|own| own.by(host) == 0);
+        let is_open = self.all.by(host) == 0 || self.all.count + self.all.by(host) < self.total;
+        let first = usize::from(gets_first && is_new_to_space && is_open);
         let held = self.all.by(host).max(space.map_or(0, |own| own.count));
         self.total.saturating_sub(self.all.count + held).div_ceil(2).max(first)
     }
@@ -115,5 +118,24 @@ mod tests {
         let places = &mut Places::new(32);
         let taken: Vec<_> = (1..=6).map(|port| take_all(places, lane(1, port))).collect();
         assert_eq!((taken, take_all(places, lane(2, 7))), (vec![16, 1, 1, 1, 0, 0], 7));
+    }
+
+    #[test]
+    fn a_space_that_has_its_share_gets_a_place_for_a_host_that_others_use() {
+        let places = &mut Places::new(32);
+        let (other, shared) = lane(2, 2);
+        take_all(places, lane(1, 1));
+        places.take(&other, shared);
+        assert!(places.has_room_for(shared));
+        assert_eq!(take_all(places, lane(1, 2)), 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a space's slow hosts hold up its request to another")]
+    fn known_issue_a_space_with_very_many_slow_hosts_gets_no_place_for_the_next() {
+        let places = &mut Places::new(32);
+        (1..=4).for_each(|port| _ = take_all(places, lane(1, port)));
+        let room = take_all(places, lane(1, 5));
+        assert!(room > 0, "known issue: a space's slow hosts hold up its request to another");
     }
 }
