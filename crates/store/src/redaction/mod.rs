@@ -3,12 +3,16 @@
 mod escapes;
 mod forms;
 
+use std::collections::BTreeSet;
+use std::convert::identity;
 use std::ops::Range;
 
 use aho_corasick::Anchored;
 use aho_corasick::automaton::Automaton;
 use aho_corasick::nfa::noncontiguous::NFA;
 use tidewell_model::request::Secret;
+
+use self::forms::Forms;
 
 const MASK: &str = "[secret]";
 
@@ -32,24 +36,26 @@ impl Redactor {
             return;
         }
         let longest = texts.iter().map(String::len).max().unwrap_or(0);
-        let forms = self.secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
-        let forms = forms.filter(|form| (1..=longest).contains(&form.len()));
-        let forms = forms.map(|form| form.bytes().map(fold).collect::<Vec<_>>());
-        let searcher =
-            NFA::builder().prefilter(false).dense_depth(1).build(forms).expect("the secrets are bounded");
+        let mut forms = Forms::default();
+        self.secrets.iter().for_each(|secret| forms.add(&secret.0));
+        let searchers = [
+            Searcher::new(&forms.exact, longest, identity),
+            Searcher::new(&forms.base64, longest, standard_digit),
+        ];
         for text in texts {
             // All are found before any is replaced, since they may overlap each other or the mask.
             let mut found = Vec::new();
             for reading in escapes::readings(text) {
-                found.extend(find(&searcher, &reading.text).map(|range| reading.origin(range)));
+                let ranges = searchers.iter().flat_map(|searcher| searcher.find(&reading.text));
+                found.extend(ranges.map(|range| reading.origin(range)));
             }
             *text = masked(text, found);
         }
     }
 }
 
-/// A form has `+` for a space, and the Base64 of URLs has `-` and `_` for `+` and `/`.
-fn fold(byte: u8) -> u8 {
+/// The Base64 of URLs has `-` and `_` for `+` and `/`, and a form's reader makes a space of `+`.
+fn standard_digit(byte: u8) -> u8 {
     match byte {
         b' ' | b'-' => b'+',
         b'_' => b'/',
@@ -57,13 +63,29 @@ fn fold(byte: u8) -> u8 {
     }
 }
 
-/// The longest match that ends at each byte, which covers the others. The library's own searches give all or too few.
-fn find(searcher: &NFA, text: &str) -> impl Iterator<Item = Range<usize>> {
-    let mut state = searcher.start_state(Anchored::No).expect("an NFA has both kinds of start");
-    text.bytes().zip(1..).filter_map(move |(byte, end)| {
-        state = searcher.next_state(Anchored::No, state, fold(byte));
-        searcher.is_match(state).then(|| end - searcher.pattern_len(searcher.match_pattern(state, 0))..end)
-    })
+struct Searcher {
+    nfa: NFA,
+    /// Gives the byte of a form that a byte of a text stands for.
+    fold: fn(u8) -> u8,
+}
+
+impl Searcher {
+    fn new(forms: &BTreeSet<String>, longest: usize, fold: fn(u8) -> u8) -> Self {
+        let forms = forms.iter().filter(|form| (1..=longest).contains(&form.len()));
+        let nfa =
+            NFA::builder().prefilter(false).dense_depth(1).build(forms).expect("the secrets are bounded");
+        Self { nfa, fold }
+    }
+
+    /// The longest match that ends at each byte, which covers the others. The library's own searches give all or too few.
+    fn find(&self, text: &str) -> impl Iterator<Item = Range<usize>> {
+        let Self { nfa, fold } = self;
+        let mut state = nfa.start_state(Anchored::No).expect("an NFA has both kinds of start");
+        text.bytes().zip(1..).filter_map(move |(byte, end)| {
+            state = nfa.next_state(Anchored::No, state, fold(byte));
+            nfa.is_match(state).then(|| end - nfa.pattern_len(nfa.match_pattern(state, 0))..end)
+        })
+    }
 }
 
 fn masked(text: &str, mut found: Vec<Range<usize>>) -> String {
@@ -164,6 +186,23 @@ mod tests {
             digits.insert_str(12, "\r\n");
             let redacted = redact(&[&format!("Bearer {token}")], &digits);
             assert!(redacted.contains(MASK) && redacted.len() <= MASK.len() + 8, "{redacted}");
+        }
+    }
+
+    #[test]
+    fn other_punctuation_makes_another_text() {
+        let text = r#"{"open_invoices":2,"tag":"blue-green"}"#;
+        assert_eq!(redact(&["https://hooks.test/invoices?key=12345", "blue green"], text), text);
+        assert_eq!(redact(&["https://hooks.test/?key=abcd+efgh"], "no key=abcd efgh"), "no [secret]");
+    }
+
+    #[test]
+    fn a_secret_is_hidden_in_base64_of_json_and_of_urls() {
+        use base64::prelude::*;
+        for spelling in
+            [r#"ab/cd \"ef\"~"#, r#"ab\/cd \"ef\"~"#, "ab%2Fcd%20%22ef%22~", "ab%2Fcd+%22ef%22%7E"]
+        {
+            assert_eq!(redact(&[r#"ab/cd "ef"~"#], &BASE64_URL_SAFE.encode(spelling)), MASK, "{spelling}");
         }
     }
 
