@@ -8,6 +8,6 @@
 
 **Cost.** Only in spaces with triggers on derived values: after a skipping commit, other writers wait until those are computed, which takes an executor. There a direct write is answered with a wave within 20 ms, and no longer within a second.
 
-**Still open.** A value whose input no copy can read counts as current, or the write that would mend the input could never come. If writes of both kinds come before it can be computed, its one change fires or not by the later kind. No state exists to tell them apart by. `known_issue_a_write_ends_the_muting_of_a_value_that_cannot_be_computed` shows it.
+A value whose input no copy can read is not waited for, which was [a bug of its own](a-stuck-value-fired-by-the-later-write.md).
 
 **Tests.** `an_import_waits_for_followed_values_but_not_for_others_and_fires_nothing`, `writes_just_after_an_import_are_told_apart_from_it`, `a_value_that_can_be_computed_only_long_after_an_import_fires_nothing`.

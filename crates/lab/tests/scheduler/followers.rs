@@ -234,18 +234,78 @@ fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
     world.finish();
 }
 
-#[test]
-#[should_panic(
-    expected = "known issue: an import fires a value that could not be computed before the next write"
-)]
-fn known_issue_a_write_ends_the_muting_of_a_value_that_cannot_be_computed() {
-    let mut world = after_an_import_beside_a_failed_load();
-    world.run("p", increment("other"));
+/// Returns once the write is taken.
+fn write(world: &mut World, doc: &str, by_handler: bool) {
+    if by_handler {
+        world.run("p", increment(doc));
+    } else {
+        let call = world.put(doc, 1);
+        world.answer(call).unwrap();
+    }
+}
+
+/// The followed value cannot be computed until the faults are cleared, and has never read `late/100`.
+fn beside_a_failed_load(is_indirect: bool) -> World {
+    let mut world = World::default();
+    let sum = vec![get("broken"), get("imported"), Op::Follow("late/"), get("imported"), get("written")];
+    let followed = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
+    world.deploy_following("p", &["@p/v"], vec![("inner", sum), ("v", followed)]);
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    world
+}
+
+fn told_once_mended(mut world: World) -> usize {
+    world.run_for(100);
     world.clear_faults();
     world.settle();
+    let count = told(&world).len();
+    world.finish();
+    count
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_after_an_import_fires_only_for_a_write_to_what_it_reads() {
+    for (doc, changes) in [("other", 0), ("written", 1), ("late/100", 1)] {
+        for [is_indirect, by_handler, imports_again] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = beside_a_failed_load(is_indirect);
+            import(&mut world, "imported", 50).unwrap();
+            world.run_for(100);
+            import(&mut world, "imported", 100).unwrap();
+            write(&mut world, doc, by_handler);
+            if imports_again {
+                import(&mut world, "more", 1).unwrap();
+            }
+            assert_eq!(told_once_mended(world), changes, "{doc} {is_indirect} {by_handler} {imports_again}");
+        }
+    }
+}
+
+#[test]
+fn an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write() {
+    for doc in ["other", "imported"] {
+        for [is_indirect, by_handler, moves] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = beside_a_failed_load(is_indirect);
+            write(&mut world, "written", by_handler);
+            import(&mut world, doc, 100).unwrap();
+            if moves {
+                world.evict();
+            }
+            assert_eq!(told_once_mended(world), 1, "{doc} {is_indirect} {by_handler} {moves}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new executor fires an import's change after other writes")]
+fn known_issue_a_handover_ends_the_muting_of_a_value_that_cannot_be_computed() {
+    let mut world = after_an_import_beside_a_failed_load();
+    world.run("p", increment("other"));
+    world.evict();
     assert!(
-        told(&world).is_empty(),
-        "known issue: an import fires a value that could not be computed before the next write"
+        told_once_mended(world) == 0,
+        "known issue: a new executor fires an import's change after other writes"
     );
 }
 

@@ -89,8 +89,8 @@ impl Told {
         let steps = steps.take_while(|((value, _), _)| shown(*value) != before);
         let causes = Vec::from_iter(steps.filter(|((value, _), earlier)| shown(*value) != shown(*earlier)));
         let [fires, skips] = [false, true].map(|kind| causes.iter().any(|((_, skips), _)| *skips == kind));
-        // A value that cannot be computed holds nobody back.
-        let is_free = loads_may_fail && self.states.values().any(|it| it.skips_triggers);
+        // A value that cannot be computed holds nobody back, and in doubt it fires.
+        let is_free = loads_may_fail && skips;
         assert!(
             is_free || !(fires && skips),
             "{place}: one change of {id} is of writes with and without triggers"
@@ -103,7 +103,7 @@ impl Told {
             let is_initial = is_own && old.is_none() && deployed_as == new;
             let change =
                 Change { program: program.clone(), prefix: prefix.clone(), id: id.clone(), before, after };
-            self.owed.push((change, !is_free && !is_initial));
+            self.owed.push((change, (fires || !is_free) && !is_initial));
         }
     }
 

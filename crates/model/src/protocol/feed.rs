@@ -60,6 +60,7 @@ pub struct Change {
     /// `None` is a deletion.
     pub docs: Vec<(DocId, Option<Json>)>,
     pub programs: Vec<(Name, Option<Program>)>,
+    pub skips_triggers: bool,
 }
 
 /// An executor's answer to a store's probe, given off the lanes.

@@ -79,6 +79,8 @@ pub enum DerivedUpdate {
         hops: Hops,
         /// The value is the one that its program's deploy gave it: nothing that it read has changed since.
         is_initial: bool,
+        /// Only commits that skip triggers have changed what it reads, whatever other writes have come since.
+        is_muted: bool,
     },
     /// Sets the stored node's stale mark alone, so that its inputs need not travel.
     Mark {

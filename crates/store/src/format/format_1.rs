@@ -131,7 +131,11 @@ impl Row for Header {
 
 impl Row for Versioned {}
 
-impl Row for GraphNode {}
+impl Row for GraphRow {
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|node: GraphNode| Self { stale_since: node.stale.then_some(0), node })
+    }
+}
 
 impl Row for Installed {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
@@ -217,7 +221,12 @@ impl Row for Change {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (seq, docs, programs) = whole::<(Seq, _, Vec<(Name, Option<OldProgram>)>)>(bytes)?;
         let programs = programs.into_iter().map(|(name, program)| (name, program.map(Into::into))).collect();
-        Some(Self { seq, docs, programs })
+        Some(Self { seq, docs, programs, skips_triggers: false })
+    }
+
+    /// The header alone said whether it skipped triggers.
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        whole(bytes).map(|(seq, docs, programs)| Self { seq, docs, programs, skips_triggers: false })
     }
 }
 

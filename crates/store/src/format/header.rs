@@ -83,6 +83,8 @@ pub struct Header {
     pub unsaved_growth: u64,
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
+    /// While followed values are muted: one that was stale before this seq may be behind other writes, and is not.
+    pub muted_since: Seq,
 }
 
 /// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.

@@ -21,7 +21,7 @@ use crate::keyring::KeyId;
 pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
-pub const GRAPH: Family<DocId, GraphNode> = Family::new(Data, b'g', "graph node");
+pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
@@ -80,6 +80,13 @@ pub const LOG_LINES: u64 = 1_000;
 /// Where the value with this id, or those under this prefix, lie.
 pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
     if id.starts_with('@') { &DERIVED } else { &DOCS }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GraphRow {
+    pub node: GraphNode,
+    /// The seq of the wave that marked it, if it is stale.
+    pub stale_since: Option<Seq>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

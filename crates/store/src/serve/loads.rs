@@ -13,7 +13,7 @@ use super::faults::{Faults, Injected};
 use super::pages::{PAGE_BYTES, id_in};
 use super::{Notes, Snapshot};
 use crate::format::rows::{
-    CHANGES, CODE, DOCS, EVENTS, GRAPH, INDEXES, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of,
+    CHANGES, CODE, DOCS, EVENTS, GRAPH, GraphRow, INDEXES, OUTBOX, OUTBOX_ENDS, OutboxEnds, values_of,
 };
 use crate::format::{Span, decode, encoded_size, name_in, number_in};
 use crate::problem::Result;
@@ -96,8 +96,8 @@ impl Snapshot<'_> {
         // A guess must not get round an injected fault.
         let Some(program) = program.filter(|_| !self.header.has_faults) else { return Ok(docs) };
         let span = Span::under(&IdRange::under(format!("@{program}/")).prefix);
-        let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphNode>(row)))?;
-        for input in nodes.items.into_iter().flat_map(|node| node.inputs).take(LIKELY_READS) {
+        let nodes = self.page(&GRAPH, &span, LIKELY_READS as u32, |_, row| Ok(decode::<GraphRow>(row)))?;
+        for input in nodes.items.into_iter().flat_map(|row| row.node.inputs).take(LIKELY_READS) {
             let Input::Doc(id) = input else { continue };
             if id.is_derived() || docs.iter().any(|(other, _)| *other == id) {
                 continue;
@@ -124,8 +124,8 @@ impl Snapshot<'_> {
     /// A malformed node is served as stale, so that computing it again mends it.
     pub(super) fn graph(&self, after: Option<&DocId>, limit: u32) -> Result<Page<(DocId, GraphNode)>> {
         self.page(&GRAPH, &Span::all().after(after), limit, |key, row| {
-            Ok(id_in(key)
-                .map(|id| (id, decode(row).unwrap_or(GraphNode { inputs: Vec::new(), stale: true }))))
+            let node = decode::<GraphRow>(row).map(|row| row.node);
+            Ok(id_in(key).map(|id| (id, node.unwrap_or(GraphNode { inputs: Vec::new(), stale: true }))))
         })
     }
 

@@ -91,6 +91,7 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
         value: Some(Ok(json(value))),
         node: Some(GraphNode::default()),
         is_initial: true,
+        is_muted: false,
         hops: Hops::NONE,
     }
 }

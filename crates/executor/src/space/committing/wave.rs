@@ -145,6 +145,7 @@ impl Space {
             derived_logs: derived.logs,
             takes_turn,
         };
+        self.watch_muted_values(&wave, &derived.undo);
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
         self.waves.flight =
@@ -205,6 +206,7 @@ impl Space {
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();
+                self.muting.on_committed(&flight.wave);
                 self.followers.must_catch_up &= !flight.wave.followed_are_current;
             }
             Verdict::Conflict

@@ -7,7 +7,7 @@ use tidewell_model::program::Program;
 use tidewell_model::wave::IdRange;
 
 use crate::cache::span::Span;
-use crate::cache::{CellIx, Status};
+use crate::cache::{CellIx, Status, StoredNode};
 use crate::space::Space;
 
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Followers {
         }
     }
 
-    fn follow(&self, id: &str) -> bool {
+    pub(super) fn follow(&self, id: &str) -> bool {
         !self.is_empty() && (1..=id.len()).any(|length| self.prefixes.contains_key(&id[..length]))
     }
 }
@@ -54,11 +54,13 @@ impl Space {
         let is_told = |ix: CellIx| {
             let cell = &self.cache[ix];
             let is_sent = !cell.ledger.value_changed;
+            // The store tells by the age of its stale mark which writes a value is behind.
+            let is_marked = cell.ledger.stored == StoredNode::Stale;
             cell.is_index()
-                || cell
-                    .node
-                    .as_ref()
-                    .map_or(is_sent, |node| node.stuck || (node.status == Status::Clean && is_sent))
+                || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
+                    true => is_marked,
+                    false => node.status == Status::Clean && is_sent && !is_marked,
+                })
         };
         self.followers.prefixes.keys().all(|prefix| {
             let span = Span::of(&IdRange::under(prefix.clone()));

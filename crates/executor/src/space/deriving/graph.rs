@@ -249,6 +249,10 @@ impl Space {
     }
 
     pub(in crate::space) fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
+        if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
+            // So it gets a stale mark of its own.
+            self.mark(ix, Status::Dirty, None);
+        }
         if !std::mem::replace(&mut self.node(ix).stuck, true) {
             self.graph.stuck.push(ix);
         }

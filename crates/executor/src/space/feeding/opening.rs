@@ -101,10 +101,11 @@ impl Space {
         self.waves.continue_after(last);
         for change in page.items {
             self.waves.note_change(&change, false, cx.now);
+            self.muting.on_change(&change);
             change.docs.iter().for_each(|(id, _)| self.newborn.on_write(id, change.seq));
             opening.changed_docs.extend(change.docs.into_iter().map(|(id, _)| id));
             for (name, program) in change.programs {
-                self.newborn.on_deploy(&name, program.as_ref(), change.seq, |_| false);
+                self.newborn.watch_newborn(&name, program.as_ref(), change.seq, |_| false);
                 opening.changed_programs.insert(name.clone());
                 opening.learn(name, change.seq, program);
             }
@@ -148,7 +149,7 @@ impl Space {
         }
         self.forget_stored_newborn();
         if opening.changes_lost || opening.all_stale {
-            self.newborn = Default::default();
+            (self.newborn, self.muting) = Default::default();
             self.recompute_all();
             self.waves.send_no_later_than(cx.now);
         }

@@ -138,7 +138,8 @@ impl Edit<'_> {
             self.cache.set_program(&name, row, self.setting.cache_bytes);
             programs.push((name, new.map(|(program, _)| program)));
         }
-        self.record_change(Change { seq, docs: Vec::new(), programs }, had_derived_values);
+        let skips_triggers = self.header.restoring.is_some();
+        self.record_change(Change { seq, docs: Vec::new(), programs, skips_triggers }, had_derived_values);
         Ok(seq)
     }
 

@@ -2,12 +2,14 @@
 //!
 //! Derived values change in later waves, which cannot say what part each write had in a change. So where triggers
 //! follow derived values, those are brought up to date between a change of one kind and one of the other.
+//! Only a value that cannot be computed is not waited for. It fires if any other write may have had a part in it.
 
-use tidewell_model::wave::Wave;
-use tidewell_model::{ErrorCode, mark};
+use tidewell_model::wave::{DerivedUpdate, Wave};
+use tidewell_model::{DocId, ErrorCode, mark};
 
 use crate::format::Followed;
-use crate::problem::{Problem, Result};
+use crate::format::rows::GRAPH;
+use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
 impl Edit<'_> {
@@ -27,8 +29,13 @@ impl Edit<'_> {
     /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.
     pub(super) fn begin_change(&mut self, skips_triggers: bool) -> Result<()> {
         let is_restore = self.header.restoring.is_some();
-        if !is_restore {
+        if is_restore {
+            self.header.muted_since = 0;
+        } else {
             self.check_followed_values(skips_triggers)?;
+            if skips_triggers && !self.header.followed_values().is_muted() {
+                self.header.muted_since = self.header.seq + 1;
+            }
         }
         self.header.followed = if skips_triggers || is_restore { Followed::Muted } else { Followed::Behind };
         Ok(())
@@ -44,6 +51,18 @@ impl Edit<'_> {
             mark!("a wave's writes wait for values that skip triggers");
         }
         Ok(must_wait)
+    }
+
+    /// Whether an update of a value that triggers follow is owed to skipping commits alone.
+    pub(super) fn is_muted(&self, wave: &Wave, id: &DocId, update: &DerivedUpdate) -> Result<bool> {
+        if matches!(update, DerivedUpdate::Set { is_muted: true, .. }) {
+            return Ok(true);
+        }
+        if !self.header.followed_values().is_muted() || !wave.writes.is_empty() {
+            return Ok(false);
+        }
+        let stale_since = absent_if_malformed(self.stored.get(&GRAPH, id))?.and_then(|row| row.stale_since);
+        Ok(stale_since.is_none_or(|seq| seq >= self.header.muted_since))
     }
 
     /// Takes the wave's changes off the record, and notes how it leaves the derived values.

@@ -125,9 +125,6 @@ impl Edit<'_> {
         wave: &Wave,
     ) -> Result<std::result::Result<Firings, Verdict>> {
         let mut firings = Firings::default();
-        if self.header.followed_values().is_muted() && wave.writes.is_empty() {
-            return Ok(Ok(firings));
-        }
         for write in &wave.writes {
             let firing = self.firing(&write.id, write.value.as_ref(), write.hops.through_change(), false)?;
             if !self.fits(firing, &mut firings) {
@@ -136,6 +133,9 @@ impl Edit<'_> {
         }
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
+            if !self.follows_derived_values()? || self.is_muted(wave, id, update)? {
+                continue;
+            }
             let after = value.and_then(|value| value.as_ref().ok());
             let is_initial = matches!(update, DerivedUpdate::Set { is_initial: true, .. });
             let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {

@@ -9,10 +9,10 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, WaveFate};
-use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
+use tidewell_model::{DocId, EventErrorCode, Name, Seq, limits, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
+use crate::format::rows::{EVENTS, GRAPH, GraphRow, INDEXES, Timer};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -138,7 +138,8 @@ impl Edit<'_> {
         match update {
             DerivedUpdate::Set { id, value, node, .. } => {
                 if let Some(node) = node {
-                    self.put(&GRAPH, id, node);
+                    let old = if node.stale { absent_if_malformed(self.get(&GRAPH, id))? } else { None };
+                    self.put_node(id, node.clone(), old.and_then(|old| old.stale_since), seq);
                 }
                 if let Some(outcome) = value {
                     self.count_derived_error(id, outcome.is_err())?;
@@ -148,10 +149,11 @@ impl Edit<'_> {
             }
             DerivedUpdate::Mark { id, stale } => {
                 mark!("a wave only sets a stale mark");
-                let node = absent_if_malformed(self.get(&GRAPH, id))?;
+                let old = absent_if_malformed(self.get(&GRAPH, id))?;
                 // Without its inputs it can only be stale.
-                let stale = *stale || node.is_none();
-                self.put(&GRAPH, id, &GraphNode { stale, ..node.unwrap_or_default() });
+                let stale = *stale || old.is_none();
+                let GraphRow { node, stale_since } = old.unwrap_or_default();
+                self.put_node(id, GraphNode { stale, ..node }, stale_since, seq);
                 Ok(())
             }
             DerivedUpdate::Remove { id } => {
@@ -172,6 +174,11 @@ impl Edit<'_> {
                 Ok(())
             }
         }
+    }
+
+    fn put_node(&mut self, id: &DocId, node: GraphNode, was_stale_since: Option<Seq>, seq: Seq) {
+        let stale_since = node.stale.then(|| was_stale_since.unwrap_or(seq));
+        self.put(&GRAPH, id, &GraphRow { node, stale_since });
     }
 
     pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {
