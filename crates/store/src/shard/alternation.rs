@@ -2,6 +2,7 @@
 //!
 //! The values must catch up between the two kinds of change, which they never would under a steady flow of one kind.
 //! So a change that has to wait is held, and holds back all of the other kind that come after it.
+//! If the values take too long it is refused. A party that is refused again keeps its place for as long as it comes back.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,13 +16,16 @@ use crate::Context;
 use crate::context::Asker;
 use crate::format::Header;
 use crate::problem::Result;
+use crate::rules::values_are_behind;
 
-/// How long the first in a line may hold up the others.
+/// How long the first in a line may wait, or stay away.
 const PATIENCE: Millis = 8_000;
+/// How long a party's refusal bears on its next wait.
+const MEMORY: Millis = 60_000;
 /// How long handlers may go on with a backlog after their first commit.
 const HANDLERS_SHARE: Millis = 500;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Party {
     Skipping,
     Firing,
@@ -50,6 +54,13 @@ struct Waiting {
     refused_at: Seq,
 }
 
+impl Waiting {
+    /// Its writes have been refused, and none has come back yet.
+    fn is_away(&self) -> bool {
+        self.party != Party::Handlers && self.writes.is_empty()
+    }
+}
+
 /// Has each party at most once, and is never empty.
 #[derive(Debug)]
 struct Line {
@@ -60,6 +71,8 @@ struct Line {
 #[derive(Debug, Default)]
 pub struct Alternation {
     lines: BTreeMap<Name, Line>,
+    /// When each party last waited in vain.
+    lapses: BTreeMap<(Name, Party), Millis>,
     bytes: usize,
 }
 
@@ -123,6 +136,27 @@ impl Alternation {
         }
     }
 
+    /// Notes that the first has waited in vain. Handlers do not ask again, so they need not have done so before.
+    fn keeps_its_place(&mut self, space: &Name, now: Millis) -> bool {
+        let Some(party) = self.parties(space).next().filter(|it| !it.is_away()).map(|it| it.party) else {
+            return false;
+        };
+        self.lapses.insert((space.clone(), party), now).is_some() || party == Party::Handlers
+    }
+
+    /// Begins the first party's wait anew, and returns all writes that were held.
+    fn renew(&mut self, space: &Name, now: Millis) -> Vec<(Asker, Request)> {
+        let Some(line) = self.lines.get_mut(space) else { return Vec::new() };
+        let (first, mut writes) = (line.parties[0].party, Vec::new());
+        line.lapses_at = now + PATIENCE;
+        line.parties.retain_mut(|it| {
+            self.bytes -= std::mem::take(&mut it.bytes);
+            writes.append(&mut it.writes);
+            it.party == first || it.party == Party::Handlers
+        });
+        writes
+    }
+
     fn leave(&mut self, space: &Name, party: Party, now: Millis) -> Option<Waiting> {
         let line = self.lines.get_mut(space)?;
         let at = line.parties.iter().position(|it| it.party == party)?;
@@ -145,9 +179,10 @@ impl Shard {
         space: &Name,
         request: &Request,
     ) -> Result<bool> {
-        let skips = Party::of(request).skips();
+        let party = Party::of(request);
+        let skips = party.skips();
         Ok(!self.is_serving_a_line
-            && (self.alternation.parties(space).any(|it| it.party.skips() != skips)
+            && (self.alternation.parties(space).any(|it| it.party.skips() != skips || it.party == party)
                 || self.is_behind_other_kind(context, space, skips)?)
             && self.header(context, space)?.lease.is_some())
     }
@@ -180,9 +215,10 @@ impl Shard {
         self.move_line(context, space);
     }
 
-    fn move_line(&mut self, context: &mut Context<'_>, space: &Name) {
+    pub(super) fn move_line(&mut self, context: &mut Context<'_>, space: &Name) {
         // A write that goes on after a failed check meets the failure itself, and reports it.
         while let Some(party @ (Party::Skipping | Party::Firing)) = self.alternation.first(space)
+            && !self.alternation.parties(space).next().is_some_and(Waiting::is_away)
             && !self.turns.is_taken(space)
             && !self.is_behind_other_kind(context, space, party.skips()).unwrap_or(false)
         {
@@ -208,10 +244,22 @@ impl Shard {
     }
 
     pub(super) fn move_lapsed_lines(&mut self, context: &mut Context<'_>) {
-        let lapsed = self.alternation.lines.iter().filter(|(_, line)| context.now.mono >= line.lapses_at);
+        let now = context.now.mono;
+        self.alternation.lapses.retain(|_, at| now < *at + MEMORY);
+        let lapsed = self.alternation.lines.iter().filter(|(_, line)| now >= line.lapses_at);
         for space in Vec::from_iter(lapsed.map(|(space, _)| space.clone())) {
-            self.serve_first(context, &space);
-            self.move_line(context, &space);
+            let skips = self.alternation.skipping_is_next(&space);
+            if self.is_behind_other_kind(context, &space, skips).unwrap_or(false)
+                && self.header(context, &space).is_ok_and(|header| header.lease.is_some())
+                && self.alternation.keeps_its_place(&space, now)
+            {
+                for (asker, _) in self.alternation.renew(&space, now) {
+                    context.out.held.push(asker.reply(Err(values_are_behind(skips).into_error().into())));
+                }
+            } else {
+                self.serve_first(context, &space);
+                self.move_line(context, &space);
+            }
         }
     }
 }

@@ -105,6 +105,72 @@ fn a_change_is_refused_and_holds_up_no_other_once_the_values_have_taken_too_long
     assert!(is_taken(world, calls[1]));
 }
 
+/// Lets seconds pass with a change of one kind in each. The values catch up after `needs` seconds without one.
+/// `each_second` says when the other party is through.
+fn flow_beside_slow_values(
+    world: &mut World,
+    flow: bool,
+    needs: u64,
+    mut each_second: impl FnMut(&mut World) -> bool,
+) {
+    let (mut sent, mut quiet, mut taken) = (Vec::new(), 0, 0);
+    for _ in 0..4 * needs {
+        if each_second(world) {
+            return;
+        }
+        sent.push(world.send("a", change(flow)));
+        world.pass(1_000);
+        let before =
+            std::mem::replace(&mut taken, sent.iter().filter(|&&call| is_taken(world, call)).count());
+        quiet = if taken > before { 0 } else { quiet + 1 };
+        if quiet == needs {
+            world.commit_wave("a", |_| {});
+        }
+        assert!(sent.iter().rev().skip(9).all(|call| world.replies.contains_key(call)), "none is held long");
+    }
+    panic!("the other party was shut out");
+}
+
+#[test]
+fn a_change_that_is_repeated_gets_in_however_long_the_values_take() {
+    for (flow, needs) in [true, false].into_iter().flat_map(|flow| (20..30).map(move |needs| (flow, needs))) {
+        let world = &mut following();
+        world.ok("a", change(flow));
+        let (mut call, mut pause) = (world.send("a", change(!flow)), 0);
+        flow_beside_slow_values(world, flow, needs, |world| {
+            pause += u64::from(world.replies.get(&call).is_some_and(Result::is_err));
+            if pause == 4 {
+                (call, pause) = (world.send("a", change(!flow)), 0);
+            }
+            is_taken(world, call)
+        });
+    }
+}
+
+#[test]
+fn handlers_keep_their_place_however_long_the_values_take() {
+    let world = &mut following();
+    world.ok("a", change(true));
+    assert_eq!(overtaken_wave(world, true, &[], &mut Vec::new()), Verdict::FollowedFirst);
+    let refused = world.wave("a").number;
+    flow_beside_slow_values(world, true, 20, |world| world.wave("a").number > refused);
+    assert_eq!(overtaken_wave(world, true, &[], &mut Vec::new()), Verdict::Committed);
+}
+
+#[test]
+fn a_change_that_is_repeated_no_more_loses_its_place() {
+    let world = &mut following();
+    world.ok("a", change(false));
+    for _ in 0..2 {
+        world.send("a", change(true));
+        world.pass(8_000);
+    }
+    let call = world.send("a", change(false));
+    assert!(!is_taken(world, call));
+    world.pass(8_000);
+    assert!(is_taken(world, call));
+}
+
 #[test]
 fn a_change_that_waits_does_not_outlast_its_space() {
     let world = &mut following();

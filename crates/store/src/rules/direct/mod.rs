@@ -8,5 +8,5 @@ mod faults;
 mod fingerprints;
 mod guarded;
 mod put_back;
-mod skipping;
+pub(super) mod skipping;
 pub mod triggers;

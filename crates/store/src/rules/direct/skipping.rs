@@ -12,18 +12,22 @@ use crate::format::rows::GRAPH;
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
+pub fn values_are_behind(skips_triggers: bool) -> Problem {
+    let message = if skips_triggers {
+        "triggers cannot be skipped while derived values catch up with other writes"
+    } else {
+        "derived values are catching up with writes that skipped triggers"
+    };
+    Problem::refused(ErrorCode::Unavailable, message)
+}
+
 impl Edit<'_> {
     /// Refuses a change while followed values catch up with changes of the other kind.
     pub(in crate::rules) fn check_followed_values(&mut self, skips_triggers: bool) -> Result<()> {
         if !self.header.followed_values().keeps_off(skips_triggers) || !self.follows_derived_values()? {
             return Ok(());
         }
-        let message = if skips_triggers {
-            "triggers cannot be skipped while derived values catch up with other writes"
-        } else {
-            "derived values are catching up with writes that skipped triggers"
-        };
-        Err(Problem::refused(ErrorCode::Unavailable, message))
+        Err(values_are_behind(skips_triggers))
     }
 
     /// Comes before a commit, a deploy or a removal. Those of a restore skip triggers, and have no holder to wait for.

@@ -72,9 +72,9 @@ impl Shard {
             _ if can_outdate_a_wave(&request)
                 && self.must_wait_in_line(call.context, call.space, &request)? =>
             {
-                self.alternation
-                    .enqueue(call.space, call.asker, request, call.context.now.mono)
-                    .map(|()| None)
+                self.alternation.enqueue(call.space, call.asker, request, call.context.now.mono)?;
+                self.move_line(call.context, call.space);
+                Ok(None)
             }
             Request::Commit(commit) => {
                 let verdict = self.edit(call.context, call.space, |edit| edit.commit(commit))?;
