@@ -17,4 +17,6 @@ With each fix taken out again:
 
 The simulator's clients remove no program and skip no trigger, and they deploy before they write. So only the scheduler's tests reach the last four.
 
+A followed value changes how a space commits, so spaces without one then had no seeds. One seed in eleven now goes without, and none of the pinned ones is among those.
+
 With the fixes in, simulator seeds 1000 to 3999 passed, and so did seeds 300 to 5999 of each random history.

@@ -33,6 +33,15 @@ fn the_first_seeds_keep_every_promise_and_reach_most_rare_branches() {
     assert!(summary.unreached().count() < summary.marks.len() / 2, "{summary}");
 }
 
+#[test]
+fn seeds_in_which_no_trigger_follows_a_derived_value_keep_every_promise() {
+    run_all((121..).step_by(11).take(30), |seed| {
+        let passed = run_seed(seed)?;
+        anyhow::ensure!(!passed.counts.contains_key("triggers of derived values"), "a value was followed");
+        Ok(passed)
+    });
+}
+
 /// Just large enough for relays.
 #[test]
 fn a_slow_fleet_that_starts_at_once_forms_and_comes_back_from_its_faults() {

@@ -14,7 +14,7 @@ use super::recorder::Recorder;
 use crate::check::history::{
     Accepted, Commit, CommitAnswer, Entry, Failure, Micros, Outcome, SeenDoc, Selection,
 };
-use crate::check::script::{self, COMMIT_RECEIPTS, SECRET, Script, Tag, Upgrade, secret_value};
+use crate::check::script::{self, COMMIT_RECEIPTS, Following, SECRET, Script, Tag, Upgrade, secret_value};
 use crate::client::{Carrier, Client, Doc, Docs, EventState, Method, Request, Response, escape};
 
 /// Shorter than a pause, so that clients go on to other nodes while their first attempt still lives.
@@ -38,6 +38,7 @@ pub struct Clients {
     pub spaces: Vec<Text>,
     /// Where programs may send HTTP requests.
     pub outside: Option<Text>,
+    pub(super) following: Following,
     pub(super) last_tag: AtomicU32,
     answers: AtomicU64,
     /// For each restore, the time up to which it has lost nothing.
@@ -52,6 +53,7 @@ impl Clients {
             recorder,
             spaces,
             outside,
+            following: Following::OneValue,
             last_tag: 0.into(),
             answers: 0.into(),
             restores: Mutex::default(),
@@ -189,13 +191,13 @@ impl Clients {
     pub async fn deploy(&self, space: &str, program: &str) -> bool {
         let release = self.new_tag();
         let request = Request::in_space(Method::PUT, space, format_args!("programs/{program}"))
-            .json(&script::deployment(program, release));
+            .json(&script::deployment(program, release, self.following));
         let entry = |seq| Entry::Deploy { program: program.into(), release, seq };
         self.send_once(space, &request, seq_in, entry).await.is_some()
     }
 
     pub async fn upgrade(&self, space: &str, upgrade: Upgrade) {
-        let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body());
+        let request = Request::in_space(Method::POST, space, "upgrade").json(&upgrade.body(self.following));
         let entry = |answer: Option<_>| Entry::Upgrade {
             upgrade: upgrade.clone(),
             answer: answer.unwrap_or(CommitAnswer::Unknown),

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::outside::Outside;
 use super::{Load, Recorder, Trial};
+use crate::check::script::Following;
 use crate::client::Client;
 
 /// It serves until it is dropped.
@@ -35,7 +36,7 @@ impl Mock {
     /// Starts a trial whose programs make requests to this server.
     pub async fn start_trial(&mut self, client: Client, load: Load, recorder: Recorder) -> Result<Trial> {
         let url = format!("http://{}/", self.address).into();
-        let trial = Trial::start_with_outside(client, load, recorder, Some(url)).await?;
+        let trial = Trial::start_with_outside(client, load, recorder, Some(url), Following::OneValue).await?;
         self.serving.spawn(serve(self.listener.clone(), Outside::new(trial.clients.clone()).into()));
         Ok(trial)
     }

@@ -11,7 +11,8 @@ use super::readout::read_out;
 use super::recorder::Recorder;
 use super::watchers::Watchers;
 use super::workload::Workload;
-use crate::check::history::Record;
+use crate::check::history::{Entry, Record};
+use crate::check::script::Following;
 use crate::client::Client;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -42,7 +43,7 @@ pub struct Trial {
 impl Trial {
     /// Its programs make no HTTP requests.
     pub async fn start(client: Client, load: Load, recorder: Recorder) -> Result<Self> {
-        Self::start_with_outside(client, load, recorder, None).await
+        Self::start_with_outside(client, load, recorder, None, Following::OneValue).await
     }
 
     /// `outside` is the URL at which the caller serves an [`Outside`](super::Outside).
@@ -51,8 +52,14 @@ impl Trial {
         load: Load,
         recorder: Recorder,
         outside: Option<Text>,
+        following: Following,
     ) -> Result<Self> {
-        let clients = Arc::new(Clients::new(client, load.space_names(), recorder, outside));
+        if following == Following::Nothing {
+            recorder.record("", 0, Entry::NothingFollowed);
+        }
+        let mut clients = Clients::new(client, load.space_names(), recorder, outside);
+        clients.following = following;
+        let clients = Arc::new(clients);
         let workload = Workload::start(&clients, load.seed, load.rate).await?;
         Ok(Self { watchers: Watchers::start(&clients, load.seed), clients, workload })
     }

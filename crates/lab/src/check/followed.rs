@@ -100,10 +100,10 @@ impl Followed {
     }
 
     pub fn finish(self, space: &str, verdict: &mut Verdict) {
+        self.told.values().flatten().for_each(|_| verdict.count("triggers of derived values"));
         for (name, room) in &self.rooms {
             for program in (0..PROGRAMS_PER_ROOM).map(|index| program_name(name, index)) {
                 let told = self.told.get(&program).map_or(&[][..], Vec::as_slice);
-                told.iter().for_each(|_| verdict.count("triggers of derived values"));
                 if let Err(problem) = room.judge(told) {
                     let id = followed_value(name);
                     verdict.flag(

@@ -88,6 +88,8 @@ pub enum Entry {
     SizesLimited,
     /// Throughout, one commit had no room for the triggers of a [flood](Script::floods).
     TriggersLimited,
+    /// No program had a trigger on a derived value.
+    NothingFollowed,
     /// Stores came back from snapshots. It was sent before the first was taken, and answered once they had stopped.
     Restored,
     /// The same for a backup, which must hold each effect with its sender.

@@ -40,6 +40,7 @@ pub struct Index<'a> {
     /// The spans in which any space may have been full.
     size_limits: Vec<(Micros, Micros)>,
     are_triggers_limited: bool,
+    pub is_nothing_followed: bool,
     /// The scripts and calls that follow from a post before the last restore.
     before_restore: BTreeSet<Tag>,
     secrets: BTreeMap<&'a str, Vec<(&'a Text, Option<Seq>)>>,
@@ -69,6 +70,7 @@ impl<'a> Index<'a> {
                 Entry::SizesLimited => index.size_limits.push((record.sent, record.answered)),
                 Entry::WallClock(clock) => index.clocks.add(*clock),
                 Entry::TriggersLimited => index.are_triggers_limited = true,
+                Entry::NothingFollowed => index.is_nothing_followed = true,
                 Entry::Secret { value, seq } => index.secrets.entry(space).or_default().push((value, *seq)),
                 _ => {}
             }

@@ -60,7 +60,7 @@ pub fn replay<'a>(index: &Index<'a>, space: &'a str, output: &mut Output<'a>, ve
         verdict,
         releases: Releases::new(records, &timeline),
         triggers: Triggers::default(),
-        followed: Followed::new(records),
+        followed: if index.is_nothing_followed { Followed::default() } else { Followed::new(records) },
         state: State::default(),
         seq: 0,
         versions: BTreeMap::new(),

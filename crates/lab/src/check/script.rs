@@ -198,13 +198,24 @@ pub fn installation(release: u32, edition: u32) -> u32 {
     release * EDITIONS + edition % EDITIONS
 }
 
-fn source(room: &str, edition: u32) -> String {
-    include_str!("program.ts").replace("$ROOM", room).replace("$EDITION", &(edition % EDITIONS).to_string())
+/// Whether the programs have a trigger on a derived value, which changes how a space commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Following {
+    OneValue,
+    Nothing,
+}
+
+fn source(room: &str, edition: u32, following: Following) -> String {
+    let is_kept =
+        |line: &&str| following == Following::OneValue || !line.contains(r#"/followed": signChange"#);
+    String::from_iter(include_str!("program.ts").split_inclusive('\n').filter(is_kept))
+        .replace("$ROOM", room)
+        .replace("$EDITION", &(edition % EDITIONS).to_string())
 }
 
 /// The body of the request that installs a release of a program.
-pub fn deployment(program: &str, release: u32) -> Value {
-    json!({ "source": source(room_of(program), release), "config": { "release": release }, "acceptFrom": ["*"] })
+pub fn deployment(program: &str, release: u32, following: Following) -> Value {
+    json!({ "source": source(room_of(program), release, following), "config": { "release": release }, "acceptFrom": ["*"] })
 }
 
 /// Moves those of a room's programs that have one edition to another.
@@ -216,9 +227,9 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    pub fn body(&self) -> Value {
-        let from = CodeHash::of(&source(&self.room, self.from));
-        json!({ "from": from.to_string(), "source": source(&self.room, self.to) })
+    pub fn body(&self, following: Following) -> Value {
+        let from = CodeHash::of(&source(&self.room, self.from, following));
+        json!({ "from": from.to_string(), "source": source(&self.room, self.to, following) })
     }
 
     pub fn programs(&self) -> impl Iterator<Item = Text> {
