@@ -27,6 +27,20 @@ pub const SCOPES: &[(&str, &str)] = &[
         "pos_next = s->cur_func->byte_code.size;\n    emit_label(s, label_next);",
         "$0 emit_op(s, OP_enter_scope); emit_u16(s, fd->scope_level);",
     ),
+    // An `eval` in a parameter's default sees `arguments`. In strict code no variable can have that name.
+    (
+        "is_var_in_arg_scope(vd)) {\n                    capture_var(",
+        "(is_var_in_arg_scope(vd) || (fd->is_strict_mode && vd->var_name == JS_ATOM_arguments))) { capture_var(",
+    ),
+    (
+        "is_var_in_arg_scope(vd)) {\n                JSClosureVar",
+        "(is_var_in_arg_scope(vd) || (b->is_strict_mode && vd->var_name == JS_ATOM_arguments))) { JSClosureVar",
+    ),
+    // The defaults do not see a `var arguments` of the body.
+    (
+        "fd->arguments_var_idx = idx;\n                fd->vars[idx].scope_next = fd->scope_level;",
+        "$0 if (idx == fd->arguments_var_idx && fd->has_parameter_expressions && add_arguments_arg(ctx, fd)) return -1;",
+    ),
 ];
 
 /// An async iterator is closed when the language says, and that is awaited.

@@ -67,3 +67,21 @@ fn what_the_sandbox_adds_to_the_engine_keeps_to_the_language() {
         assert_eq!(Space::new().result(body), expected, "{body}");
     }
 }
+
+#[test]
+fn the_defaults_of_parameters_see_their_functions_arguments() {
+    let sloppy =
+        "return (function ({ a = () => arguments[1] }) { var arguments = 3; return a() + arguments })({}, 4)";
+    for call in [
+        "(function ({ a = arguments[1] }) { return a })({}, 7)",
+        "(function ([a = () => arguments[1]]) { return a() })([], 7)",
+        "(function () { return (({ a = arguments[0] }) => a)({}) })(7)",
+        "new (class { constructor({ a = arguments[1] }: any, public b?: number) { this.a = a } })({}, 7).a",
+        "(function ({ a = eval('arguments[1]') }) { return a })({}, 7)",
+        "(function (a = () => eval('arguments[1]')) { return a() })(undefined, 7)",
+        "(function () { return (function (a = eval('arguments[1]')) { return a })(undefined, 7) })(5, 6)",
+        &format!("new Function('{sloppy}')()"),
+    ] {
+        assert_eq!(Space::new().result(&format!("return {call}")), "7", "{call}");
+    }
+}

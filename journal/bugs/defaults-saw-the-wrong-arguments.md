@@ -1,0 +1,9 @@
+# A parameter's default saw the wrong `arguments`
+
+**Suspected** of the compiler's transforms, for `arguments` in a destructuring default. A developer compared 41 such expressions with Node.js 20, deployed as JavaScript, as TypeScript and through `new Function`. The compiler changed none: it strips types and lowers nothing. But two differed in the engine.
+
+**Cause.** In strict code, a direct `eval` in a default was not given the function's `arguments`, so it threw or read those of an outer function. In sloppy code, which only `new Function` and an indirect `eval` make, the defaults shared the variable with a `var arguments` of the body.
+
+**Fix.** Three corrections of the engine, in `build/corrections.rs`. They cost nothing.
+
+**Test.** `the_defaults_of_parameters_see_their_functions_arguments`.
