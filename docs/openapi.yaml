@@ -611,7 +611,7 @@ paths:
       responses: { "200": *object, default: *error }
 
   /v1/backup:
-    description: For `tidewell backup` of the same version, like the next two paths. Their encoding may change.
+    description: For `tidewell backup` of the same version, like the next three paths. Their encoding may change.
     post:
       operationId: cutBackup
       summary: Pin one state of all shards, and give a cursor for each
@@ -635,6 +635,12 @@ paths:
       operationId: restoreRows
       summary: Take a step of a restore in some spaces
       requestBody: { required: true, content: *binary }
+      responses: { "200": *object, default: *error }
+
+  /v1/restore/begin:
+    post:
+      operationId: beginRestore
+      summary: Make the seqs of all new spaces leap, and then count the spaces in the way
       responses: { "200": *object, default: *error }
 
   /v1/faults:

@@ -6,6 +6,6 @@
 
 **Fix.** Both leap as an era does, by 2^32 and 40 random bits. Two restores that each make a million commits in a space then overlap with odds of about one in 500,000.
 
-**What stays open.** A space that was first written after the backup starts at 1 in the new cluster, which has no row of it. A floor for all spaces would have to lie in the map, or in every shard through all splits; it was not built.
+A space that the backup lacks has [a file of its own](a-space-that-the-backup-lacked-began-at-1.md).
 
-**Tests.** `no_restore_gives_out_the_versions_of_another_or_of_the_old_cluster`; `known_issue_versions_of_a_space_that_the_backup_lacks`.
+**Test.** `no_restore_gives_out_the_versions_of_another_or_of_the_old_cluster`.

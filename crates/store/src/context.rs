@@ -5,7 +5,7 @@ use tidewell_model::request::{Refusal, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::{ReadError, Txn};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{Message, Millis, Name, NodeId, Now, limits};
+use tidewell_model::{Message, Millis, Name, NodeId, Now, ShardId, limits};
 
 use crate::rules::MAX_WRITTEN_BYTES;
 use crate::{Admission, Executors, HttpJob, Keyring};
@@ -83,6 +83,8 @@ pub enum Action {
     Http(Box<HttpJob>),
     /// The operator is to be told that a space has lost commits, and what shows it.
     ReportRollback(Name, String),
+    /// The shard's group is to begin an era, unless it has had one. Its route will show that.
+    LeaveFirstEra(ShardId),
 }
 
 impl Action {
@@ -92,7 +94,7 @@ impl Action {
             Self::Send(to, Message::Reply { id, .. }) | Self::Read(ReadJob { asker: to, id, .. }) => {
                 Some((to, Message::Reply { id, result: Err(Refusal::Unsure) }))
             }
-            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) => None,
+            Self::Send(..) | Self::Http(_) | Self::ReportRollback(..) | Self::LeaveFirstEra(_) => None,
         }
     }
 }

@@ -76,6 +76,32 @@ fn a_restored_space_has_its_documents_programs_keys_outcomes_and_failures_and_gi
     assert_contains(stderr(&run(&old, "backup --to", backup.path())), "holds a backup already");
 }
 
+#[test]
+fn no_version_of_a_space_that_the_backup_lacks_matches_in_the_restored_cluster_whoever_leads() {
+    let names = Vec::from_iter((0..20).map(|n| format!("later-{n}")));
+    let in_space = |cluster: &Space, name: &str| Space::on(cluster.cluster.clone(), name);
+    let old = new_space();
+    old.put("doc", 1);
+    let backup = back_up(&old);
+    let versions = Vec::from_iter(names.iter().map(|name| in_space(&old, name).put("doc", 1)));
+    drop(old);
+
+    let mut new = Space::once_ready(LocalCluster::start(options("")).unwrap(), "team");
+    stdout(&run(&new, "restore --from", backup.path()));
+    for (half, (names, versions)) in names.chunks(10).zip(versions.chunks(10)).enumerate() {
+        if half == 1 {
+            let mut cluster = new.into_cluster();
+            cluster.kill_all().and_then(|()| cluster.restart_killed()).unwrap();
+            new = Space::once_ready(cluster, "team");
+        }
+        for (space, version) in names.iter().map(|name| in_space(&new, name)).zip(versions) {
+            assert!(space.put("doc", 2) > version + 1_000_000);
+            let stale = space.send_with("PUT docs/doc", &[("if-match", &format!("\"{version}\""))], "1");
+            stale.fails(412, "version_mismatch");
+        }
+    }
+}
+
 fn wait_until_leaders(space: &Space, stores: usize) {
     eventually("every store to lead a shard", || {
         let nodes = space.get("/v1/cluster").is(200)["nodes"].take();
@@ -231,7 +257,13 @@ fn a_damaged_or_partial_backup_is_refused_by_name_and_nothing_is_written() {
 #[test]
 fn only_the_admin_backs_up_or_restores() {
     let user = Space::new().as_user("ada", "read,write,deploy");
-    for line in ["POST /v1/backup", "POST /v1/backup/rows", "GET /v1/restore", "POST /v1/restore"] {
+    for line in [
+        "POST /v1/backup",
+        "POST /v1/backup/rows",
+        "GET /v1/restore",
+        "POST /v1/restore",
+        "POST /v1/restore/begin",
+    ] {
         user.send(line, "").fails(403, "forbidden");
     }
 }

@@ -77,10 +77,10 @@ pub async fn rows(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> 
     }
 }
 
-/// What stands in the way of a restore.
-pub async fn occupancy(gateway: &Gateway, claims: &Claims) -> Answer {
+/// What stands in the way of a restore, once every lane has taken the step.
+pub async fn occupancy(gateway: &Gateway, claims: &Claims, step: CutStep) -> Answer {
     claims.require_admin()?;
-    let parts = on_all_lanes(gateway, &survey(gateway).await?, CutStep::Survey).await?;
+    let parts = on_all_lanes(gateway, &survey(gateway).await?, step).await?;
     let restoring = parts.iter().filter_map(|part| Some(part.restoring.as_ref()?.0)).max();
     Ok(ok(&Occupancy { spaces: parts.iter().map(|part| part.spaces).sum(), restoring }))
 }

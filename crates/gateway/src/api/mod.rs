@@ -177,7 +177,7 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::Cut => Box::pin(backups::cut(gateway, &*admit()?)).await,
         Route::BackupRows => Box::pin(backups::rows(gateway, &*admit()?, body)).await,
-        Route::Occupancy => Box::pin(backups::occupancy(gateway, &*admit()?)).await,
+        Route::Occupancy(step) => Box::pin(backups::occupancy(gateway, &*admit()?, step)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,
         Route::ClearFaults => Box::pin(faults::clear(gateway, &*admit()?)).await,

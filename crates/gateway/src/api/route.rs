@@ -2,6 +2,7 @@
 
 use hyper::Method;
 use smallvec::SmallVec;
+use tidewell_model::backup::CutStep;
 use tidewell_model::ids::excerpt;
 use tidewell_model::{ApiError, ErrorCode};
 
@@ -19,7 +20,7 @@ pub enum Route<'a> {
     Resume,
     Cut,
     BackupRows,
-    Occupancy,
+    Occupancy(CutStep),
     Restore,
     InjectFault,
     ClearFaults,
@@ -101,7 +102,8 @@ impl<'a> Route<'a> {
             ("POST", "/v1/cluster/resume") => Self::Resume,
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
-            ("GET", "/v1/restore") => Self::Occupancy,
+            ("GET", "/v1/restore") => Self::Occupancy(CutStep::Survey),
+            ("POST", "/v1/restore/begin") => Self::Occupancy(CutStep::LeaveFirstEra),
             ("POST", "/v1/restore") => Self::Restore,
             ("GET", "/v1/spaces") => Self::Spaces,
             ("GET", "/v1/connect") => Self::Connect,
@@ -123,7 +125,7 @@ impl<'a> Route<'a> {
             Self::Console(_) => "console",
             Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
-            Self::Cut | Self::BackupRows | Self::Occupancy | Self::Restore => "backup",
+            Self::Cut | Self::BackupRows | Self::Occupancy(_) | Self::Restore => "backup",
             Self::Connect => "connect",
             Self::Spaces => "spaces",
             Self::Watch(_) => "watch",

@@ -29,6 +29,8 @@ pub enum CutStep {
     Pin(u64),
     /// `Part`, as it was before those went on.
     Release,
+    /// For a restore. `Part`, once the shard has left its first era, so that no new space's seq starts at 1.
+    LeaveFirstEra,
 }
 
 /// One lane's part of a shard.
@@ -194,7 +196,7 @@ pub struct SavedProgram {
     pub annotation: Text,
 }
 
-/// The answer to `GET /v1/restore`.
+/// The answer to `GET /v1/restore` and `POST /v1/restore/begin`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Occupancy {
     pub spaces: u64,

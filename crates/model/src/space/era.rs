@@ -3,6 +3,7 @@
 //! An era begins whenever a group goes on with no majority that is known to be current: after a loss of power, a
 //! restore from snapshots, or a takeover. Its term and then its generation leap into that era, so it outranks whatever
 //! was lost. Clients may still know seqs and versions that no copy has, so each space's seq leaps too.
+//! The restore of a backup begins one as well, for the sake of the spaces that the backup lacks.
 
 use serde::{Deserialize, Serialize};
 

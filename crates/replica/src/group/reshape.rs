@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use tidewell_model::cluster::CONTROL_GROUP;
+use tidewell_model::era::Era;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{Millis, NodeId, ShardId, SpaceHash, mark};
 
@@ -46,6 +47,16 @@ impl<T> Group<T> {
             }
             Some(Standing::Voter) => self.set_standing(context, node, Some(Standing::Leaving)),
             Some(_) => self.set_standing(context, node, None),
+        }
+        Ok(())
+    }
+
+    pub fn leave_first_era(&mut self, context: &mut Context<T>) -> Result<(), Refused> {
+        self.check_ready()?;
+        let layout = &self.record.layout;
+        if Era::of(layout.generation) == Era::default() {
+            let generation = Era::after(layout.generation).start();
+            self.propose_layout(context, Layout { generation, ..layout.clone() }, None);
         }
         Ok(())
     }

@@ -133,6 +133,11 @@ impl<E: Engine, T> Replicas<E, T> {
         self.led(group).and_then(|(group, context)| group.split(context, at, new_group))
     }
 
+    /// Raises the generation into a new era, unless the group has had one. The term and the leader stay.
+    pub fn leave_first_era(&mut self, group: ShardId) -> Result<(), Refused> {
+        self.led(group).and_then(|(group, context)| group.leave_first_era(context))
+    }
+
     /// Before a shutdown: from now on, every group that can find another leader does.
     /// True once this node leads none but those that cannot.
     pub fn hand_over_all(&mut self) -> bool {

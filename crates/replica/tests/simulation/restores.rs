@@ -186,6 +186,35 @@ fn a_group_begins_an_era_after_a_loss_of_all_power_and_not_when_processes_restar
     }
 }
 
+#[test]
+fn an_era_that_was_asked_for_passes_to_both_halves_of_a_split_and_a_loss_of_power_begins_a_later_one() {
+    let mut cluster = Cluster::new(1, 3, 1, usual);
+    let eras = |cluster: &mut Cluster| {
+        [1, 2].map(|group| {
+            cluster.await_that("a leader", |cluster| cluster.leader(group).is_some());
+            let leader = cluster.leader(group).unwrap();
+            Era::of(cluster.core(leader).route(group).unwrap().generation)
+        })
+    };
+    cluster.write_everywhere();
+    cluster.crash(2);
+    for _ in 0..2 {
+        cluster.core(0).leave_first_era(1).unwrap();
+        cluster.run(500);
+    }
+    cluster.core(0).split(1, 1 << 63, 2).unwrap();
+    cluster.start(2);
+    let second = Era::after(0);
+    assert_eq!(eras(&mut cluster), [second; 2]);
+    cluster.check();
+
+    cluster.has_power = false;
+    (0..3).for_each(|node| cluster.crash(node));
+    (0..3).for_each(|node| cluster.start(node));
+    assert_eq!(eras(&mut cluster), [Era::after(second.start()); 2]);
+    cluster.check();
+}
+
 /// The voters' best log ends in entries that the lost history replaced, so at the learner's last index it has an earlier term.
 #[test]
 fn a_learner_gives_up_entries_of_a_later_term_than_those_that_the_voters_went_on_from() {

@@ -106,8 +106,10 @@ impl Edit<'_> {
     }
 
     fn open(&mut self, saved: Header) -> Result<()> {
-        let seq = if saved.seq == 0 { 0 } else { self.leap_from(saved.seq) };
-        self.header = Header { seq, era: self.setting.era, periods: self.header.periods, ..saved };
+        // One that has had no write leaps with its first, like a space that the backup lacks.
+        let (seq, era) =
+            if saved.seq == 0 { Default::default() } else { (self.leap_from(saved.seq), self.setting.era) };
+        self.header = Header { seq, era, periods: self.header.periods, ..saved };
         self.header.inquired = saved.inquired.map(|_| self.setting.era);
         self.header.oldest_stamp = saved.oldest_stamp.map(|_| self.setting.age);
         *self.cache = Cache::default();

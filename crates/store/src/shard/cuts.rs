@@ -4,6 +4,7 @@
 //! one when it was released.
 
 use tidewell_model::backup::{CutStep, LONGEST_HOLD, Part, Pin, PinnedRead};
+use tidewell_model::era::Era;
 use tidewell_model::message::ReadJob;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::{HashSet, Millis, Name, wire::LaneId};
@@ -66,6 +67,11 @@ impl Shard {
         {
             let read = PinnedRead::KeepShard(Pin { node: self.config.node, id }, self.range);
             return context.out.held.push(Action::Read(ReadJob::pinned(asker.node, asker.id, None, read)));
+        }
+        if step == CutStep::LeaveFirstEra && Era::of(context.route.generation) == Era::default() {
+            // The caller asks again, until this lane has been told of the new generation.
+            let ask = Action::LeaveFirstEra(context.route.shard);
+            return context.out.held.extend([ask, asker.reply(Err(Refusal::Unsure))]);
         }
         if step == CutStep::Hold && !self.holds.is_on() {
             self.holds.count += 1;

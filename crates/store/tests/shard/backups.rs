@@ -1,5 +1,5 @@
 use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow};
-use tidewell_model::request::{Refusal, Request, Response};
+use tidewell_model::request::{Commit, Expect, Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::wave::{Verdict, Wave};
 use tidewell_model::{ErrorCode, Message};
@@ -10,11 +10,15 @@ use crate::shorthand::*;
 use crate::world::*;
 use crate::{expect, http, keys, pins, tokens};
 
-/// The hold that the lane tells of.
-fn cut(world: &mut World, step: CutStep) -> Option<u64> {
+fn take(world: &mut World, step: CutStep) -> Answer {
     let id = world.call_id();
     world.drive(|shard, context| shard.handle(context, CLIENT, Message::Cut { id, hash: 0, step }));
-    expect!(Response::Part, world.replies[&id.number].clone().unwrap()).hold
+    world.replies[&id.number].clone()
+}
+
+/// The hold that the lane tells of.
+fn cut(world: &mut World, step: CutStep) -> Option<u64> {
+    expect!(Response::Part, take(world, step).unwrap()).hold
 }
 
 #[test]
@@ -253,16 +257,20 @@ fn no_restore_gives_out_the_versions_of_another_or_of_the_old_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a space that the backup lacks gives out its versions again")]
-fn known_issue_versions_of_a_space_that_the_backup_lacks() {
+fn a_space_that_the_backup_lacks_or_has_unwritten_gives_out_no_version_of_the_old_cluster() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
-    old.put("a", "doc", "1");
-    steps_for(rows_of(old)).into_iter().for_each(|step| _ = new.ok("a", Request::Restore(7, step)));
-    let versions = [old.put("later", "doc", "1"), new.put("later", "doc", "2")];
-    assert!(
-        versions[0] != versions[1],
-        "known issue: a space that the backup lacks gives out its versions again"
-    );
+    let refused =
+        Commit { expect: vec![(id("doc"), Expect::Present)], key: Some("key".into()), ..commit(&[]) };
+    assert_eq!(code_of(old.call("unwritten", Request::Commit(refused))), ErrorCode::VersionMismatch);
+    assert_eq!(old.status("unwritten").seq, 0);
+    let steps = steps_for(rows_of(old));
+    assert_eq!(take(new, CutStep::LeaveFirstEra), Err(Refusal::Unsure));
+    take(new, CutStep::LeaveFirstEra).unwrap();
+    steps.into_iter().for_each(|step| _ = new.ok("unwritten", Request::Restore(7, step)));
+    new.change_leader();
+    for space in ["unwritten", "later"] {
+        assert!(new.put(space, "doc", "2") > old.put(space, "doc", "1") + 1_000_000, "{space}");
+    }
 }
 
 #[test]

@@ -84,8 +84,25 @@ struct Run<'a> {
 impl Run<'_> {
     /// Checks the backup and the cluster. Returns the spaces' headers, and whether an earlier run has written all rows.
     fn prepare(&self, accepts_lost_secrets: bool) -> Result<(Vec<(Name, StoredRow)>, bool)> {
-        let Occupancy { spaces, restoring } =
-            self.client.call(&Request::new(Method::GET, "/v1/restore"))?.parse()?;
+        self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
+        let is_header = |row: &StoredRow| row.table == Table::Spaces;
+        let pieces = check(self.archive, self.manifest, |_, row| {
+            is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
+        })?;
+        let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
+        let headers = firsts.filter(|(_, row)| is_header(row)).collect();
+        // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
+        let restoring = self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").repeatable())?;
+        let is_written = matches!(restoring, Some(Restoring::Sealed(_)));
+        if !is_written {
+            self.take(steps_of(pieces, RestoreStep::Check))?;
+        }
+        Ok((headers, is_written))
+    }
+
+    /// Returns how far an earlier run has got.
+    fn check_has_room(&self, question: Request) -> Result<Option<Restoring>> {
+        let Occupancy { spaces, restoring } = self.client.call(&question)?.parse()?;
         match restoring {
             // Clients may have begun other spaces since.
             Some(Restoring::Begun(id) | Restoring::Sealed(id)) if id == self.manifest.id => {}
@@ -97,17 +114,7 @@ impl Run<'_> {
                 "the cluster is not empty: it has {spaces} spaces. With --space, one can be put back"
             ),
         }
-        let is_header = |row: &StoredRow| row.table == Table::Spaces;
-        let pieces = check(self.archive, self.manifest, |_, row| {
-            is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
-        })?;
-        let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
-        let headers = firsts.filter(|(_, row)| is_header(row)).collect();
-        let is_written = matches!(restoring, Some(Restoring::Sealed(_)));
-        if !is_written {
-            self.take(steps_of(pieces, RestoreStep::Check))?;
-        }
-        Ok((headers, is_written))
+        Ok(restoring)
     }
 
     fn finish(&self, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
