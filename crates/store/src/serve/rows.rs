@@ -51,7 +51,13 @@ fn space_after(view: &dyn View, range: HashRange, last: Option<&Name>) -> Result
 
 /// Stops once `room` is used up.
 fn rows_of(space: Reader<'_>, after: Option<(Table, &Bytes)>, room: &mut usize) -> Result<Vec<StoredRow>> {
-    space.header()?.check_is_open(space.space)?;
+    if space.header()?.restoring.is_some() {
+        // Not a retryable error, since the snapshot will never have it otherwise.
+        return Err(Problem::not_found(format!(
+            "the snapshot has the space {:?} half restored",
+            space.space
+        )));
+    }
     let (prefix, mut rows) = (space.prefix.bytes(), Vec::new());
     let end = successor(prefix.to_vec());
     for table in space.tables()? {

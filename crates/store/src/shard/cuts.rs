@@ -39,7 +39,10 @@ impl Holds {
     pub fn holds_back(&self, request: &Request) -> bool {
         use Request::*;
         self.is_on()
-            && matches!(request, Deliver { .. } | Post { .. } | Commit(_) | Guarded(..) | Delete { .. })
+            && matches!(
+                request,
+                Deliver { .. } | Post { .. } | Commit(_) | Guarded(..) | Delete { .. } | Restore(..)
+            )
     }
 
     pub fn enqueue(&mut self, asker: Asker, space: &Name, request: Request) -> Result<()> {

@@ -69,12 +69,45 @@ fn nothing_enters_a_space_during_a_hold_and_all_that_waited_does_after_it() {
     assert_eq!((world.pending("a").len(), world.get("a", "doc")), (2, Some("1".into())));
 }
 
-/// Those of the world's only space.
-fn rows_of(world: &mut World) -> Vec<StoredRow> {
+#[test]
+fn handlers_and_timers_go_on_during_a_hold() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 100, None)]);
+    let event = world.post("a").seq;
+    let hold = cut(world, CutStep::Hold);
+    world.commit_wave("a", |wave| {
+        wave.writes.push(write("doc", "1"));
+        wave.handled.push(handled(event, vec![send("b", letter("p", "2"))]));
+    });
+    world.pass(500);
+    assert_eq!(world.get("a", "doc").as_deref(), Some("1"));
+    assert_eq!((world.pending("a").len(), world.outbox("a", "b").len()), (0, 2));
+    assert_eq!(cut(world, CutStep::Release), hold, "the hold has lapsed meanwhile");
+}
+
+#[test]
+fn a_restore_waits_for_a_hold_and_a_snapshot_with_a_half_restored_space_is_refused_for_good() {
+    for step in [RestoreStep::Begin, RestoreStep::PutBack(PutBack::Close)] {
+        let world = &mut World::new(Mode::Warm);
+        cut(world, CutStep::Hold);
+        let call = world.send("a", Request::Restore(7, step));
+        assert!(!world.replies.contains_key(&call) && !world.status("a").is_being_restored);
+        cut(world, CutStep::Release);
+        assert!(world.replies[&call].is_ok());
+        assert_eq!(code_of(first_page(world)), ErrorCode::NotFound);
+    }
+}
+
+fn first_page(world: &mut World) -> Answer {
     let (pins, pin, range) = (Pins::new(STORE), Pin { node: STORE, id: 1 }, HashRange::ALL);
     pins::ask(world, &pins, None, PinnedRead::KeepShard(pin, range)).unwrap();
-    let page = pins::ask(world, &pins, None, PinnedRead::Rows(Cursor { pin, range, after: None }));
-    expect!(Response::Rows, page.unwrap()).pieces.remove(0).rows
+    pins::ask(world, &pins, None, PinnedRead::Rows(Cursor { pin, range, after: None }))
+}
+
+/// Those of the world's only space.
+fn rows_of(world: &mut World) -> Vec<StoredRow> {
+    expect!(Response::Rows, first_page(world).unwrap()).pieces.remove(0).rows
 }
 
 fn steps_for(rows: Vec<StoredRow>) -> [RestoreStep; 4] {
