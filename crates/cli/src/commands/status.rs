@@ -35,6 +35,7 @@ struct Space {
     stuck: bool,
     unreadable: Option<String>,
     overloaded: bool,
+    restoring: bool,
     rollback_noticed_at: Option<u64>,
 }
 
@@ -104,6 +105,7 @@ fn print_space(space: Space) -> Result<()> {
 fn executor_of(space: &Space) -> String {
     match &space.executor {
         Some(name) => format!("{name} (epoch {})", space.epoch),
+        None if space.restoring => "none, the space is closed for a restore".into(),
         None if space.stuck || space.pending_events > 0 => "none, though work waits".into(),
         None => "none, the space is idle".into(),
     }
@@ -117,6 +119,7 @@ mod tests {
     fn a_space_without_an_executor_is_idle_only_if_nothing_waits() {
         let is_idle = |space| executor_of(&space).contains("idle");
         assert!(is_idle(Space::default()));
+        assert!(!is_idle(Space { restoring: true, ..Space::default() }));
         assert!(!is_idle(Space { stuck: true, ..Space::default() }));
         assert!(!is_idle(Space { pending_events: 1, ..Space::default() }));
     }

@@ -14,6 +14,7 @@ mod derived;
 mod documents;
 mod effects;
 mod events;
+mod failed_restores;
 mod full_disk;
 mod globals;
 mod guards;

@@ -146,6 +146,24 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
 }
 
 #[test]
+fn a_write_that_comes_before_a_whole_restore_has_closed_its_space_is_kept_and_gets_none_of_the_backup() {
+    let old = &mut World::new(Mode::Warm);
+    old.put("a", "saved", "1");
+    let rows = rows_of(old);
+    in_every_mode(|new| {
+        new.ok("a", Request::Restore(7, RestoreStep::Check(rows.clone())));
+        let seq = new.put("a", "early", "2");
+        let [begin, write, seal, open] = steps_for(rows.clone()).map(|step| Request::Restore(7, step));
+        for step in [begin, write] {
+            assert_eq!(code_of(new.call("a", step)), ErrorCode::BadRequest);
+        }
+        [seal, open].into_iter().for_each(|step| drop(new.call("a", step)));
+        assert_eq!([new.get("a", "early"), new.get("a", "saved")], [Some("2".into()), None]);
+        assert_eq!(new.status("a").seq, seq);
+    });
+}
+
+#[test]
 fn a_secret_that_cannot_be_opened_is_found_whatever_its_header_says() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.ok("a", keys::secret("hunter2"));
@@ -211,7 +229,7 @@ fn a_space_that_is_being_put_back_runs_nothing_and_keeps_its_work_whoever_leads(
         assert_eq!((status.executor, status.pending_events, status.is_being_restored), (None, 1, true));
 
         world.ok("a", put_back(2, PutBack::Close));
-        assert_eq!(code_of(world.call("a", put_back(1, PutBack::Open))), ErrorCode::BadRequest);
+        assert_eq!(code_of(world.call("a", put_back(1, PutBack::Open))), ErrorCode::NotFound);
         let mut after = None;
         while let Response::Restored(Some(last)) = world.ok("a", put_back(2, documents(after.as_deref()))) {
             after = Some(last);

@@ -10,12 +10,19 @@ use tidewell_model::{DocId, Json, Name};
 use tidewell_store::Contents;
 
 use super::{BYTES_IN_A_STEP, NOTHING, batches, steps_of, take_all, take_steps};
-use crate::client::{Client, NoAnswer};
+use crate::client::{Client, NoAnswer, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::output;
 
 const DOCUMENTS_IN_A_STEP: usize = 1_000;
-const UNFINISHED: &str = "the restore is unfinished, and the space may stay closed until it is run again";
+// What a failure leaves, and what the operator is to do.
+const MAY_BE_CLOSED: &str =
+    "nothing was restored, but the space may have been closed; run the command again, which also opens it";
+const HALF_RESTORED: &str = "the space is closed and only partly restored; run the command again, from any backup, or delete the space";
+const MAY_BE_OPEN: &str = "all was restored, but the space may still be closed; run the command again only if \
+                           `tidewell status --space` says so, since that undoes later writes";
+const LOST: &str = "this restore has been cut off, and the space is no longer in its hands; see \
+                    `tidewell status --space` before you run the command again";
 
 struct Run<'a> {
     client: Client,
@@ -29,10 +36,11 @@ pub fn restore(place: &InSpace, contents: Contents, accepts_lost_secrets: bool) 
         run.send_rows(contents.secrets.values(), RestoreStep::Check).context(NOTHING)?;
     }
     run.step(PutBack::Close).map_err(|error| {
-        let outcome = if error.is::<NoAnswer>() { UNFINISHED } else { NOTHING };
+        let outcome = if error.is::<NoAnswer>() { MAY_BE_CLOSED } else { NOTHING };
         error.context(outcome)
     })?;
-    run.replace(&contents).and_then(|()| run.step(PutBack::Open)).context(UNFINISHED)?;
+    run.replace(&contents).map_err(|error| explain(error, HALF_RESTORED))?;
+    run.step(PutBack::Open).map_err(|error| explain(error, MAY_BE_OPEN))?;
     let Contents { documents, programs, secrets, pending, .. } = contents;
     let (documents, programs, secrets) = (documents.len(), programs.len(), secrets.len());
     if place.connection.json {
@@ -45,6 +53,12 @@ pub fn restore(place: &InSpace, contents: Contents, accepts_lost_secrets: bool) 
         place.space
     ))?;
     pending.iter().try_for_each(|work| output::line(format!("Not run: {}", output::one_line(work))))
+}
+
+/// `not_found` means that a deletion or another run has taken the space.
+fn explain(error: anyhow::Error, outcome: &'static str) -> anyhow::Error {
+    let is_lost = is_refusal(&error, "not_found");
+    error.context(if is_lost { LOST } else { outcome })
 }
 
 impl Run<'_> {

@@ -10,9 +10,13 @@ use ureq::http::Method;
 
 use super::archive::{Archive, Manifest};
 use super::{NOTHING, one_space, steps_of, take_all};
-use crate::client::{Client, Request};
+use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
+
+const UNFINISHED: &str = "the restore is unfinished; run it again";
+const UNFIT: &str = "a client has written to one of the backup's spaces first, and nothing was restored; \
+                     found another cluster, and keep clients away until the restore is writing";
 
 #[derive(clap::Args)]
 #[command(after_help = "The whole backup is checked before anything is written.")]
@@ -41,7 +45,10 @@ impl Restore {
         }
         let run = Run { client: self.connection.open()?, archive: &archive, manifest: &manifest };
         let (headers, is_written) = run.prepare(self.accept_lost_secrets).context(NOTHING)?;
-        run.finish(&headers, is_written).context("the restore is unfinished; run it again")?;
+        if !is_written {
+            run.begin(&headers)?;
+        }
+        run.finish(&headers, is_written).context(UNFINISHED)?;
         let Manifest { taken_at, spaces, documents, .. } = manifest;
         output::line(match self.connection.json {
             true => json!({ "takenAt": taken_at, "spaces": spaces, "documents": documents }).to_string(),
@@ -117,12 +124,18 @@ impl Run<'_> {
         Ok(restoring)
     }
 
+    fn begin(&self, headers: &[(Name, StoredRow)]) -> Result<()> {
+        self.take(headers.iter().map(|(space, _)| (space.clone(), RestoreStep::Begin))).map_err(|error| {
+            let is_taken = is_refusal(&error, "bad_request") || is_refusal(&error, "not_found");
+            error.context(if is_taken { UNFIT } else { UNFINISHED })
+        })
+    }
+
     fn finish(&self, headers: &[(Name, StoredRow)], is_written: bool) -> Result<()> {
         let for_all = |step: fn(&StoredRow) -> RestoreStep| {
             self.take(headers.iter().map(|(space, header)| (space.clone(), step(header))))
         };
         if !is_written {
-            for_all(|_| RestoreStep::Begin)?;
             let files = &self.manifest.files;
             for file in output::progress("Restoring", Some(files.len())).wrap_iter(files.iter()) {
                 self.take(steps_of(self.archive.read(file)?, RestoreStep::Write))?;

@@ -25,8 +25,11 @@ impl Edit<'_> {
     /// Returns the last document or name that it has dealt with, if the step has more.
     pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
         let is_ours = self.header.restoring == Some(Restoring::PutBack(run));
-        let taken_over =
-            |space| refusal(space, "has been deleted meanwhile, or another restore has taken it over");
+        let taken_over = |space: &Name| {
+            Problem::not_found(format!(
+                "the space {space:?} has been deleted meanwhile, or another restore has taken it over"
+            ))
+        };
         if step != PutBack::Open {
             self.check_disk()?;
         }
