@@ -6,8 +6,16 @@
 
 **Cause.** A deletion erased the keys. Users' tokens end with it, but the admin's does not.
 
-**Fix.** Erasure leaves each key's digest in its period. A repeat under a random UUID, as the SDK and the command send, gets 404. Other keys stay free, since the next tenant may well choose "order-17" again, and nothing tells that from a repeat. An attempt that the former tenant never took leaves no digest, so it can still arrive late, as a first attempt.
+**Fix.** Erasure leaves each key's digest in its period. A repeat under a random UUID, as the SDK and the command send, gets 404. Other keys stay free, since the next tenant may well choose "order-17" again, and nothing tells that from a repeat.
+
+**What stays open.** An attempt that the former tenant never took leaves no digest, so it can still arrive late, as a first attempt. That includes a deletion whose sender gave up and used another key. The request names no tenancy, so it is byte for byte one that is meant for the next tenant.
+
+| Option | Verdict |
+|---|---|
+| Refuse a UUIDv7 key that is older than the deletion | It is just what a client with a slow clock sends to the next tenant. That client, or every one after a deletion under a fast clock, would be refused, and other keys not be covered. |
+| The node reads the tenancy before it passes a request on | It adds a round trip to each write, and misses a request that is late on its way to the node. |
+| The request names its tenancy | Sound, and that is what a user's token does. For the admin it would be a new field that every client must send. |
 
 **Cost.** A deleted space keeps a small row for each key until the retention ends.
 
-**Test.** `a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant`.
+**Tests.** `a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant`; `known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant`.

@@ -95,6 +95,27 @@ fn a_deletion_that_is_repeated_under_its_key_spares_the_next_tenant() {
 }
 
 #[test]
+fn a_deletion_that_is_repeated_without_a_key_spares_the_next_tenant() {
+    let space = Space::new();
+    space.put("doc", 1);
+    let url = format!("{}/v1/spaces/{}", space.cluster.nodes[0].url, space.name);
+    let without_key = || {
+        eventually("a final answer", || {
+            let request =
+                ureq::delete(&url).header("authorization", format!("Bearer {}", space.cluster.token));
+            let status =
+                request.config().http_status_as_error(false).build().call().unwrap().status().as_u16();
+            (![202, 429, 503].contains(&status)).then_some(status)
+        })
+    };
+    assert_eq!([without_key(), without_key()], [200; 2]);
+    space.put("doc", 2);
+    assert_eq!((without_key(), space.doc("doc")), (400, json!(2)));
+    delete(&space);
+    assert_empty(&space);
+}
+
+#[test]
 fn other_spaces_get_each_effect_once_and_late_replies_miss_the_next_tenant() {
     let cluster = Arc::new(LocalCluster::start(options("--allow-faults")).unwrap());
     let [gone, other] = ["gone", "other"].map(|name| Space::on(cluster.clone(), name));

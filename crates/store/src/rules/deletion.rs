@@ -8,7 +8,7 @@
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{Name, Seq, Text, mark};
+use tidewell_model::{ErrorCode, Name, Seq, Text, mark};
 
 use super::events::idempotency::Claim;
 use super::{Cache, Edit};
@@ -34,7 +34,7 @@ pub fn being_deleted(space: &Name) -> Problem {
 
 impl Edit<'_> {
     /// Begins a deletion or joins one, and returns its seq. A late or repeated request must spare the name's next
-    /// tenant, so its key is kept for good.
+    /// tenant, so its key is kept for good, and one without a key erases only a name's first tenant.
     pub fn ask_for_deletion(&mut self, seen: Seq, key: Option<&Text>) -> Result<Seq> {
         let claim = key.map(|key| Claim::new(&Text::default(), key, &()));
         let mut joined = self.header.deletion.filter(|last| last.seq > seen || last.stage != Stage::Complete);
@@ -46,6 +46,11 @@ impl Edit<'_> {
                 Some(hash) if self.is_keyed_hash(hash, key.as_bytes())? => joined = self.header.deletion,
                 _ => self.check_is_young(claim)?,
             }
+        }
+        if joined.is_none() && key.is_none() && self.header.deletion.is_some() && self.header.is_in_use {
+            let message = "this name has been deleted before, so this may be a late repeat of that request; \
+                           to delete its present tenant, send a new Idempotency-Key";
+            return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
         let seq = joined.map_or_else(|| self.begin_deletion(), |deletion| deletion.seq);
         claim.inspect(|claim| self.put(&DELETION_KEYS, &claim.digest, &seq));

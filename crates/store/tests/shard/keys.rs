@@ -140,3 +140,17 @@ fn a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_t
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a late first attempt reaches the next tenant")]
+fn known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    let made_at = format!("{:012x}", world.now.wall);
+    let key = format!("{}-{}-7000-8000-000000000000", &made_at[..8], &made_at[8..]);
+    delete(world, "a", "deletion");
+    world.pass(2_000);
+    world.install("a");
+    drop(world.call("a", post("1", Some(&key), 0)));
+    assert!(world.pending("a").is_empty(), "known issue: a late first attempt reaches the next tenant");
+}
