@@ -78,8 +78,9 @@ fn a_backup_taken_under_load_and_through_a_crash_passes_the_checker_in_a_larger_
         until("clients to be answered", async || Ok(clients.answers() >= 600)).await?;
         let since = clients.recorder.now();
         let backup = back_up_through_a_crash(old, &client).await?;
+        let finished = clients.recorder.now();
         trial.finish().await?;
-        clients.recorder.record("", since, Entry::RestoredFromBackup);
+        clients.recorder.record("", since, Entry::RestoredFromBackup { finished });
 
         let (new, client) = restored(old, backup.path(), 4, scratch.path())?;
         let verdict =

@@ -6,7 +6,7 @@ use tidewell_model::Text;
 
 use super::history::{Accepted, Entry, Failure, Outcome, Record, SPACE_FULL};
 use super::index::{Index, Plan};
-use super::restores::is_in_doubt;
+use super::restores::{explains_loss, is_in_doubt, is_undone};
 use super::script::{Cause, End, NOBODY, Tag, run_digest};
 use super::verdict::{Verdict, Violation};
 
@@ -15,6 +15,8 @@ use super::verdict::{Verdict, Violation};
 pub struct Failures {
     /// Those that were listed, and not only in a time that a restored backup has undone.
     pub standing: BTreeSet<Tag>,
+    /// Those that were listed after a backup that was then restored. That excuses nothing.
+    undone: BTreeSet<Tag>,
     ever: BTreeSet<Tag>,
     rejected: BTreeSet<Tag>,
     at_the_end: BTreeSet<Tag>,
@@ -23,7 +25,7 @@ pub struct Failures {
 
 impl Failures {
     pub fn has_listed(&self, tag: Tag) -> bool {
-        self.ever.contains(&tag)
+        self.ever.contains(&tag) || self.undone.contains(&tag)
     }
 
     /// Whether a script that has no committed run is accounted for. Clients dismiss the failures that
@@ -71,7 +73,7 @@ pub fn check(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failur
 }
 
 fn backups_in(history: &[Record]) -> Vec<&Record> {
-    history.iter().filter(|record| record.entry == Entry::RestoredFromBackup).collect()
+    history.iter().filter(|record| matches!(record.entry, Entry::RestoredFromBackup { .. })).collect()
 }
 
 fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> Failures {
@@ -94,13 +96,15 @@ fn check_failures(history: &[Record], index: &Index, verdict: &mut Verdict) -> F
             Some(plan) => !(code == "rejected" && is_heard(plan)) && has_cause(index, plan, code, record),
             // Nothing else can fail a reply or a trigger.
             None if failure.is_for_triggers() => false,
-            None if failure.tells_of_lost_effects() => {
-                history.iter().any(|it| matches!(it.entry, Entry::Restored) && it.sent <= record.answered)
-            }
+            None if failure.lost_effects().is_some() => explains_loss(history, index, record, failure),
             None => code == SPACE_FULL && index.fault_explains(code, &record.space, 0, record.answered),
         };
         if !is_explained {
             verdict.flag(Violation::NeedlessFailure, &record.space, format_args!("{record:?}"));
+        }
+        if is_undone(&backups, record) {
+            failures.undone.extend(failure.tag);
+            continue;
         }
         failures.ever.extend(failure.tag);
         failures.standing.extend(failure.tag.filter(|_| !is_in_doubt(&backups, record)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -92,8 +93,10 @@ pub enum Entry {
     NothingFollowed,
     /// Stores came back from snapshots. It was sent before the first was taken, and answered once they had stopped.
     Restored,
-    /// The same for a backup, which must hold each effect with its sender.
-    RestoredFromBackup,
+    /// The same for a backup, which must hold each effect with its sender, and nothing from after it was `finished`.
+    RestoredFromBackup {
+        finished: Micros,
+    },
     /// If there is one of these, they describe every node's clock at all times. Otherwise all clocks were right.
     WallClock(WallClock),
     /// Any fault, for people to read.
@@ -195,8 +198,12 @@ impl Failure {
         self.code == "limit_exceeded" && self.message.contains("onChange events")
     }
 
-    pub fn tells_of_lost_effects(&self) -> bool {
-        self.code == "undeliverable" && self.message.contains("was rolled back")
+    /// The target that is said to have lost effects, and their numbers.
+    pub fn lost_effects(&self) -> Option<(&str, RangeInclusive<u64>)> {
+        let rest = self.message.strip_prefix("the space \"").filter(|_| self.code == "undeliverable")?;
+        let (target, rest) = rest.split_once("\" was rolled back, and has lost the effects number ")?;
+        let (first, last) = rest.strip_suffix(" from this one")?.split_once(" to ")?;
+        Some((target, first.parse().ok()?..=last.parse().ok()?))
     }
 }
 

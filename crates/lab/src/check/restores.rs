@@ -7,12 +7,15 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::history::{CommitAnswer, Entry, Failure, Record};
-use super::script::{Cause, Receipt};
+use super::index::{Index, Plan};
+use super::script::{Cause, Receipt, Step};
 use super::verdict::{Verdict, Violation};
 
 pub fn without_lost_answers<'a>(history: &'a [Record], verdict: &mut Verdict) -> Cow<'a, [Record]> {
     let restores = Vec::from_iter(
-        history.iter().filter(|record| matches!(record.entry, Entry::Restored | Entry::RestoredFromBackup)),
+        history
+            .iter()
+            .filter(|record| matches!(record.entry, Entry::Restored | Entry::RestoredFromBackup { .. })),
     );
     if restores.is_empty() {
         return history.into();
@@ -27,6 +30,39 @@ pub fn without_lost_answers<'a>(history: &'a [Record], verdict: &mut Verdict) ->
 
 pub fn is_in_doubt(restores: &[&Record], record: &Record) -> bool {
     restores.iter().any(|restore| record.sent <= restore.answered && restore.sent <= record.answered)
+}
+
+/// Whether it was asked for after the backup, so that neither it nor its dismissal is in there.
+pub fn is_undone(backups: &[&Record], record: &Record) -> bool {
+    backups.iter().any(|backup| {
+        matches!(backup.entry, Entry::RestoredFromBackup { finished } if finished < record.sent)
+            && record.sent <= backup.answered
+    })
+}
+
+/// A space may list effects as lost only after a restore from snapshots, only if it had dealt with that target by
+/// then, and each number only once for each restore.
+pub fn explains_loss(history: &[Record], index: &Index, seen_in: &Record, failure: &Failure) -> bool {
+    let Some((target, numbers)) = failure.lost_effects() else { return false };
+    let restores = history.iter().filter(|it| it.entry == Entry::Restored && it.sent <= seen_in.answered);
+    let source = seen_in.space.as_str();
+    // Replies and bounces go against the direction of the send.
+    let joins_them = |plan: &Plan| {
+        let is_between = |other: &str| [(source, target), (target, source)].contains(&(plan.space, other));
+        let sends = |step: &Step| matches!(step, Step::Send(send) if is_between(&send.space));
+        !index.is_judged(plan.script.tag) && plan.script.steps.iter().any(sends)
+    };
+    let earlier = index.spaces[source].iter().filter(|record| record.answered <= seen_in.answered);
+    let listings = earlier.filter_map(|record| {
+        let (Entry::Failure(other) | Entry::FailureLeft(other)) = &record.entry else { return None };
+        let (its_target, its_numbers) = other.lost_effects()?;
+        (its_target == target).then_some((&other.id, its_numbers))
+    });
+    let listings = BTreeMap::from_iter(listings);
+    // Ranges overlap most at the start of one of them.
+    let starts = listings.values().map(|it| it.start()).filter(|start| numbers.contains(start));
+    let times = starts.map(|start| listings.values().filter(|it| it.contains(start)).count()).max();
+    times.is_some_and(|times| times <= restores.count()) && index.plans.values().any(joins_them)
 }
 
 fn unanswered(mut record: Record) -> Option<Record> {

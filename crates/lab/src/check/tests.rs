@@ -228,6 +228,52 @@ fn after_a_restore_only_later_work_is_judged_and_no_id_may_recur() {
 }
 
 #[test]
+fn effects_are_listed_as_lost_only_once_for_each_restore_and_only_for_a_target_from_before_it() {
+    // Each restore comes just before the named record.
+    let violations = |restores: &[&str], listed: &[(&str, &str, u64, u64)]| {
+        let mut story = Story::sound();
+        for name in restores {
+            let at = story.record(name).sent;
+            let restore = Record { space: "".into(), sent: at - 3, answered: at - 1, entry: Entry::Restored };
+            story.0.push(("", restore));
+        }
+        for &(id, target, first, last) in listed {
+            let message = format!(
+                "the space {target:?} was rolled back, and has lost the effects number {first} to {last} from this one"
+            );
+            story.add(
+                "",
+                "one",
+                Entry::Failure(Failure { tag: None, message, ..failure(id, 0, "undeliverable") }),
+            );
+        }
+        story.violations()
+    };
+    let (once, needless) = (["second post"], [Violation::NeedlessFailure]);
+    let (lost, overlapping) = (("a", "two", 1, 2), ("b", "two", 2, 3));
+    assert_eq!(violations(&once, &[lost, lost, ("b", "two", 3, 3)]), []);
+    assert_eq!(violations(&[], &[lost]), needless);
+    assert_eq!(violations(&["post"], &[lost]), needless, "all that it sent came after the restore");
+    assert_eq!(violations(&once, &[("a", "three", 1, 2)]), needless);
+    assert_eq!(violations(&once, &[lost, overlapping]), needless);
+    assert_eq!(violations(&["second post", "thrower"], &[lost, overlapping]), []);
+}
+
+#[test]
+fn a_failure_that_a_restored_backup_has_undone_excuses_no_lost_effect() {
+    for (is_in_backup, expected) in [(true, &[][..]), (false, &[Violation::EffectLost])] {
+        let mut story = Story::sound();
+        let to_nobody = send(21, |send| send.program = NOBODY.into());
+        story.set("second post", post(script(20, vec![to_nobody], End::Return), 8, Outcome::Pending));
+        story.add("listing", "one", Entry::Failure(failure("bounced", 21, "undeliverable")));
+        let at = story.record("listing").sent;
+        let entry = Entry::RestoredFromBackup { finished: if is_in_backup { at + 1 } else { at - 1 } };
+        story.0.push(("", Record { space: "".into(), sent: at - 2, answered: at + 9, entry }));
+        assert_eq!(story.violations(), expected);
+    }
+}
+
+#[test]
 fn a_run_that_saw_a_placeholder_an_old_state_or_old_code_is_found() {
     finds(Violation::WrongRunRead, |story| story.receipt("run").saw = vec![None]);
     finds(Violation::WrongRunRead, |story| story.receipt("second run").number = 2);
