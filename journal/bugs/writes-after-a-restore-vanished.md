@@ -19,9 +19,7 @@ the control group had no witness.
 **What failed.** Waiting for every store hung the simulated fleet, which loses all power after one machine has died for good. So the map notes stores that are down and have no vote,
 and a roll call waits only 2 s for those. One that had returned before its own snapshot finds that in the map, and stops.
 
-**What no rule can mend.** If every store of the early snapshots was retired, and none of them knows any of the later stores, each side is a whole cluster that sees only a loss
-of power. The manual's third step rules that out, and
-`known_issue_snapshots_that_have_no_store_in_common_come_back_as_two_clusters` shows what happens without it. Two old disks of one group lose what only they had, since no third disk holds it.
+**What no rule can mend.** [Snapshots that have no store in common](snapshots-came-back-as-two-clusters.md) come back as two clusters. Two old disks of one group lose what only they had, since no third disk holds it.
 
 **Tests.** `snapshots_from_both_sides_of_retirements_or_splits_lose_no_write_but_those_between`, `work_after_restores_among_moves_keeps_every_promise`,
 `a_roll_call_does_without_a_store_only_on_the_operators_word_or_if_it_had_long_been_down`, and
