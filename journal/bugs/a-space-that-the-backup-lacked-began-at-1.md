@@ -15,8 +15,8 @@
 
 **Fix.** Before it writes, `restore` has each shard's leader commit a layout of a later era. A missing header is of the first era, so its first write leaps. Each lane answers only once it has the new generation, and counts its spaces in that answer. So a space that a client began earlier makes the command refuse, and one that is begun later leaps.
 
-A restore from disk snapshots and a takeover already begin an era, so spaces that they lack leap as well.
+A restore from disk snapshots and a takeover already begin an era, so spaces that they lack leap as well: `a_space_whose_first_write_is_lost_with_a_snapshot_or_a_majority_gives_out_no_version_again`.
 
-**Cost.** One log entry for each shard. All spaces of a restored cluster have versions above 2^32.
+**Cost.** One log entry for each shard. All spaces of a restored cluster have versions above 2^32. A copy that is down at that moment counts as having missed several changes of members.
 
 **Tests.** `no_version_of_a_space_that_the_backup_lacks_matches_in_the_restored_cluster_whoever_leads`, `a_space_that_the_backup_lacks_or_has_unwritten_gives_out_no_version_of_the_old_cluster`, and `an_era_that_was_asked_for_passes_to_both_halves_of_a_split_and_a_loss_of_power_begins_a_later_one`.

@@ -1,6 +1,6 @@
 //! Noticing that a space has lost commits.
 
-use tidewell_model::era::Era;
+use tidewell_model::era::{Era, FORCED_LEAP};
 use tidewell_model::request::Request;
 use tidewell_model::watch::Target;
 
@@ -26,5 +26,22 @@ fn a_watcher_or_a_holder_shows_a_rollback_also_after_the_seq_has_leapt_past_what
         let watch = Request::Watch { targets: vec![Target::Prefix("".into())], stamp: 1, seen };
         world.ok("a", if is_watcher { watch } else { Request::CheckLease { epoch, committed: seen } });
         assert_eq!(world.rollbacks, Vec::from_iter(is_rolled_back.then(|| name("a"))));
+    }
+}
+
+#[test]
+fn a_space_whose_first_write_is_lost_with_a_snapshot_or_a_majority_gives_out_no_version_again() {
+    for generation in [Era::after(1).start(), 1 + FORCED_LEAP] {
+        let world = &mut World::new(Mode::Warm);
+        let snapshot = world.disk.clone();
+        let mut versions = vec![world.put("a", "doc", "1")];
+        // The same disk may be gone on from twice.
+        for _ in 0..2 {
+            (world.disk, world.route.generation) = (snapshot.clone(), generation);
+            world.change_leader();
+            versions.push(world.put("a", "doc", "2"));
+        }
+        versions.sort();
+        assert!(versions.is_sorted_by(|low, high| high - low > 1_000_000), "{versions:?}");
     }
 }
