@@ -13,7 +13,10 @@ export class TidewellError extends Error {
   }
 }
 
-/** The cluster refused the request, which changed nothing. */
+/**
+ * This call was refused, and changed nothing. If you gave it a `key`, an attempt under that key by
+ * another client or process, or by a call that is still under way, may yet take effect.
+ */
 export class RequestError extends TidewellError {
   override name = "RequestError";
 

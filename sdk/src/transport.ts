@@ -1,9 +1,9 @@
 // Requests, repeated from node to node.
 //
 // Every request is a read or carries an idempotency key, so repeating it is always safe. A
-// `RequestError` promises that nothing changed, so once an attempt has gone unanswered, a refusal
-// that was made without looking at the key is reported as an unknown outcome instead. That
-// also holds for a later call under the same key.
+// `RequestError` promises that the call changed nothing, so once an attempt has gone unanswered, a
+// refusal that was made without looking at the key is reported as an unknown outcome instead. That
+// also holds for this client's other calls under the same key.
 import type { Carrier, Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
@@ -53,7 +53,7 @@ export class Transport {
     checkKey(request);
     signal?.throwIfAborted();
     const { key } = request;
-    const trail: Trail = { unanswered: key !== undefined && this.#openKeys.has(key) };
+    const trail: Trail = { unanswered: false };
     const outer = new Stop();
     const abort = () => outer.stop(signal?.reason);
     signal?.addEventListener("abort", abort);
@@ -67,6 +67,8 @@ export class Transport {
       trail.unanswered = false;
       return body;
     } catch (error) {
+      // Another call may have left the key open before this one began, or since.
+      trail.unanswered ||= key !== undefined && this.#openKeys.has(key);
       if (signal?.aborted && !trail.unanswered) throw error;
       if (isTimeout(error)) throw new UnavailableError(key, trail.failure ?? error);
       if (error instanceof RequestError && SETTLED_BY_KEY.includes(error.code)) trail.unanswered = false;

@@ -66,6 +66,26 @@ test("a repeat under the key of an unknown outcome is not said to have changed n
   await assert.rejects(post(), { name: "RequestError" });
 });
 
+test("a key that is left open during another call under it stays open when that is refused", async (t) => {
+  const controller = new AbortController();
+  let first: Promise<unknown> | undefined;
+  let attempts = 0;
+  const client = await open(t, {
+    async fetch(url, init) {
+      if (++attempts === 2) throw controller.abort();
+      // The other call begins and ends within this attempt.
+      first ??= assert.rejects(post(controller.signal), UnavailableError);
+      await first;
+      return fetch(url, init);
+    },
+  });
+  const post = (signal?: AbortSignal) => client.program("later").post("add", null, { key: "k", signal });
+  for (const _ of ["the overlapping call", "a later one"]) {
+    const error = await post().catch((error) => error);
+    assert.deepEqual([error.name, error.cause?.code], ["UnavailableError", "not_found"]);
+  }
+});
+
 test("one node's 401 fails no call while another takes the token", async (t) => {
   for (const token of [cluster.token, () => cluster.token]) {
     let wrong: string | undefined;
