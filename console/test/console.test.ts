@@ -176,6 +176,24 @@ test("a click acts on the failure that was pointed at, and a second one on no ot
   assert.deepEqual([retries.length, await client.get("stock/c")], [1, 1]);
 });
 
+test("the second click of a double click does nothing to a button that it lands on", async (t) => {
+  const { client, shop } = await openShop("twice");
+  for (const item of ["a", "b"]) await assert.rejects(shop.call("sell", { item }), /out of/);
+  await client.commit({ set: { "stock/a": 1, "stock/b": 1 } });
+  const page = await visit(t, "view=failures&space=twice");
+  await sees(page, "Failures", "out of b");
+  const retry = (hasText: string) =>
+    page.getByRole("article").filter({ hasText }).getByRole("button", { name: "Retry" });
+
+  await retry("out of a").hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.ok(await retry("out of a").isEnabled());
+  await retry("out of b").click();
+  await eventually("the sale", async () => (await client.get("stock/b")) === 0);
+  assert.equal(await client.get("stock/a"), 1);
+});
+
 test("a node that hangs is reported, and its documents are not called live", async (t) => {
   const alone = await Cluster.start(1, 1);
   const { url, pid } = alone.nodes[0] ?? assert.fail();
