@@ -4,6 +4,6 @@ Found by a tester of the fix for [missed spellings](redaction-missed-spellings-o
 
 **Cause.** The search took `_` for `/`, and `-`, `+` and a space for each other, in every form of a secret. Only Base64 needs that.
 
-**Fix.** Base64 forms have a search of their own. The others are matched exactly, with `+` for a space and a space for `+` as further forms. Each text is now searched twice.
+**Fix.** Only the decoder of Base64 takes them for each other. Forms are matched exactly, with `+` for a space and a space for `+` as further forms.
 
 **Test.** `store/src/redaction/mod.rs`: `other_punctuation_makes_another_text`.

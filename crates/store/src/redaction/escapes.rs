@@ -7,6 +7,7 @@ const LAYERS: usize = 3;
 /// With its `&` and `;`.
 const LONGEST_ENTITY: usize = 33;
 
+#[derive(Default)]
 pub(super) struct Reading {
     pub text: String,
     /// Where the character of each of its bytes lies in the original. Empty for the original itself.
@@ -15,11 +16,19 @@ pub(super) struct Reading {
 
 /// The text as it is, and then with one layer of escapes less each time.
 pub(super) fn readings(original: &str) -> impl Iterator<Item = Reading> {
-    let first = Reading { text: original.into(), origins: Vec::new() };
-    std::iter::successors(Some(first), Reading::unescaped).take(1 + LAYERS)
+    Reading { text: original.into(), origins: Vec::new() }.with_fewer_escapes()
 }
 
 impl Reading {
+    pub fn with_fewer_escapes(self) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), Self::unescaped).take(1 + LAYERS)
+    }
+
+    pub fn push(&mut self, character: char, origin: Range<usize>) {
+        self.text.push(character);
+        self.origins.resize(self.text.len(), origin.start as u32..origin.end as u32);
+    }
+
     /// Of a range that is not empty.
     pub fn origin(&self, range: Range<usize>) -> Range<usize> {
         if self.origins.is_empty() {
@@ -32,15 +41,15 @@ impl Reading {
         if !self.text.contains(['\\', '%', '&', '\r', '\n']) {
             return None;
         }
-        let (mut text, mut origins, mut at) = (String::new(), Vec::new(), 0);
+        let (mut reading, mut at) = (Self::default(), 0);
         while let Some(next) = self.text[at..].chars().next() {
             let (character, length) = escape_at_start_of(&self.text[at..]).unwrap_or((next, next.len_utf8()));
-            text.extend(Some(character).filter(|it| !matches!(it, '\r' | '\n')));
-            let origin = self.origin(at..at + length);
-            origins.resize(text.len(), origin.start as u32..origin.end as u32);
+            if !matches!(character, '\r' | '\n') {
+                reading.push(character, self.origin(at..at + length));
+            }
             at += length;
         }
-        (text.len() < self.text.len()).then_some(Self { text, origins })
+        (reading.text.len() < self.text.len()).then_some(reading)
     }
 }
 

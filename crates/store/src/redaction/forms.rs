@@ -3,78 +3,43 @@
 use std::collections::BTreeSet;
 
 use base64::Engine;
-use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD};
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE};
 use encoding_rs::WINDOWS_1252;
 use encoding_rs::mem::decode_latin1;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use url::{Position, Url, form_urlencoded};
+use percent_encoding::percent_decode_str;
+use url::{Position, Url};
 
 use super::escapes::readings;
+use super::passages::SHORTEST_IN_BASE64;
 
 /// A shorter part, such as the path `/api`, is more likely to be in an answer for another reason.
 const SHORTEST_PART: usize = 8;
 
-/// What `encodeURIComponent` escapes.
-const IN_A_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC
-    .remove(b'-')
-    .remove(b'_')
-    .remove(b'.')
-    .remove(b'!')
-    .remove(b'~')
-    .remove(b'*')
-    .remove(b'\'')
-    .remove(b'(')
-    .remove(b')');
-
-#[derive(Default)]
-pub(super) struct Forms {
-    pub exact: BTreeSet<String>,
-    /// In the standard alphabet.
-    pub base64: BTreeSet<String>,
-}
-
-impl Forms {
-    pub fn add(&mut self, whole: &str) {
-        let url = Url::parse(whole).ok().filter(Url::has_host);
-        let (basic, parts) = url.as_ref().map(forms_as_sent).unwrap_or_default();
-        let parts = parts.iter().map(String::as_str).chain(parts_of(whole));
-        let parts = parts.filter(|part| part.len() >= SHORTEST_PART);
-        let is_long = |form: &String| form.len() >= SHORTEST_PART;
-        for text in parts.chain([whole]).chain(basic.as_deref()).collect::<BTreeSet<_>>() {
-            // Many servers read a header's bytes as Latin-1, and that label stands for Windows-1252 in their answers.
-            let misread =
-                [decode_latin1(text.as_bytes()), WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0];
-            // Any other mistake of charsets leaves its ASCII.
-            let stretches = text.split(|it: char| !it.is_ascii()).map(String::from).filter(is_long);
-            for form in readings(text).map(|it| it.text).chain(misread.map(String::from)).chain(stretches) {
-                // A form's writer makes `+` of a space, and its reader a space of `+`.
-                self.exact.extend([form.replace(' ', "+"), form.replace('+', " "), form]);
-            }
-            self.base64.extend(spellings(text).iter().flat_map(|it| in_base64(it)).filter(is_long));
+pub(super) fn forms_of(whole: &str) -> BTreeSet<String> {
+    let url = Url::parse(whole).ok().filter(Url::has_host);
+    let (basic, parts) = url.as_ref().map(forms_as_sent).unwrap_or_default();
+    let parts = parts.iter().map(String::as_str).chain(parts_of(whole));
+    let parts = parts.filter(|part| part.len() >= SHORTEST_PART);
+    let is_long = |form: &String| form.len() >= SHORTEST_PART;
+    let mut forms = BTreeSet::new();
+    for text in parts.chain([whole]).chain(basic.as_deref()).collect::<BTreeSet<_>>() {
+        // Many servers read a header's bytes as Latin-1, and that label stands for Windows-1252 in their answers.
+        let misread =
+            [decode_latin1(text.as_bytes()), WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0];
+        // Any other mistake of charsets leaves its ASCII.
+        let stretches = text.split(|it: char| !it.is_ascii()).map(String::from).filter(is_long);
+        for form in readings(text).map(|it| it.text).chain(misread.map(String::from)).chain(stretches) {
+            // A form's writer makes `+` of a space, and its reader a space of `+`.
+            forms.extend([form.replace(' ', "+"), form.replace('+', " "), form]);
         }
     }
-}
-
-/// As it is, and as the usual writers of JSON, URLs and forms escape it. Under Base64 no escape can be undone.
-fn spellings(text: &str) -> BTreeSet<String> {
-    let quoted = serde_json::Value::from(text).to_string();
-    let in_json = &quoted[1..quoted.len() - 1];
-    BTreeSet::from([
-        text.into(),
-        in_json.into(),
-        in_json.replace('/', r"\/"),
-        utf8_percent_encode(text, IN_A_COMPONENT).collect(),
-        form_urlencoded::byte_serialize(text.as_bytes()).collect(),
-    ])
-}
-
-/// Alone, and within a longer text. There it has three spellings, each without the digits that its neighbours share.
-fn in_base64(text: &str) -> impl Iterator<Item = String> {
-    let within = |before: usize| {
-        let digits = BASE64_STANDARD.encode(" ".repeat(before) + text);
-        digits.get((before * 8).div_ceil(6)..(before + text.len()) * 8 / 6).map(String::from)
-    };
-    (0..3).filter_map(within).chain([BASE64_STANDARD.encode(text), BASE64_STANDARD_NO_PAD.encode(text)])
+    // Too short to look for within Base64, but its padding may make it long enough.
+    if whole.len() < SHORTEST_IN_BASE64 {
+        forms.extend(
+            [BASE64_STANDARD, BASE64_URL_SAFE].map(|it| it.encode(whole)).into_iter().filter(is_long),
+        );
+    }
+    forms
 }
 
 /// What a server sees or quotes of a secret, if not the whole: a URL's target, path and query, or the

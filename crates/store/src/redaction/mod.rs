@@ -2,9 +2,9 @@
 
 mod escapes;
 mod forms;
+mod passages;
 
 use std::collections::BTreeSet;
-use std::convert::identity;
 use std::ops::Range;
 
 use aho_corasick::Anchored;
@@ -12,7 +12,7 @@ use aho_corasick::automaton::Automaton;
 use aho_corasick::nfa::noncontiguous::NFA;
 use tidewell_model::request::Secret;
 
-use self::forms::Forms;
+use self::passages::{Passages, SHORTEST_IN_BASE64, SHORTEST_RUN};
 
 const MASK: &str = "[secret]";
 
@@ -35,57 +35,39 @@ impl Redactor {
         if self.secrets.is_empty() {
             return;
         }
-        let longest = texts.iter().map(String::len).max().unwrap_or(0);
-        let mut forms = Forms::default();
-        self.secrets.iter().for_each(|secret| forms.add(&secret.0));
-        let searchers = [
-            Searcher::new(&forms.exact, longest, identity),
-            Searcher::new(&forms.base64, longest, standard_digit),
-        ];
+        // Base64 of Latin-1 is shorter than the UTF-8 that it stands for.
+        let longest = 2 * texts.iter().map(String::len).max().unwrap_or(0);
+        let forms = self.secrets.iter().flat_map(|secret| forms::forms_of(&secret.0));
+        let forms = BTreeSet::from_iter(forms.filter(|form| (1..=longest).contains(&form.len())));
+        let searcher =
+            NFA::builder().prefilter(false).dense_depth(1).build(&forms).expect("the secrets are bounded");
+        let passages = Passages::new(&forms);
         for text in texts {
             // All are found before any is replaced, since they may overlap each other or the mask.
             let mut found = Vec::new();
             for reading in escapes::readings(text) {
-                let ranges = searchers.iter().flat_map(|searcher| searcher.find(&reading.text));
-                found.extend(ranges.map(|range| reading.origin(range)));
+                found.extend(find(&searcher, &reading.text).map(|range| reading.origin(range)));
+                passages.for_each_in(&reading, |passage| {
+                    for inner in passage.with_fewer_escapes() {
+                        let ranges = find(&searcher, &inner.text).filter(|it| it.len() >= SHORTEST_IN_BASE64);
+                        found.extend(
+                            ranges.map(|range| inner.origin(range)).filter(|it| it.len() >= SHORTEST_RUN),
+                        );
+                    }
+                });
             }
             *text = masked(text, found);
         }
     }
 }
 
-/// The Base64 of URLs has `-` and `_` for `+` and `/`, and a form's reader makes a space of `+`.
-fn standard_digit(byte: u8) -> u8 {
-    match byte {
-        b' ' | b'-' => b'+',
-        b'_' => b'/',
-        _ => byte,
-    }
-}
-
-struct Searcher {
-    nfa: NFA,
-    /// Gives the byte of a form that a byte of a text stands for.
-    fold: fn(u8) -> u8,
-}
-
-impl Searcher {
-    fn new(forms: &BTreeSet<String>, longest: usize, fold: fn(u8) -> u8) -> Self {
-        let forms = forms.iter().filter(|form| (1..=longest).contains(&form.len()));
-        let nfa =
-            NFA::builder().prefilter(false).dense_depth(1).build(forms).expect("the secrets are bounded");
-        Self { nfa, fold }
-    }
-
-    /// The longest match that ends at each byte, which covers the others. The library's own searches give all or too few.
-    fn find(&self, text: &str) -> impl Iterator<Item = Range<usize>> {
-        let Self { nfa, fold } = self;
-        let mut state = nfa.start_state(Anchored::No).expect("an NFA has both kinds of start");
-        text.bytes().zip(1..).filter_map(move |(byte, end)| {
-            state = nfa.next_state(Anchored::No, state, fold(byte));
-            nfa.is_match(state).then(|| end - nfa.pattern_len(nfa.match_pattern(state, 0))..end)
-        })
-    }
+/// The longest match that ends at each byte, which covers the others. The library's own searches give all or too few.
+fn find(searcher: &NFA, text: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut state = searcher.start_state(Anchored::No).expect("an NFA has both kinds of start");
+    text.bytes().zip(1..).filter_map(move |(byte, end)| {
+        state = searcher.next_state(Anchored::No, state, byte);
+        searcher.is_match(state).then(|| end - searcher.pattern_len(searcher.match_pattern(state, 0))..end)
+    })
 }
 
 fn masked(text: &str, mut found: Vec<Range<usize>>) -> String {
@@ -204,6 +186,45 @@ mod tests {
         {
             assert_eq!(redact(&[r#"ab/cd "ef"~"#], &BASE64_URL_SAFE.encode(spelling)), MASK, "{spelling}");
         }
+    }
+
+    #[test]
+    fn a_secret_is_hidden_in_base64_under_any_escape_and_in_latin_1() {
+        use base64::prelude::*;
+        let spellings: [&[u8]; _] = [
+            b"a&lt;b&gt;&amp;&#39;&eacute;z",
+            b"a&#60;b&#x3E;&#38;&apos;&#233;z",
+            br"a\u003cb\u003e\u0026'\u00E9z",
+            br"a\u0026lt;b%253e&'\u00c3\u00a9z",
+            b"a<b>&'\xe9z",
+            "a<b>&'Ã©z".as_bytes(),
+        ];
+        for spelling in spellings {
+            let alone = BASE64_STANDARD.encode(spelling);
+            assert_eq!(redact(&["a<b>&'éz"], &format!("see /x/{alone}.")), "see /x/[secret].");
+            for before in 0..3 {
+                let digits =
+                    BASE64_URL_SAFE.encode([&b"\0\xff\xc3{{"[..3 + before], spelling, b"}}}}}}"].concat());
+                let redacted = redact(&["a<b>&'éz"], &digits);
+                let (start, end) = redacted.split_once(MASK).expect(&digits);
+                assert!(digits.starts_with(start) && digits.ends_with(end), "{redacted}");
+                assert!(start.len() == 4 + before && (7..=10).contains(&end.len()), "{redacted}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_short_secret_is_hidden_in_base64_only_where_it_cannot_be_chance() {
+        assert_eq!(redact(&["abcd"], "YWJjZA== eHh4YWJjZHh4"), "[secret] eHh4YWJjZHh4");
+        assert_eq!(redact(&["abcdef"], "eHh4YWJjZGVmeHh4"), "eHh4[secret]eHh4");
+    }
+
+    #[test]
+    fn base64_of_other_bytes_is_left_as_it_is() {
+        use base64::prelude::*;
+        let noise = (0..20_000u64).flat_map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()).to_le_bytes());
+        let text = BASE64_STANDARD.encode(Vec::from_iter(noise.chain(*b"hunter3 blue-green")));
+        assert!(redact(&["hunter2", "blue green", "<>", "é"], &text) == text);
     }
 
     #[test]

@@ -1,0 +1,89 @@
+//! Decodes whatever may be Base64 in a text, since the escapes under it are too many to encode a secret in each.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::escapes::Reading;
+
+/// In bytes, which are eight digits. Fewer could be there by chance.
+pub(super) const SHORTEST_IN_BASE64: usize = 6;
+pub(super) const SHORTEST_RUN: usize = SHORTEST_IN_BASE64 / 3 * 4;
+
+/// Finds the passages that may spell a secret. Most that is decoded is noise, which soon has a byte that none does.
+pub(super) struct Passages {
+    may_spell: [bool; 256],
+}
+
+impl Passages {
+    pub fn new(forms: &BTreeSet<String>) -> Self {
+        let mut may_spell = std::array::from_fn(|byte| matches!(byte as u8, b' '..=b'~' | b'\r' | b'\n'));
+        for form in forms {
+            let in_latin_1 = form.chars().filter_map(|it| u8::try_from(it).ok());
+            form.bytes().chain(in_latin_1).for_each(|byte| may_spell[usize::from(byte)] = true);
+        }
+        Self { may_spell }
+    }
+
+    pub fn for_each_in(&self, outer: &Reading, mut visit: impl FnMut(Reading)) {
+        let text = outer.text.as_bytes();
+        for run in stretches(text, SHORTEST_RUN, |byte| value_of(byte).is_some()) {
+            // The Base64 may begin anywhere in the run, as after a word or a path.
+            for start in run.start..run.start + 4 {
+                let bytes = decoded(&text[start..run.end]);
+                let due = (run.end - start).wrapping_neg() % 4;
+                let padding = text[run.end..].iter().take(due).take_while(|&&byte| byte == b'=').count();
+                let origin = |Range { start: first, end }| {
+                    let padding = if end == bytes.len() { padding } else { 0 };
+                    outer.origin(start + first * 4 / 3..start + usize::div_ceil(end * 4, 3) + padding)
+                };
+                stretches(&bytes, SHORTEST_IN_BASE64, |byte| self.may_spell[usize::from(byte)])
+                    .for_each(|passage| visit(read(&bytes[passage.clone()], passage.start, origin)));
+            }
+        }
+    }
+}
+
+fn stretches(
+    bytes: &[u8],
+    shortest: usize,
+    belongs: impl Fn(u8) -> bool,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut next = 0;
+    bytes.split(move |&byte| !belongs(byte)).filter_map(move |stretch| {
+        let range = next..next + stretch.len();
+        next = range.end + 1;
+        (range.len() >= shortest).then_some(range)
+    })
+}
+
+/// The Base64 of URLs has `-` and `_` for `+` and `/`, and a form's reader makes a space of `+`.
+fn value_of(digit: u8) -> Option<u8> {
+    match digit {
+        b'A'..=b'Z' => Some(digit - b'A'),
+        b'a'..=b'z' => Some(digit - b'a' + 26),
+        b'0'..=b'9' => Some(digit - b'0' + 52),
+        b'+' | b'-' | b' ' => Some(62),
+        b'/' | b'_' => Some(63),
+        _ => None,
+    }
+}
+
+/// Unlike a library's decoder, it takes a mix of alphabets and any number of digits.
+fn decoded(digits: &[u8]) -> Vec<u8> {
+    let value = |at: usize| u16::from(value_of(digits[at]).unwrap_or(0));
+    let byte = |at: usize| ((value(at * 4 / 3) << 6 | value(at * 4 / 3 + 1)) >> (4 - at % 3 * 2)) as u8;
+    (0..digits.len() * 3 / 4).map(byte).collect()
+}
+
+/// As UTF-8, and as Latin-1 where it is not that.
+fn read(bytes: &[u8], mut at: usize, origin: impl Fn(Range<usize>) -> Range<usize>) -> Reading {
+    let mut reading = Reading::default();
+    for chunk in bytes.utf8_chunks() {
+        let valid = chunk.valid().chars().map(|it| (it, it.len_utf8()));
+        for (character, length) in valid.chain(chunk.invalid().iter().map(|&byte| (byte.into(), 1))) {
+            reading.push(character, origin(at..at + length));
+            at += length;
+        }
+    }
+    reading
+}
