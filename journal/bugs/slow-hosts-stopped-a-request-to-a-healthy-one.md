@@ -2,10 +2,14 @@
 
 Found by a tester of the fix for [one space taking all places](one-space-took-all-places-for-requests.md). A space had 16 requests under way to each of 17 slow hosts. Its request to a healthy host was not sent in 45 s, while that host answered other spaces. No release had this.
 
-**Cause.** A space that had its share got a further place only for a host that no space at all was using.
+**Cause.** Slow and healthy hosts drew on one share of their space. Beyond it the space got one place for each of at most 64 hosts, and only if no other space used the host.
 
-**Fix.** It gets one for each host that it is not using itself, while that host has room.
+**Fix.** There are two reserves beside the common places, each shared by the same dynamic threshold. One gives a host a single place, and a space can have 512 of those, as many as a whole shard had in 0.2.0. The other is for hosts whose latest attempt was answered within 2 s. Slow hosts cannot enter it, so a healthy host keeps its 16 attempts beside any number of them. A space gets half of each kind at most.
 
-**Still open.** Such a space sends only one request at a time to the healthy host, and none once 64 hosts hold its places. Without that bound one space could take every place. A threshold among a space's own hosts would put this off; it was not tried.
+**What failed.** Granting one place for a host that others use left such a space at one request at a time, and at none beside 64 slow hosts.
 
-**Test.** `store/src/places.rs`: `a_space_that_has_its_share_gets_a_place_for_a_host_that_others_use`, and `known_issue_a_space_with_very_many_slow_hosts_gets_no_place_for_the_next`.
+**Cost.** A store can have 8,192 attempts in flight, where the bound was about 6,000.
+
+**The bound that is left.** A host that has not answered yet cannot be told from a slow one, and each attempt needs a socket. So beside more than 512 slow hosts of its space it waits for its turn, as in 0.2.0. Ending other attempts to make room was rejected: a host that is slow but works might then never get to answer.
+
+**Tests.** `store/tests/shard/http.rs`: `a_spaces_own_hosts_that_hang_…`; `store/src/places.rs`.

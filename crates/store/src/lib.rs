@@ -27,7 +27,7 @@ pub use executors::Executors;
 pub use format::contents::{Contents, Kind, holds_plain_secret};
 pub use http::{Host, HttpBody, HttpJob, HttpResult, HttpTicket};
 pub use keyring::Keyring;
-pub use places::Places;
+pub use places::{Place, Places};
 pub use serve::{Pins, Served, serve};
 pub use shard::Shard;
 pub use stats::{Counters, Stats};

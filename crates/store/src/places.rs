@@ -1,90 +1,141 @@
 //! Shares a bounded number of attempts in flight among hosts and among spaces, so that none that hangs can take all.
 //!
 //! By dynamic thresholds, as switches share their buffers (Choudhury and Hahne): an attempt may take a place while both
-//! its host and its space hold fewer than are free. Those that hang one after another would still halve the rest down
-//! to nothing until their attempts time out, so a host's first place is granted beyond the bound, within bounds of its own.
+//! its host and its space hold fewer than are free. Hosts that hang would still use up their space's share, or one after
+//! another halve the rest down to nothing. So there are two reserves: one for hosts that answer quickly, which slow ones
+//! cannot enter, and one with a single place for each host, by which it can show that it does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::Name;
+use tidewell_model::{Millis, Name};
 
-use crate::Host;
+use crate::{Host, HttpResult};
 
-/// One space gets a first place for so small a part of the hosts that may have one.
-const PART_OF_THE_HOSTS: usize = 8;
+/// A host is quick while its latest attempt was answered within this time.
+const QUICK: Millis = 2_000;
+const MOST_QUICK_HOSTS: usize = 8_192;
 
 #[derive(Debug)]
 pub struct Places {
-    total: usize,
-    all: Held,
-    by_space: BTreeMap<Name, Held>,
+    /// By [`Kind`].
+    pools: [Pool; 3],
+    quick_hosts: BTreeSet<Host>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Common,
+    Quick,
+    Single,
+}
+
+/// What an attempt holds until it is given back.
+#[derive(Debug)]
+pub struct Place {
+    kind: Kind,
+    since: Millis,
 }
 
 #[derive(Debug, Default)]
-struct Held {
+struct Pool {
+    size: usize,
     count: usize,
-    by_host: BTreeMap<Host, usize>,
+    by_space: Tally<Name>,
+    by_host: Tally<Host>,
 }
 
-impl Held {
-    fn by(&self, host: Host) -> usize {
-        self.by_host.get(&host).copied().unwrap_or(0)
+#[derive(Debug)]
+struct Tally<Key>(BTreeMap<Key, usize>);
+
+impl<Key> Default for Tally<Key> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Key: Ord + Clone> Tally<Key> {
+    fn of(&self, key: &Key) -> usize {
+        self.0.get(key).copied().unwrap_or(0)
     }
 
-    fn take(&mut self, host: Host) {
-        *self.by_host.entry(host).or_default() += 1;
-        self.count += 1;
+    fn add(&mut self, key: &Key) {
+        *self.0.entry(key.clone()).or_default() += 1;
     }
 
-    fn give_back(&mut self, host: Host) {
-        let held = self.by_host.get_mut(&host).expect("the host holds a place");
+    fn subtract(&mut self, key: &Key) {
+        let held = self.0.get_mut(key).expect("it holds a place");
         *held -= 1;
-        self.count -= 1;
         if *held == 0 {
-            self.by_host.remove(&host);
+            self.0.remove(key);
         }
     }
 }
 
+impl Pool {
+    fn held_by(&self, space: Option<&Name>) -> usize {
+        space.map_or(0, |space| self.by_space.of(space))
+    }
+
+    fn room(&self, space: Option<&Name>, host: Host) -> usize {
+        let held = self.held_by(space).max(self.by_host.of(&host));
+        self.size.saturating_sub(self.count + held).div_ceil(2)
+    }
+}
+
 impl Places {
-    pub fn new(total: usize) -> Self {
-        Self { total, all: Held::default(), by_space: BTreeMap::new() }
+    /// With the reserves, there are four times as many in all.
+    pub fn new(common: usize) -> Self {
+        let pools = [common, common / 2, 2 * common].map(|size| Pool { size, ..Pool::default() });
+        Self { pools, quick_hosts: BTreeSet::new() }
     }
 
     /// How many the space may take now for the host.
     pub fn room(&self, space: &Name, host: Host) -> usize {
-        self.room_of(self.by_space.get(space), host)
+        self.rooms(Some(space), host).iter().map(|(_, room)| room).sum()
     }
 
     /// If not, no space may take one for it.
     pub fn has_room_for(&self, host: Host) -> bool {
-        self.room_of(None, host) > 0
+        self.rooms(None, host).iter().any(|&(_, room)| room > 0)
     }
 
-    fn room_of(&self, space: Option<&Held>, host: Host) -> usize {
-        let gets_first = self.by_space.len() < self.total
-            && space.is_none_or(|own| {
-                own.by_host.len() < self.total / PART_OF_THE_HOSTS && self.all.by_host.len() < self.total
-            });
-        // A space that has its share still gets one for a host that others use, while that host has room.
-        let is_new_to_space = space.is_none_or(|own| own.by(host) == 0);
-        let is_open = self.all.by(host) == 0 || self.all.count + self.all.by(host) < self.total;
-        let first = usize::from(gets_first && is_new_to_space && is_open);
-        let held = self.all.by(host).max(space.map_or(0, |own| own.count));
-        self.total.saturating_sub(self.all.count + held).div_ceil(2).max(first)
+    /// In the order in which they are used.
+    fn rooms(&self, space: Option<&Name>, host: Host) -> [(Kind, usize); 3] {
+        let [common, quick, single] = &self.pools;
+        let for_quick = if self.quick_hosts.contains(&host) { quick.room(space, host) } else { 0 };
+        // A few spaces can halve this reserve down to nothing too.
+        let is_first = single.held_by(space) == 0 && single.count < single.size + single.size / 4;
+        let gets_single = single.by_host.of(&host) == 0 && (is_first || single.room(space, host) > 0);
+        [
+            (Kind::Common, common.room(space, host)),
+            (Kind::Quick, for_quick),
+            (Kind::Single, gets_single.into()),
+        ]
     }
 
-    pub fn take(&mut self, space: &Name, host: Host) {
-        self.all.take(host);
-        self.by_space.entry(space.clone()).or_default().take(host);
+    /// `now` is by a monotonic clock.
+    pub fn take(&mut self, space: &Name, host: Host, now: Millis) -> Option<Place> {
+        let (kind, _) = self.rooms(Some(space), host).into_iter().find(|&(_, room)| room > 0)?;
+        let pool = &mut self.pools[kind as usize];
+        pool.count += 1;
+        pool.by_space.add(space);
+        pool.by_host.add(&host);
+        Some(Place { kind, since: now })
     }
 
-    pub fn give_back(&mut self, space: &Name, host: Host) {
-        self.all.give_back(host);
-        let own = self.by_space.get_mut(space).expect("the space holds a place");
-        own.give_back(host);
-        if own.count == 0 {
-            self.by_space.remove(space);
+    pub fn give_back(&mut self, space: &Name, host: Host, place: Place, result: &HttpResult, now: Millis) {
+        let pool = &mut self.pools[place.kind as usize];
+        pool.count -= 1;
+        pool.by_space.subtract(space);
+        pool.by_host.subtract(&host);
+        if now > place.since + QUICK {
+            self.quick_hosts.remove(&host);
+        } else if matches!(result, HttpResult::Response { .. }) {
+            // Each that is still in use comes back with its next answer.
+            if self.quick_hosts.len() >= MOST_QUICK_HOSTS {
+                self.quick_hosts.clear();
+            }
+            self.quick_hosts.insert(host);
         }
     }
 }
@@ -92,32 +143,52 @@ impl Places {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HttpBody;
 
     fn lane(space: u16, port: u16) -> (Name, Host) {
         (Name::new(&format!("s{space}")).unwrap(), Host::of(&format!("http://hooks.test:{port}")))
     }
 
-    fn take_all(places: &mut Places, (space, host): (Name, Host)) -> usize {
+    fn take_all(places: &mut Places, (space, host): (Name, Host)) -> Vec<Place> {
         let room = places.room(&space, host);
-        (0..room).for_each(|_| places.take(&space, host));
-        assert_eq!(places.room(&space, host), 0);
-        room
+        let taken = Vec::from_iter(std::iter::from_fn(|| places.take(&space, host, 0)));
+        assert_eq!(taken.len(), room);
+        taken
+    }
+
+    /// How many attempts the lane makes at once, which are all answered after this time.
+    fn round(places: &mut Places, (space, host): (Name, Host), time: Millis) -> usize {
+        let answer =
+            HttpResult::Response { status: 200, headers: vec![], body: HttpBody::Text(String::new()) };
+        let taken = take_all(places, (space.clone(), host));
+        taken.into_iter().map(|place| places.give_back(&space, host, place, &answer, time)).count()
     }
 
     #[test]
     fn greedy_hosts_leave_a_place_for_the_next_up_to_a_bound() {
         let places = &mut Places::new(16);
-        let taken: Vec<_> = (1..=18).map(|number| take_all(places, lane(number, number))).collect();
-        assert_eq!(taken, [8, 4, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0]);
-        places.give_back(&lane(5, 5).0, lane(5, 5).1);
-        assert_eq!(take_all(places, lane(17, 17)), 1);
+        let mut taken: Vec<_> = (1..=42).map(|number| take_all(places, lane(number, number))).collect();
+        let counts = Vec::from_iter(taken.iter().map(Vec::len));
+        assert_eq!(counts, [&[9, 5, 3, 2, 2][..], &[1; 35], &[0; 2]].concat());
+        let (space, host) = lane(9, 9);
+        places.give_back(&space, host, taken[8].remove(0), &HttpResult::Failed(String::new()), 0);
+        assert_eq!(take_all(places, lane(41, 41)).len(), 1);
     }
 
     #[test]
-    fn a_greedy_space_leaves_places_for_others() {
+    fn a_greedy_space_leaves_half_of_the_places_of_each_kind_for_others() {
         let places = &mut Places::new(32);
-        let taken: Vec<_> = (1..=6).map(|port| take_all(places, lane(1, port))).collect();
-        assert_eq!((taken, take_all(places, lane(2, 7))), (vec![16, 1, 1, 1, 0, 0], 7));
+        (1..=100).for_each(|port| _ = round(places, lane(1, port), 0));
+        let taken: usize = (1..=100).map(|port| take_all(places, lane(1, port)).len()).sum();
+        assert_eq!((taken, take_all(places, lane(2, 100)).len()), (16 + 8 + 32, 8 + 4 + 1));
+    }
+
+    #[test]
+    fn all_spaces_together_hold_at_most_four_times_the_common_places() {
+        let places = &mut Places::new(32);
+        let lanes = || (0..2_000).map(|number| lane(number / 20, number + 1));
+        lanes().for_each(|lane| _ = round(places, lane, 0));
+        assert_eq!(lanes().map(|lane| take_all(places, lane).len()).sum::<usize>(), 4 * 32);
     }
 
     #[test]
@@ -125,17 +196,18 @@ mod tests {
         let places = &mut Places::new(32);
         let (other, shared) = lane(2, 2);
         take_all(places, lane(1, 1));
-        places.take(&other, shared);
+        places.take(&other, shared, 0).unwrap();
         assert!(places.has_room_for(shared));
-        assert_eq!(take_all(places, lane(1, 2)), 1);
+        assert_eq!(take_all(places, lane(1, 2)).len(), 1);
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a space's slow hosts hold up its request to another")]
-    fn known_issue_a_space_with_very_many_slow_hosts_gets_no_place_for_the_next() {
+    fn a_space_with_very_many_slow_hosts_gets_a_place_for_the_next_and_more_while_that_is_quick() {
         let places = &mut Places::new(32);
-        (1..=4).for_each(|port| _ = take_all(places, lane(1, port)));
-        let room = take_all(places, lane(1, 5));
-        assert!(room > 0, "known issue: a space's slow hosts hold up its request to another");
+        (1..32).for_each(|port| _ = take_all(places, lane(1, port)));
+        let rounds = [QUICK + 1, QUICK, QUICK + 1, 0].map(|time| round(places, lane(1, 32), time));
+        assert_eq!(rounds, [1, 1, 9, 1]);
+        (33..1_000).for_each(|port| _ = take_all(places, lane(1, port)));
+        assert_eq!(round(places, lane(1, 32), 0), 8);
     }
 }

@@ -4,11 +4,12 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue};
 use reqwest::{Client, Method, Url, redirect};
+use tidewell_model::Millis;
 use tidewell_store::{HttpJob, HttpResult, Places};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
@@ -19,7 +20,7 @@ use super::{codings, responses};
 
 const SILENCE: Duration = Duration::from_secs(30);
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(10 * 60);
-/// For all shards. One host, or one space, gets half of them at most.
+/// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
 const RESPONSE_HEADERS: usize = 1_000;
 
@@ -61,6 +62,7 @@ pub(super) struct Requester {
     plain: OnceCell<Client>,
     places: Mutex<Places>,
     runtime: Handle,
+    born: Instant,
 }
 
 impl Requester {
@@ -72,24 +74,28 @@ impl Requester {
             plain: OnceCell::new(),
             places,
             runtime: Handle::current(),
+            born: Instant::now(),
         })
     }
 
     pub fn start(self: &Arc<Self>, job: HttpJob, inbox: &Arc<StoreInbox>) {
         let (space, host, mut places) = (&job.ticket.space, job.ticket.host, self.places.lock());
-        if places.room(space, host) == 0 {
+        let Some(place) = places.take(space, host, self.now()) else {
             let result = HttpResult::Failed(
                 "the node has too many requests in flight to that host or for that space".into(),
             );
             return inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
-        }
-        places.take(space, host);
+        };
         let (requester, inbox) = (self.clone(), inbox.clone());
         self.runtime.spawn(async move {
             let result = requester.attempt(&job).await.unwrap_or_else(responses::missing);
-            requester.places.lock().give_back(&job.ticket.space, host);
+            requester.places.lock().give_back(&job.ticket.space, host, place, &result, requester.now());
             inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });
+    }
+
+    fn now(&self) -> Millis {
+        self.born.elapsed().as_millis() as Millis
     }
 
     async fn attempt(&self, job: &HttpJob) -> reqwest::Result<HttpResult> {

@@ -12,10 +12,10 @@ use super::agenda::Agenda;
 use super::chores::RETRY_AFTER;
 use crate::format::rows::RequestKey;
 use crate::rules::Due;
-use crate::{Action, Context, Host, HttpResult, HttpTicket, Places};
+use crate::{Action, Context, Host, HttpResult, HttpTicket, Place, Places};
 
 const IN_FLIGHT_FOR_A_LANE: usize = 16;
-/// One host, or one space, gets half of them at most.
+/// Beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 512;
 const TURNS_PER_TICK: usize = 64;
 /// A request that is put off or given up is written anew, and takes no place.
@@ -45,7 +45,7 @@ struct Lanes {
 #[derive(Debug, Default)]
 struct Lane {
     waiting: VecDeque<RequestKey>,
-    in_flight: BTreeSet<RequestKey>,
+    in_flight: BTreeMap<RequestKey, Place>,
     is_ready: bool,
 }
 
@@ -102,10 +102,10 @@ impl Outbound {
         }
     }
 
-    /// The first of a host's ready lanes that may take a place.
+    /// The first of a host's ready lanes that may take a place. Only spaces that hold some are passed over.
     fn first_with_room(&self, host: Host) -> Option<usize> {
         let spaces = self.ready.get(&host).filter(|_| self.places.has_room_for(host))?;
-        spaces.iter().take(PLACES + 1).position(|space| self.places.room(space, host) > 0)
+        spaces.iter().position(|space| self.places.room(space, host) > 0)
     }
 
     /// Whose turn it is, and the requests that it may start. They stay in their lane.
@@ -150,8 +150,8 @@ impl Shard {
                 lane.waiting.drain(..keys.len());
                 for key in jobs.iter().flatten().map(|job| job.ticket.key) {
                     known.insert(key);
-                    lane.in_flight.insert(key);
-                    places.take(&space, host);
+                    let place = places.take(&space, host, context.now.mono).expect("the turn had room");
+                    lane.in_flight.insert(key, place);
                 }
             });
             match jobs {
@@ -191,9 +191,9 @@ impl Shard {
         }
         let HttpTicket { space, host, key } = ticket;
         self.outbound.with_lane(&space, host, |lane, known, places| {
-            if lane.in_flight.remove(&key) {
+            if let Some(place) = lane.in_flight.remove(&key) {
                 known.remove(&key);
-                places.give_back(&space, host);
+                places.give_back(&space, host, place, &result, context.now.mono);
             }
         });
         if self.range.contains(space.space_hash()) {

@@ -277,6 +277,30 @@ fn a_removed_programs_requests_are_all_sent_and_their_replies_listed() {
     }
 }
 
+#[test]
+fn a_removed_programs_request_that_is_given_up_tells_no_successor_and_can_be_retried() {
+    for is_deployed_again in [false, true] {
+        let world = &mut requesting(1);
+        world.ok("a", Request::RemoveProgram(name("p")));
+        if is_deployed_again {
+            world.install("a");
+        }
+        let key = world.http[0].headers[0].1.0.clone();
+        answer_with(world, 429, &[("retry-after", "7200")], HttpBody::Text(String::new()));
+        let [failure] = world.failures("a").try_into().unwrap();
+        assert_eq!(failure.error.code, EventErrorCode::Undeliverable);
+        assert_eq!((world.pending("a").len(), world.status("a").pending_effects), (0, 0));
+
+        world.ok("a", Request::RetryFailure(failure.id));
+        world.pass(10);
+        let job = world.http.remove(0);
+        assert_eq!(job.headers[0].1.0, key);
+        answer(world, job, 200);
+        let left = (world.pending("a").len(), world.failures("a").len(), world.status("a").pending_effects);
+        assert_eq!(left, (0, 0, 0));
+    }
+}
+
 /// A request that was refused, and whose failure has been retried with another value of its secret.
 fn retried() -> (World, EventId) {
     let mut world = requesting(0);
@@ -375,6 +399,25 @@ fn a_space_with_many_hosts_that_hang_leaves_places_for_other_spaces() {
     world.emit("b", vec![to(1_400); 16]);
     world.pass(100);
     assert_eq!(world.http.len(), 16);
+}
+
+#[test]
+fn a_spaces_own_hosts_that_hang_leave_it_all_its_attempts_at_a_quick_one() {
+    let world = &mut requesting(0);
+    let to = |port| request_to(MaybeSecret::Plain(format!("http://hooks.test:{port}/")));
+    let rounds_beside = |world: &mut World, slow: Vec<Effect>| {
+        world.emit("a", slow);
+        world.pass(1_000);
+        world.http.clear();
+        world.emit("a", vec![to(9_000); 33]);
+        [(); 3].map(|()| {
+            world.pass(100);
+            let jobs = std::mem::take(&mut world.http);
+            jobs.into_iter().map(|job| answer(world, job, 200)).count()
+        })
+    };
+    assert_eq!(rounds_beside(world, (0..1_500).map(|n| to(1 + n % 500)).collect()), [1, 16, 16]);
+    assert_eq!(rounds_beside(world, (501..2_000).map(to).collect()), [16, 16, 1]);
 }
 
 #[test]
