@@ -6,6 +6,7 @@
 //!
 //! - A space's posts are refused while it has more events pending than it finishes in a short time (Little's law).
 //! - The lane's posts and writes wait in a fair `queue` for `room`, and are refused if they have not found any soon.
+//! - Limits that leave the lane with time to spare are put to a `trial`.
 //!
 //! Large waves and deliveries finish what was accepted, so they need no room. They take turns between all else.
 
@@ -14,6 +15,7 @@ mod queue;
 mod room;
 mod seniority;
 mod settings;
+mod trial;
 
 use tidewell_model::outbox::Parcel;
 use tidewell_model::request::Request;
@@ -26,6 +28,7 @@ use self::queue::{Queue, Waiting};
 use self::room::Room;
 pub(crate) use self::seniority::{Seniority, Ticket};
 use self::settings::SETTINGS;
+use self::trial::Trial;
 
 /// What a lane has taken in and not finished.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +72,7 @@ pub struct Admission {
     turn_delay: Millis,
     burden: Burden,
     room: Room,
+    trial: Trial,
     laggards: HashMap<Name, Laggard>,
     busy_laggards: u64,
     new_work: Queue,
@@ -87,7 +91,10 @@ impl Admission {
         if waves > 0 {
             self.room.learn_base(now, event_delay, waves);
         }
-        let above_base = |delay: Millis| delay.saturating_sub(self.room.base_delay);
+        let is_limited = was_overloaded || self.laggards.values().any(|it| it.gauge.stands(now));
+        self.trial.update(now, event_delay, is_limited);
+        let base_delay = self.base_delay();
+        let above_base = |delay: Millis| delay.saturating_sub(base_delay);
         self.turn_delay = if waves > 0 { above_base(turn_delay) } else { self.turn_delay / 2 };
         let is_widespread = self.busy_laggards >= SETTINGS.many_laggards;
         let run_delay = self.turn_delay.max(if is_widespread { above_base(event_delay) } else { 0 });
@@ -96,7 +103,7 @@ impl Admission {
         if backlog < SETTINGS.least_backlog {
             self.gauge.on_empty(now);
         }
-        let needs_limit = was_overloaded && whole >= SETTINGS.target;
+        let needs_limit = was_overloaded && (whole >= SETTINGS.target || self.trial.is_in_doubt);
         self.gauge.close(now, whole, SETTINGS.long_delay(backlog), backlog, needs_limit);
         // The lane's room does not shorten what a space waits behind itself.
         self.room.resize(self.turn_delay + log_delay, self.under_way(), was_overloaded);
@@ -108,6 +115,10 @@ impl Admission {
         self.seniority.tick(now);
         self.laggards.retain(|_, laggard| !laggard.gauge.is_calm(now));
         self.busy_laggards = self.laggards.values().filter(|it| it.has_events).count() as u64;
+    }
+
+    fn base_delay(&self) -> Millis {
+        self.room.base_delay.max(self.trial.excused)
     }
 
     fn is_overloaded(&self) -> bool {
@@ -176,6 +187,7 @@ impl Admission {
         if let Some(ticket) = call.ticket() {
             self.queue_delay = self.queue_delay.max(self.now - since);
             self.seniority.on_refusal(ticket, self.now);
+            self.trial.period.refused += 1;
         }
         let error = ApiError::new(ErrorCode::Overloaded, "the cluster gets more requests than it can handle");
         Some((call.from, Message::Reply { id: call.id, result: Err(error.into()) }))
@@ -208,7 +220,8 @@ impl Admission {
             self.gauge.delays.add(wait);
             self.turn_delays.add(self.laggards.get(space).map_or(wait, |it| wait.min(now - it.last_wave_at)));
         }
-        let long_delay = self.room.base_delay
+        self.trial.period.finished += wave.events;
+        let long_delay = self.base_delay()
             + match is_lane_overloaded {
                 true => SETTINGS.space_target,
                 false => SETTINGS.long_delay(self.burden.pending_events),
@@ -258,7 +271,7 @@ impl Admission {
     pub(crate) fn room_of(&self, space: &Name) -> Option<f32> {
         let laggard =
             self.laggards.get(space).filter(|it| it.gauge.stands(self.now) || self.is_overloaded())?;
-        let time = self.room.base_delay + SETTINGS.space_target;
+        let time = self.base_delay() + SETTINGS.space_target;
         let by_time = laggard.events * time as f32 / SETTINGS.pace_span as f32;
         if self.is_overloaded() && self.busy_laggards >= SETTINGS.many_laggards {
             return Some(by_time.max(1.0));
@@ -270,6 +283,7 @@ impl Admission {
 
     /// A request has asked for room in an overloaded space.
     pub(crate) fn on_verdict(&mut self, space: &Name, ticket: Ticket, is_admitted: bool) {
+        self.trial.period.refused += u64::from(!is_admitted);
         match is_admitted {
             true => self.seniority.on_success(ticket),
             false => self.seniority.on_refusal(ticket, self.now),

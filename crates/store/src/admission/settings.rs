@@ -17,6 +17,9 @@ pub struct Settings {
     pub release: Millis,
     /// Delays are averaged, and limits adjusted, this often.
     pub interval: Millis,
+    /// A limited lane's pace is compared over this time, and no longer wait is put down to distance.
+    pub trial_period: Millis,
+    pub longest_excuse: Millis,
 
     /// An overloaded lane holds the wait for its queue to this, and also the wait after it.
     pub target: Millis,
@@ -47,6 +50,8 @@ pub const SETTINGS: Settings = Settings {
     many_laggards: 8,
     release: 1_000,
     interval: 50,
+    trial_period: 300,
+    longest_excuse: 500,
     target: 50,
     least_room: 64.0,
     space_target: 100,

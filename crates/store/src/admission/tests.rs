@@ -247,12 +247,24 @@ fn bursts_are_let_in_again_soon_after_a_flood() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refusals outlast the flood")]
-fn known_issue_spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
-    let far = || Lane { distance: 80, ..Lane::new(300, 20) };
-    assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
-    let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
-    assert_eq!(refusals(&seconds[23..]), 0, "known issue: refusals outlast the flood");
+fn spaces_far_from_their_executor_are_let_in_again_after_a_flood() {
+    for (spaces, distance) in [(300, 80), (30, 150), (100, 150)] {
+        let far = || Lane { distance, ..Lane::new(spaces, 20) };
+        assert_eq!(refusals(&far().play(|_| 80, |_| 100)), 0, "the later load fits");
+        let seconds = far().play(|now| if now < 20_000 { 200 } else { 80 }, |_| 100);
+        assert_held(&seconds[12..20], 100, spaces);
+        assert_eq!(refusals(&seconds[23..]), 0, "{spaces}");
+    }
+}
+
+#[test]
+fn a_lane_whose_pace_wavers_under_a_flood_is_not_taken_for_a_distant_one() {
+    for (spaces, period) in [(1, 400), (300, 1_000), (9_000, 100), (9_000, 400)] {
+        let pace = |now: Millis| 50 + xxhash_rust::xxh3::xxh3_64(&(now / period).to_le_bytes()) as usize % 60;
+        let seconds = Lane::new(spaces, 20).play(|_| 200, pace);
+        let waits = Vec::from_iter(seconds[15..40].iter().map(Second::p99));
+        assert!(waits.iter().sum::<Millis>() < 25 * 250 && waits.iter().all(|&it| it < 500), "{waits:?}");
+    }
 }
 
 #[test]
