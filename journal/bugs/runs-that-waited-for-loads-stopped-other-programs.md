@@ -8,6 +8,6 @@
 
 **Cost.** A run that was set aside loads and runs again from its start. Under a shortage, large runs go one at a time.
 
-**Not bounded by this.** The 2 MiB of each other run add up, and so do the loads in flight.
+**Not bounded by this.** [Smaller runs and loads in flight](many-small-runs-filled-the-memory.md).
 
 **Tests.** `runs_that_wait_for_a_load_let_go_of_their_reads_…`, `runs_that_each_read_much_take_turns_…`, `a_run_with_many_slow_loads_ends_…`.

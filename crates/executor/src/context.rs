@@ -14,7 +14,7 @@ use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
 use crate::size::MIB;
-use crate::space::{LargeReaders, Window};
+use crate::space::{Readers, Window};
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
 
@@ -60,7 +60,7 @@ pub struct Context {
     pub stats: Stats,
     pub waits: WaitMeter,
     pub window: Window,
-    pub large_readers: LargeReaders,
+    pub readers: Readers,
     /// What eviction leaves in the cache on purpose, beyond the budget. It is no sign of a shortage.
     pub spared_bytes: usize,
 }
@@ -76,7 +76,7 @@ impl Context {
             stats: Stats::default(),
             waits: WaitMeter::default(),
             window: Window::default(),
-            large_readers: LargeReaders::default(),
+            readers: Readers::default(),
             spared_bytes: 0,
             config,
         }

@@ -3,6 +3,7 @@
 use tidewell_model::Json;
 use tidewell_model::event::{Event, LogLine, ReplyTo};
 use tidewell_model::feed::{Change, FeedItem};
+use tidewell_model::load::Loaded;
 use tidewell_model::outbox::{Effect, Letter, MaybeSecret, OutboxRow, Parcel};
 use tidewell_model::program::{Code, Program};
 use tidewell_model::wave::{Handled, IdRange, Input};
@@ -67,6 +68,17 @@ impl Size for DocId {
 impl Size for IdRange {
     fn size(&self) -> usize {
         self.prefix.size() + self.above.size() + self.below.size() + 8
+    }
+}
+
+/// Of what runs load. A space asks for its own records a few pages at a time.
+impl Size for Loaded {
+    fn size(&self) -> usize {
+        match self {
+            Self::Doc(Some(found)) => found.value.size(),
+            Self::Range(page) => page.items.iter().map(|(.., value)| value.size()).sum(),
+            _ => 0,
+        }
     }
 }
 

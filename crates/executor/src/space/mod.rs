@@ -36,8 +36,8 @@ use delivering::{drain, spare};
 pub use deriving::query::Query;
 use deriving::{graph, query};
 use feeding::{feed, opening};
-pub use running::holdings::LargeReaders;
 use running::job::Job;
+pub use running::readers::Readers;
 use running::schedule;
 
 /// How long a space must have been idle to be given back early, when eviction has emptied its cache.
@@ -196,7 +196,7 @@ impl Space {
         let cached = self.cache.bytes() + programs + self.queue.bytes() + self.outbox.bytes();
         let runs = self.journal.bytes() + self.causes.bytes() + self.jobs.len() * size_of::<Job>();
         Levels {
-            bytes: size_of::<Self>() + cached + runs + self.table_bytes(),
+            bytes: size_of::<Self>() + cached + runs + self.lag.reply_bytes + self.table_bytes(),
             loads: self.loader.in_flight,
             parked: self.queue.busy.saturating_sub(self.ready_writers.len()),
             is_yielding: self.portion.is_in_use,

@@ -1,12 +1,13 @@
 //! Runs that wait for loads, and what that costs the others: in memory, in turns and in refusals.
 
 use tidewell_executor::Config;
-use tidewell_model::EventErrorCode;
-use tidewell_model::request::LoadFault;
+use tidewell_model::load::{Load, Loaded};
+use tidewell_model::request::{LoadFault, Request, Response};
+use tidewell_model::{EventErrorCode, Message};
 
 use crate::language::{Op, get, id, padded};
 use crate::user::SPACE;
-use crate::world::{Setup, World};
+use crate::world::{Setup, World, loads_in};
 
 const MIB: usize = 1 << 20;
 
@@ -78,6 +79,78 @@ fn runs_that_each_read_much_take_turns_once_memory_has_run_out() {
     });
     assert!(peak < 100 * MIB, "{} MiB were held, of the 240 that were read", peak / MIB);
     assert!(events.iter().all(|event| world.result(event) == 80));
+    world.finish();
+}
+
+/// The most that an executor holds while 300 spaces each have a run under way that reads 1.5 MiB.
+fn peak_of_many_small_runs(at_once: bool) -> usize {
+    let mut world = with_budget(MIB);
+    let (docs, value) = (Vec::from_iter((0..12).map(|n| id(&format!("doc/{n}")))), padded(1, MIB / 8));
+    let spaces = Vec::from_iter((0..300).map(|n| format!("s{n}")));
+    for space in &spaces {
+        world.deploy_plain(&[&format!("{space}:p")]);
+        let call = world.commit(space, docs.iter().map(|doc| (doc.clone(), Some(value.clone()))).collect());
+        world.answer(call).unwrap();
+    }
+    world.run_for(40_000);
+    world.filter = Box::new(|message| Some(if loads_in(message).next().is_some() { 100 } else { 0 }));
+    let ops = if at_once { vec![Op::Many(docs)] } else { docs.iter().map(|doc| get(doc.as_str())).collect() };
+    let events = Vec::from_iter(spaces.iter().map(|space| world.post(&format!("{space}:p"), ops.clone())));
+    let mut peak = 0;
+    world.run_until("all have run", |world| {
+        peak = world.nodes.iter().map(|node| node.executor.stats().cache_bytes).fold(peak, u64::max);
+        events.iter().all(|event| world.is_done(event))
+    });
+    assert!(events.iter().all(|event| world.result(event) == 12));
+    world.finish();
+    peak as usize / MIB
+}
+
+#[test]
+fn many_runs_that_each_read_little_take_turns_once_memory_has_run_out() {
+    let peak = peak_of_many_small_runs(false);
+    assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
+}
+
+#[test]
+#[should_panic(expected = "known issue: replies exceed the memory")]
+fn known_issue_loads_that_were_sent_while_there_was_memory_all_arrive() {
+    let peak = peak_of_many_small_runs(true);
+    assert!(peak < 80, "known issue: replies exceed the memory, with {peak} MiB");
+}
+
+#[test]
+fn replies_do_not_pile_up_behind_a_feed_that_stands_still() {
+    let mut world = with_budget(MIB);
+    world.deploy_plain(&["p"]);
+    let docs = Vec::from_iter((0..200).map(|n| format!("doc/{n}")));
+    world.put_all(docs.iter().map(|doc| (doc.clone(), padded(1, MIB / 2))));
+    world.evict();
+    world.filter = Box::new(|message| Some(if loads_in(message).next().is_some() { 50 } else { 0 }));
+    let asked = world.record(|message| loads_in(message).next().is_some());
+    let event = world.post("p", vec![Op::Many(docs.iter().map(|doc| id(doc)).collect())]);
+    world.run_until("the run has asked", |_| !asked.borrow().is_empty());
+
+    world.filter = Box::new(|message| match message {
+        Message::Feed(_) => None,
+        Message::Call { request: Request::Load(batch), .. } => {
+            (!batch.loads.iter().any(|load| matches!(load, Load::Changes { .. }))).then_some(0)
+        }
+        _ => Some(0),
+    });
+    let replies = world.record(|message| matches!(message, Message::Reply { .. }));
+    world.put("other", 1);
+    world.run_for(1_000);
+    let docs_in = |message: &Message| match message {
+        Message::Reply { result: Ok(Response::Loaded(reply)), .. } => {
+            reply.loaded.iter().filter(|it| matches!(it, Loaded::Doc(_))).count()
+        }
+        _ => 0,
+    };
+    let arrived: usize = replies.borrow().iter().map(docs_in).sum();
+    assert!((1..80).contains(&arrived) && !world.is_done(&event), "{arrived} of 200 wait for the feed");
+    world.filter = Box::new(|_| Some(0));
+    assert_eq!(world.result(&event), 200);
     world.finish();
 }
 

@@ -30,7 +30,15 @@ pub struct Lag {
     /// By `after` and `through`.
     feeds: BTreeMap<(Seq, Seq), Vec<FeedItem>>,
     feed_bytes: usize,
-    pub replies: Vec<(Batch, LoadReply)>,
+    replies: Vec<(Batch, LoadReply)>,
+    pub reply_bytes: usize,
+}
+
+impl Lag {
+    pub fn keep(&mut self, batch: Batch, reply: LoadReply) {
+        self.reply_bytes += reply.loaded.size();
+        self.replies.push((batch, reply));
+    }
 }
 
 impl Space {
@@ -78,6 +86,7 @@ impl Space {
         }
         if !self.lag.replies.is_empty() {
             let due: Vec<_> = self.lag.replies.extract_if(.., |(_, reply)| reply.seq <= self.seq).collect();
+            self.lag.reply_bytes -= due.iter().map(|(_, reply)| reply.loaded.size()).sum::<usize>();
             due.into_iter().for_each(|(batch, reply)| self.apply_loaded(cx, batch, reply));
         }
         self.admit_queries();

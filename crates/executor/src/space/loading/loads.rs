@@ -34,6 +34,8 @@ impl Space {
         let cap = cx.config.loads_in_flight / if cx.is_short_of_memory() { 16 } else { 1 };
         let free = cap.saturating_sub(cx.stats.loads_in_flight as usize);
         let limit = (self.loader.in_flight + free).min(cap / 4).max(LOADS_OF_ANY_SPACE);
+        // Further replies would only pile up behind those that wait for the feed.
+        let limit = if self.lag.reply_bytes > 0 && cx.is_out_of_memory() { 0 } else { limit };
         // Retries go apart, since the store holds a batch that has only slow loads, and they may take
         // only half the room, so that they leave some for loads that will be quick. They go first, or
         // new loads could take all room as it comes free.
@@ -130,7 +132,7 @@ impl Space {
             }
         }
         self.expect(reply.seq, cx.now);
-        self.lag.replies.push((batch, reply));
+        self.lag.keep(batch, reply);
         self.catch_up(cx);
     }
 

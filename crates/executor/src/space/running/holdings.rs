@@ -2,28 +2,26 @@
 //!
 //! While the thread is short of memory, a job that gets nowhere is *set aside*: it lets go of all that it has read, is not
 //! counted among the few that a space may then have, and starts again when its wait ends. Each time it is given twice as long
-//! first, so it ends however slow its loads are. Once memory has run out, only one job on the thread reads much, and the others that
-//! need to are set aside until their turn.
+//! first, so it ends however slow its loads are. Once memory has run out, jobs read by turns (`readers`), and are set aside
+//! until theirs has come.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
 
 use tidewell_model::{Millis, mark};
 
 use super::job::{Job, Task, Wait};
+use super::readers::Place;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
-use crate::size::{KIB, MIB};
+use crate::size::KIB;
 use crate::space::Space;
 
-/// What any job may read, though memory has run out.
-const SMALL_READS: usize = 2 * MIB;
 /// A job that has read no more keeps it, as it takes about as much itself.
 const NOT_WORTH_A_RERUN: usize = KIB;
 const FIRST_PATIENCE: Millis = 1_000;
 const LOOKS_EVERY: Millis = 100;
-/// A job that waits for its turn to read much looks again after this long for each that is ahead of it, up to a bound.
+/// A job that waits for its turn to read looks again after this long for each that is ahead of it, up to a bound.
 const WAIT_PER_PLACE: Millis = 10;
 const LONGEST_WAIT: Millis = 1_000;
 
@@ -36,8 +34,8 @@ pub struct Holding {
     times_stalled: u32,
     /// What has been loaded for it, or for the derived values whose inputs it has kept.
     pub loaded_bytes: usize,
-    /// Its number among the thread's large readers.
-    place: Option<Arc<u64>>,
+    /// Among the thread's readers.
+    place: Option<Place>,
 }
 
 impl Holding {
@@ -47,28 +45,6 @@ impl Holding {
 
     pub fn let_go(&mut self) {
         (self.loaded_bytes, self.place) = (0, None);
-    }
-}
-
-/// The line of a thread's jobs that need to read much. One leaves it by dropping its place.
-#[derive(Default)]
-pub struct LargeReaders {
-    places: VecDeque<Weak<u64>>,
-    joined: u64,
-}
-
-impl LargeReaders {
-    fn join(&mut self) -> Arc<u64> {
-        self.joined += 1;
-        let place = Arc::new(self.joined);
-        self.places.push_back(Arc::downgrade(&place));
-        place
-    }
-
-    /// At most how many are ahead.
-    fn ahead_of(&mut self, place: u64) -> u64 {
-        while self.places.pop_front_if(|first| first.strong_count() == 0).is_some() {}
-        place + self.places.len() as u64 - self.joined - 1
     }
 }
 
@@ -83,11 +59,12 @@ impl Space {
         let Some(owner) = self.claim(waiter).map(|job| job.owner(waiter.job)) else { return };
         let job = self.job(owner);
         job.holding.loaded_bytes += bytes;
-        if job.holding.loaded_bytes.max(job.attempt.value_bytes) <= SMALL_READS || !cx.is_out_of_memory() {
+        let read = job.holding.loaded_bytes.max(job.attempt.value_bytes);
+        if read <= NOT_WORTH_A_RERUN || !cx.is_out_of_memory() {
             return;
         }
-        let place = job.holding.place.take().unwrap_or_else(|| cx.large_readers.join());
-        if cx.large_readers.ahead_of(*place) > 0 {
+        let place = cx.readers.place(job.holding.place.take(), read);
+        if cx.readers.ahead_of(&place) > 0 {
             mark!("a run that reads much waits for its turn");
             self.set_aside(owner);
             self.wake(owner, false);
@@ -98,7 +75,7 @@ impl Space {
     /// True if the job is not to begin again yet.
     pub(super) fn rests_for_memory(&mut self, cx: &mut Context, id: JobId) -> bool {
         let place = self.jobs[&id].holding.place.as_ref().filter(|_| cx.is_out_of_memory());
-        let ahead = place.map_or(0, |place| cx.large_readers.ahead_of(**place));
+        let ahead = place.map_or(0, |place| cx.readers.ahead_of(place));
         if ahead > 0 {
             self.set_aside(id);
             self.rest(id, cx.now + LONGEST_WAIT.min(ahead * WAIT_PER_PLACE));
@@ -114,7 +91,7 @@ impl Space {
         let stalled = self.jobs.iter().filter(|(id, job)| {
             let may_stall = match job.wait {
                 Wait::Loads { .. } | Wait::Job(_) => job.owner(**id) == **id,
-                // What it waits for may be behind it in the line of large readers.
+                // What it waits for may be behind it in the line of readers.
                 Wait::Nothing | Wait::Wave => job.holding.place.is_some(),
                 Wait::Rest(_) => false,
             };
@@ -162,7 +139,7 @@ impl Space {
         }
     }
 
-    /// It keeps its place among the large readers.
+    /// It keeps its place among the readers.
     fn set_aside(&mut self, id: JobId) {
         let place = self.job(id).holding.place.take();
         self.let_go_of_reads(id);

@@ -1,12 +1,13 @@
 //! Runs handlers.
 //!
 //! `schedule` picks the next step. `job`, `run` and `wait` take a run through its pauses, `view` answers
-//! its reads, `holdings` bounds what those keep in memory, and `inspect` tells an operator what it waits for.
+//! its reads, `holdings` and `readers` bound what those keep in memory, and `inspect` tells an operator what it waits for.
 
 pub mod holdings;
 mod inspect;
 pub mod job;
 mod patron;
+pub mod readers;
 pub mod run;
 pub mod schedule;
 pub mod view;
