@@ -29,6 +29,11 @@ pub(super) fn forms_of(whole: &str) -> BTreeSet<String> {
         // Any other mistake of charsets leaves its ASCII.
         let stretches = text.split(|it: char| !it.is_ascii()).map(String::from).filter(is_long);
         for form in readings(text).map(|it| it.text).chain(misread.map(String::from)).chain(stretches) {
+            // A last backslash makes an escape with what follows it, such as the quote that ends an attribute.
+            let start = form.trim_end_matches('\\');
+            if (1..form.len()).contains(&start.len()) {
+                forms.insert(if start.len() >= SHORTEST_PART { start.into() } else { format!("{start}\"") });
+            }
             // A form's writer makes `+` of a space, and its reader a space of `+`.
             forms.extend([form.replace(' ', "+"), form.replace('+', " "), form]);
         }

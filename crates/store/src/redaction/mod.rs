@@ -172,6 +172,13 @@ mod tests {
     }
 
     #[test]
+    fn a_secret_that_ends_in_a_backslash_is_hidden_before_a_quote() {
+        assert_eq!(redact(&[r"abcd&efgh\"], r#"value="abcd&amp;efgh\">"#), r#"value="[secret]\">"#);
+        assert_eq!(redact(&[r"a&b\"], r#"a&b value="a&amp;b\">"#), r#"a&b value="[secret]>"#);
+        assert_eq!(redact(&[r"\"], r#""a""#), r#""a""#);
+    }
+
+    #[test]
     fn other_punctuation_makes_another_text() {
         let text = r#"{"open_invoices":2,"tag":"blue-green"}"#;
         assert_eq!(redact(&["https://hooks.test/invoices?key=12345", "blue green"], text), text);
