@@ -128,6 +128,20 @@ fn a_compressed_body_arrives_as_its_text_or_as_an_error() {
 }
 
 #[test]
+fn a_compressed_body_is_empty_only_if_the_head_says_so() {
+    let closed = |head: &str| format!("HTTP/1.1 {head}\r\nconnection: close\r\n\r\n").into_bytes();
+    let [cut, empty @ ..] = replies_to([
+        closed("200 OK\r\ncontent-encoding: gzip"),
+        closed("200 OK\r\ncontent-encoding: gzip\r\ncontent-length: 0"),
+        closed("204 Nothing\r\ncontent-encoding: gzip"),
+        closed("304 Same\r\ncontent-encoding: br"),
+        closed("200 OK\r\ncontent-encoding: identity"),
+    ]);
+    assert_contains(&cut["error"]["message"], "cannot be decompressed");
+    empty.iter().for_each(|reply| assert_eq!(reply["body"], "", "{reply}"));
+}
+
+#[test]
 fn a_body_that_is_cut_off_is_asked_for_again() {
     let server = Server::answering(|requests| {
         let body = gzip(TEXT);

@@ -29,7 +29,6 @@ pub(super) fn undo(
     for coding in codings.iter().rev() {
         let mut rest = &bytes[..];
         let unpacked = match coding.as_str() {
-            _ if bytes.is_empty() => break,
             // A server and its proxy may both name the one coding.
             "gzip" | "x-gzip" if was_gzip && !rest.starts_with(GZIP_MAGIC) => continue,
             "gzip" | "x-gzip" => {
@@ -47,6 +46,7 @@ pub(super) fn undo(
         };
         bytes = match unpacked {
             Ok(unpacked) if unpacked.len() > PAYLOAD_BYTES => return Err(too_large()),
+            Ok(unpacked) if unpacked.is_empty() && is_padding(rest) => return Ok(unpacked),
             Ok(unpacked) if is_padding(rest) => unpacked,
             Ok(_) => return Err("that cannot be decompressed: more follows its end".into()),
             Err(error) => return Err(format!("that cannot be decompressed: {error}")),
@@ -113,6 +113,7 @@ mod tests {
             assert!(undone(coding, &[&body, b"\nmore"]).is_err(), "{coding}");
             assert!(undone(coding, &[&body, b"x"]).is_err(), "{coding}");
             assert!(undone(coding, &[&body[..body.len() - 1]]).is_err(), "{coding}");
+            assert!(undone(coding, &[]).is_err(), "{coding}");
         }
         assert_eq!(undone("gzip", &[&gzip(b"ti"), &gzip(b"de"), b"\n"]).unwrap(), TEXT);
     }

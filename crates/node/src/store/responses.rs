@@ -23,8 +23,12 @@ pub(super) async fn read(mut response: Response) -> HttpResult {
     let mut codings: Vec<_> =
         named.split([',', ' ', '\t']).filter(|it| !it.is_empty()).map(String::from).collect();
     let is_chunked = codings.pop_if(|last| last == "chunked").is_some();
-    let is_framed = is_chunked || headers.contains_key(CONTENT_LENGTH);
+    // The client knows the length also where there can be no body, as after `HEAD`.
+    let is_framed = is_chunked || headers.contains_key(CONTENT_LENGTH) || response.content_length().is_some();
     let bytes = bytes(&mut response, is_framed).await;
+    if is_framed && bytes.as_ref().is_ok_and(Vec::is_empty) {
+        codings.clear();
+    }
     let charset = charset(&headers).unwrap_or(UTF_8);
     let body =
         match bytes.and_then(|bytes| codings::undo(&codings, charset, bytes).map_err(HttpBody::Unusable)) {

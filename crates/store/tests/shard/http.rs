@@ -213,6 +213,13 @@ fn answer_with(world: &mut World, status: u16, headers: &[(&str, &str)], body: H
 }
 
 #[test]
+fn a_status_above_599_goes_to_the_reply() {
+    let world = &mut requesting(1);
+    answer_with(world, 999, &[], HttpBody::Text(String::new()));
+    assert!(only_reply(world).contains(r#""status":999"#));
+}
+
+#[test]
 fn retry_after_is_honoured_in_each_of_its_forms_also_by_a_new_leader() {
     let (now, later) = ("Fri, 15 Jan 2027 08:00:00 GMT", "Fri, 15 Jan 2027 08:05:00 GMT");
     let forms: [(&[_], u64); _] = [

@@ -39,7 +39,7 @@ impl Edit<'_> {
             }
         };
         let answered = || format!("the server answered {status}");
-        if matches!(status, 408 | 429 | 500..) {
+        if matches!(status, 408 | 429 | 500..=599) {
             let asked = retry_after(&headers, self.setting.now.wall).unwrap_or(0);
             return self.retry_request(key, pending, &answered(), asked);
         }

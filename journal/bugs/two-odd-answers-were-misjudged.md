@@ -1,0 +1,10 @@
+# Two odd answers to requests were misjudged
+
+Found by a tester of the clients.
+
+| Answer | What happened | Cause | Fix |
+|---|---|---|---|
+| A status above 599 | It was tried again for an hour. | Every status from 500 on counted as a 5xx. | It goes to the reply, as the manual says. |
+| A compressed body without a length, cut off before its first byte | The reply was a success with an empty body. | No empty body was decompressed. | It may be empty only if the response's length is known. Otherwise it is an error, like a later cut. |
+
+**Tests.** `store/tests/shard/http.rs`: `a_status_above_599_…`; `cli/tests/api/responses.rs`: `a_compressed_body_is_empty_only_…`.
