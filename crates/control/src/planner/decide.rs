@@ -191,7 +191,7 @@ impl<'a> Subject<'a> {
         };
         let lacks_one =
             kept.len() + 1 == COPIES && members.iter().any(|node| self.report.lost.contains(node));
-        if lacks_one && fleet.open_stores() < COPIES as u64 {
+        if lacks_one && !fleet.open_nodes().any(|node| is_spare(&node)) {
             let spare = fleet.draining_with_budget().find(is_spare);
             kept.extend(spare);
         }

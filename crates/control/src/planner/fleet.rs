@@ -157,6 +157,11 @@ impl Fleet {
         self.open.max(1)
     }
 
+    /// With or without budget.
+    pub fn open_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.open().map(|store| store.id)
+    }
+
     pub fn machines(&self) -> usize {
         self.machines.len()
     }

@@ -244,6 +244,17 @@ fn a_nearly_full_store_gives_its_shards_away_and_gets_none_that_do_not_fit() {
 }
 
 #[test]
+fn a_dead_store_is_replaced_during_a_drain_if_the_other_stores_share_two_machines() {
+    let mut cluster = grown_to(4);
+    (0..2).for_each(|at| cluster.start(&info(&format!("store-{}", 4 + at), &format!("machine-{at}"))));
+    cluster.settle();
+    cluster.ask(Question::Retire(store(3).name)).unwrap();
+    cluster.kill(store(2).id());
+    cluster.run(90_000);
+    assert_eq!((copies_on(&cluster, 2), cluster.status().under_replicated), (0, 0));
+}
+
+#[test]
 fn a_dead_store_is_replaced_before_a_draining_one_if_there_is_a_place_for_only_one() {
     let mut cluster = grown_to(4);
     cluster.ask(Question::Retire(store(3).name)).unwrap();
