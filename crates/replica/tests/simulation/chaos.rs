@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewell_model::storage::{Table, View};
 use tidewell_model::{BootId, Millis, ShardId};
-use tidewell_replica::{Config, Marker};
+use tidewell_replica::{Config, Marker, Ousted};
 
 use crate::cluster::{Cluster, Disk, Node, STEP_MS, Stalled, Weather, id};
 use crate::history::{SPACES, hash, key};
@@ -57,6 +57,7 @@ fn storm(seed: u64, has_twins: bool) -> u64 {
     let (nodes, shards) = (3 + seed as usize % 3, 1 + seed / 3 % 3);
     let mut cluster = Cluster::new(seed, nodes, shards, if seed % 5 < 2 { long_logs } else { tiny });
     cluster.map_lags = seed % 7 < 5;
+    cluster.knows_all_starts = true;
     let backups = cluster.nodes.iter().map(|node| vec![node.disk.duplicate()]).collect();
     let mut chaos = Chaos {
         cluster,
@@ -76,6 +77,7 @@ fn storm(seed: u64, has_twins: bool) -> u64 {
             chaos.disturb();
         }
         chaos.cluster.step();
+        chaos.judge_oustings();
     }
     chaos.heal();
     chaos.cluster.weather = Weather::default();
@@ -83,10 +85,18 @@ fn storm(seed: u64, has_twins: bool) -> u64 {
     chaos.cluster.map_lags = false;
     chaos.repair();
     chaos.cluster.check();
+    chaos.judge_oustings();
     chaos.cluster.history.released
 }
 
 impl Chaos {
+    /// Only a twin, or a start on an old or empty disk, can be outranked by another start of its store.
+    fn judge_oustings(&mut self) {
+        for (node, reason) in self.cluster.ousted.drain(..) {
+            assert_eq!((Some(node), reason), (self.harmed, Ousted::Replaced), "ousted without cause");
+        }
+    }
+
     fn offer_load(&mut self) {
         let cluster = &mut self.cluster;
         while cluster.rng.random_bool(self.load) {

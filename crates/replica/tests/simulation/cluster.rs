@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{Millis, NodeId, ShardId};
+use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
 use tidewell_replica::{Config, GroupStatus, Marker, Ousted, Replicas, Role};
 
@@ -88,6 +88,10 @@ pub struct Cluster {
     pub log_batches: usize,
     /// The processes that had to stop. Each was started again at once.
     pub ousted: Vec<(usize, Ousted)>,
+    /// While set, a process may be ousted only if another of its node has had as high a start number.
+    pub knows_all_starts: bool,
+    /// The last start number of each process that has crashed or stalled.
+    start_numbers: BTreeMap<(usize, BootId), u64>,
     founded: Vec<(ShardId, HashRange, Vec<NodeId>)>,
     /// The newest that any node has shown.
     routes: BTreeMap<ShardId, Route>,
@@ -133,6 +137,8 @@ impl Cluster {
             messages_sent: 0,
             log_batches: 0,
             ousted: Vec::new(),
+            knows_all_starts: false,
+            start_numbers: BTreeMap::new(),
             founded: (0..shards).map(founding).collect(),
             routes: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -165,8 +171,7 @@ impl Cluster {
     /// Some of what was not synced may have reached the disk all the same.
     pub fn crash(&mut self, node: usize) {
         tracing::info!(node, self.now, "crash");
-        self.learn_routes();
-        let Node { disk, syncs, .. } = std::mem::take(&mut self.nodes[node]);
+        let Node { disk, syncs, .. } = self.take_process(node);
         if let Some(&(_, token)) = syncs.get(self.rng.random_range(0..=2 * syncs.len())) {
             disk.log.sync(token);
         }
@@ -194,8 +199,14 @@ impl Cluster {
 
     /// Leaves the node's name to an empty machine.
     pub fn stall(&mut self, node: usize) -> Stalled {
+        Stalled(self.take_process(node), std::mem::take(&mut self.markers[node]))
+    }
+
+    fn take_process(&mut self, node: usize) -> Node {
         self.learn_routes();
-        Stalled(std::mem::take(&mut self.nodes[node]), std::mem::take(&mut self.markers[node]))
+        let process = std::mem::take(&mut self.nodes[node]);
+        self.start_numbers.extend(process.core.iter().map(|core| ((node, core.boot()), core.start_number())));
+        process
     }
 
     pub fn wake(&mut self, node: usize, Stalled(process, marker): Stalled) {
@@ -323,6 +334,7 @@ impl Cluster {
         let (now, node) = (self.now, &mut self.nodes[at]);
         let Some(core) = node.core.as_mut().filter(|_| now >= node.paused_until) else { return };
         let _span = tracing::info_span!("node", at, now).entered();
+        let number = core.start_number();
         core.tick(now);
         node.inbox.drain(..).for_each(|(from, bytes)| core.receive(id(from), bytes));
         while let Some((_, token)) = node.syncs.pop_front_if(|(due, _)| *due <= now && !node.disk_is_stuck) {
@@ -334,6 +346,11 @@ impl Cluster {
             core.engine_flushed();
         }
         if let Some(reason) = core.ousted() {
+            let has_rival = self
+                .start_numbers
+                .iter()
+                .any(|(&(node, boot), &theirs)| node == at && boot != core.boot() && theirs >= number);
+            assert!(has_rival || !self.knows_all_starts, "node {at} is ousted without cause: {reason}");
             self.ousted.push((at, reason));
             let had_power = std::mem::replace(&mut self.has_power, true);
             self.restart(at);
