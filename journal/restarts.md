@@ -85,7 +85,7 @@ waited for their results. Every count was right. Other work kept the 32 cores at
 
 ## What is left
 
-- A copy whose group committed three changes of members without it [still waits](bugs/a-restart-in-a-split-waited-for-a-dead-voter.md) for all voters.
+- A copy whose group committed three changes of members without it [still waits](bugs/a-restart-in-a-split-waited-for-a-dead-voter.md) for all voters, unless another has voted throughout.
 - A start replays the log since the last flush before it votes. With 435 MiB of log files one run served again in 0.6 s, but a
   replay of the full 256 MiB was not timed.
 - A stuck disk now keeps a voter from answering another's first probe, since it must sync the ticket.

@@ -1,6 +1,6 @@
 # A shard stopped although two sound copies ran
 
-**Found by** the simulator and a reading of the code. There are four ways; one is mended.
+**Found by** the simulator and a reading of the code. There are four ways; one is mended, and one in part.
 
 ## A restart in the upper half of a split
 
@@ -13,13 +13,21 @@ any copy ends the vouching, since an older engine could have the split applied a
 
 **Test.** `a_process_restarts_at_any_moment_of_a_split_beside_a_dead_voter`.
 
+## A copy that missed three changes of members
+
+**Cause.** A start on another machine asks the voters of its time. After three changes, those may all have left, so a quorum's word on the ticket was not taken.
+
+**Fix.** Each answer says since which entry its sender has been a voter, or about to stop being one, and has forgotten nothing. One that spans the whole gap was asked by any such start, so its word counts. It costs a few bytes in an answer.
+
+**Tests.** `a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter`, and `a_voter_that_was_a_learner_meanwhile_cannot_prove_a_disk_current`, which fails if the span is not checked.
+
 ## What is left
 
 | Way | Why |
 |---|---|
 | A reboot within 8 s of another store's death | No fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait. `cluster resume` is the operator's word for the difference. |
 | A voter fails while a damaged copy is replaced | The copy is a learner by then, and promoting it takes a quorum. Keeping it a voter would help only with shards that are copied within 8 s, so that was not built. |
-| A copy that missed three changes of members restarts beside a dead voter | The members that could know of a later ticket may all have left. Passing tickets on to new members would mend it, and was not built. |
+| A copy that missed three changes of members restarts beside a dead voter, and the third has flushed and restarted since | The span is kept in memory, and begins anew at the flushed state. Keeping it with the tickets is unsafe, since the engine may be flushed past a demotion before the log has the note of it. It needs a field in the stored record, which was not built. |
 
 The first two have tests: `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group` and `known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_group`.
-The third has `known_issue_a_copy_that_missed_three_changes_of_members_waits_for_a_dead_voter`.
+The third has `known_issue_a_copy_that_missed_three_changes_of_members_waits_if_the_other_has_restarted_too`.

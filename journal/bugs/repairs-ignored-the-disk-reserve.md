@@ -9,7 +9,11 @@
 **Fix.** Each store reports its room beyond the reserve. The planner gives it only copies that fit, and moves the shards off a nearly full one. A nearly full store takes in no rows as a learner. The refusal is a 429,
 since it passes. A write of the state that meets a full disk, as while a compaction fails, is repeated for 30 s.
 
-**What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work. A failed write of the log still stops the store: what the disk then holds is unknown.
+**What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work.
+
+**Why a failed write of the log stops the store.** After a failed write or sync the kernel may have dropped pages that it calls clean, so a repeat that succeeds proves nothing. Only a start reads what the disk really holds.
+A store that ran on without a log could neither vote nor apply a deletion, so it would gain nothing. This is documented behaviour, which `a_store_whose_disk_is_full_stops_and_the_others_go_on` and
+`stores_whose_disks_are_all_full_lose_nothing_and_go_on_once_there_is_room` test.
 
 **What it cost.** A repair now waits where it might just have fitted. Clients get 429 where they got 413.
 

@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use tidewell_model::{Name, ShardId};
+use tidewell_model::{Name, NodeId, ShardId};
 use tidewell_replica::disk::{DataFolder, Disk};
 
 use crate::membership::saved::Saved;
@@ -21,7 +21,7 @@ pub fn salvage(data: &Path, store: &Name, shards: &[ShardId]) -> Result<()> {
     let unfenced = unfenced.context(
         "this store is not fenced; if it was named as lost, start it once, so that it hears of that",
     )?;
-    Disk::open(&saved.0, MEMORY_BYTES)?.keep_only(shards)?;
+    Disk::open(&saved.0, MEMORY_BYTES)?.keep_only(NodeId::of(store), shards)?;
     saved.write_map(&tidewell_control::Atlas::default().to_bytes())?;
     saved.write_allegiance(&unfenced)
 }

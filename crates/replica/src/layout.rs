@@ -78,6 +78,10 @@ impl Layout {
         self.members.iter().filter(|(_, standing)| *standing != Standing::Learner).map(|&(node, _)| node)
     }
 
+    pub fn is_contender(&self, node: NodeId) -> bool {
+        self.contenders().any(|contender| contender == node)
+    }
+
     pub fn quorum(&self) -> usize {
         self.voters().count() / 2 + 1
     }

@@ -161,6 +161,8 @@ pub(crate) struct Answer {
     pub ticket: Option<Ticket>,
     /// The newest that the sender knows the asker's copy to have had.
     pub askers_ticket: Option<BootId>,
+    /// From this index on, the sender has been a contender and has forgotten nothing.
+    pub contender_since: Option<u64>,
     /// The members' latest starts.
     pub starts: Vec<(NodeId, Latest)>,
 }
@@ -182,6 +184,7 @@ impl Answer {
             rumour,
             ticket: None,
             askers_ticket: None,
+            contender_since: None,
             starts: vec![],
         }
     }

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tidewell_model::storage::{Scan, Table, View};
+use tidewell_model::NodeId;
+use tidewell_model::storage::{HashRange, Scan, Table, Txn, View};
 use tidewell_replica::disk::{Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wiper};
-use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Role, WriteError};
+use tidewell_replica::{
+    Config, Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Replicas, Role, WriteError,
+};
 
 const ROWS: u64 = 2_000;
 const ENTRIES: u64 = 20;
@@ -335,6 +338,60 @@ fn a_wipe_waits_for_unwanted_rows_to_go_and_then_leaves_no_trace_of_them() {
     assert_eq!(disk.engine.get(Table::Data, b"secret").unwrap().unwrap(), "other");
 }
 
+/// Shard 1 has split, and both halves have a row, all since the state was last flushed.
+fn folder_after_a_split(keys: [&[u8]; 2]) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let Disk { log, engine } = open(folder.path()).unwrap();
+    let mut core = Replicas::open(Config::new(NodeId(1), 1, 1), log.clone(), engine, 0).unwrap();
+    let mut now = 0;
+    let mut run = |core: &mut Replicas<DiskEngine, ()>| {
+        for _ in 0..500 {
+            now += 10;
+            core.tick(now);
+            let output = core.flush().unwrap();
+            if let Some(batch) = output.log {
+                log.write(std::slice::from_ref(&batch)).unwrap();
+                core.log_synced(batch.token);
+            }
+            if output.flush_engine {
+                let (done, flushed) = std::sync::mpsc::channel();
+                core.engine_mut().flush(move |result| done.send(result).unwrap());
+                flushed.recv().unwrap().unwrap();
+                core.engine_flushed();
+            }
+        }
+    };
+    core.found(1, HashRange::ALL, &[NodeId(1)]);
+    run(&mut core);
+    core.split(1, 1 << 63, 2).unwrap();
+    run(&mut core);
+    // The second write tells the log that the first has committed.
+    for _ in 0..2 {
+        (1..).zip(keys).for_each(|(shard, key)| core.leader(shard).unwrap().put(Table::Data, key, b"value"));
+        run(&mut core);
+    }
+    folder
+}
+
+#[test]
+fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
+    let keys: [&[u8]; 2] = [&[0x11; 9], &[0xee; 9]];
+    for shards in [&[1][..], &[2], &[1, 2]] {
+        let folder = folder_after_a_split(keys);
+        for _ in 0..2 {
+            open(folder.path()).unwrap().keep_only(NodeId(1), shards).unwrap();
+        }
+        let Disk { log, engine } = open(folder.path()).unwrap();
+        let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
+        core.flush().unwrap();
+        let whole = core.status().into_iter().filter(|copy| copy.has_state);
+        assert_eq!(Vec::from_iter(whole.map(|copy| copy.group)), shards);
+        for (shard, key) in (1..).zip(keys) {
+            assert_eq!(core.snapshot().get(Table::Data, key).unwrap().is_some(), shards.contains(&shard));
+        }
+    }
+}
+
 /// One copy, which has its rows again from the second look on.
 struct Refetched {
     room: u64,
@@ -380,7 +437,37 @@ fn a_state_that_was_given_up_is_deleted_only_for_lack_of_room_and_with_two_sound
 }
 
 #[test]
+fn a_state_that_was_given_up_may_be_deleted_after_a_restart_but_not_after_its_repair_or_the_logs_loss() {
+    let repair = |path: &Path, room| {
+        let disk = Disk::open_or_reset(&lock(path), 64 << 20).unwrap();
+        let copies = Refetched { room, sound_sources: 2, has_state: Cell::new(false) };
+        Scrubber::new(&disk, Arc::default()).make_room_for_repair(&copies);
+    };
+    for meanwhile in ["a restart", "the repair", "the loss of the log"] {
+        let folder = filled_folder();
+        fs::write(folder.path().join("DAMAGED"), "state: a block is bad").unwrap();
+        drop(Disk::open_or_reset(&lock(folder.path()), 64 << 20).unwrap());
+        match meanwhile {
+            "the repair" => repair(folder.path(), 1 << 30),
+            "the loss of the log" => fs::remove_dir_all(folder.path().join("log")).unwrap(),
+            _ => {}
+        }
+        repair(folder.path(), 0);
+        assert_eq!(folder.path().join("corrupt-1/state").exists(), meanwhile != "a restart", "{meanwhile}");
+    }
+}
+
+#[test]
 fn an_emptied_space_frees_its_disk_once_the_last_older_snapshot_has_gone() {
+    frees_its_disk(|keys| keys.iter().map(|key| EngineWrite::Delete { table: Table::Data, key }).collect());
+}
+
+#[test]
+fn a_copy_that_drops_its_rows_frees_their_disk() {
+    frees_its_disk(|_| vec![EngineWrite::DeleteRange { table: Table::Data, start: &[], end: None }]);
+}
+
+fn frees_its_disk(deletion: fn(&[Vec<u8>]) -> Vec<EngineWrite<'_>>) {
     let folder = tempfile::tempdir().unwrap();
     let Disk { mut engine, .. } = open(folder.path()).unwrap();
     let keys = Vec::from_iter((0..100u64).map(|row| [7u64.to_be_bytes(), row.to_be_bytes()].concat()));
@@ -396,13 +483,13 @@ fn an_emptied_space_frees_its_disk_once_the_last_older_snapshot_has_gone() {
     }
     flush(&mut engine);
     let older = engine.snapshot();
-    keys.iter().for_each(|key| engine.write(&[EngineWrite::Delete { table: Table::Data, key }]).unwrap());
+    engine.write(&deletion(&keys)).unwrap();
     flush(&mut engine);
     // Time for a compaction that comes too early. The right outcome does not depend on it.
     std::thread::sleep(Duration::from_secs(1));
     drop(older);
     let began = Instant::now();
-    while engine.size(tidewell_model::storage::HashRange::ALL) > 1 << 20 {
+    while engine.size(HashRange::ALL) > 1 << 20 {
         assert!(began.elapsed() < Duration::from_secs(60), "the rows still take their disk");
         engine.retire_buffers().unwrap();
         std::thread::sleep(Duration::from_millis(10));

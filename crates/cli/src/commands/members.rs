@@ -169,10 +169,17 @@ pub struct Salvage {
     /// The store's name
     #[arg(long)]
     name: Name,
-    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas. All others are
-    /// deleted from the folder
-    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+    /// The shards that `cluster recover` lists as having no usable copy left, separated by commas, and `control` if
+    /// it lists that. All others are deleted from the folder
+    #[arg(long, value_name = "IDS", value_delimiter = ',', required = true, value_parser = parse_group)]
     keep: Vec<ShardId>,
+}
+
+fn parse_group(text: &str) -> Result<ShardId, &'static str> {
+    match text {
+        "control" => Ok(tidewell_model::cluster::CONTROL_GROUP),
+        _ => text.parse().map_err(|_| "it is neither a shard's number nor `control`"),
+    }
 }
 
 impl Salvage {

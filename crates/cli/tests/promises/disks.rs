@@ -71,3 +71,18 @@ fn a_store_whose_disk_is_full_stops_and_the_others_go_on() {
         scene.injector.wait_until_whole().await
     });
 }
+
+#[test]
+fn stores_whose_disks_are_all_full_lose_nothing_and_go_on_once_there_is_room() {
+    keeps_every_promise_in_both_layouts(async |scene| {
+        let stores = scene.busy_space().await?.replicas;
+        let cluster = &mut scene.injector.cluster;
+        stores.iter().try_for_each(|store| cluster.fill_disk(store))?;
+        // The last one may have nothing more to write.
+        let running = || stores.iter().filter(|store| cluster.is_running(store)).count();
+        until("a majority to stop", async || Ok(running() <= 1)).await?;
+        stores.iter().try_for_each(|store| cluster.restart(store))?;
+        scene.injector.wait_until_whole().await?;
+        scene.make_headway().await
+    });
+}

@@ -68,6 +68,7 @@ async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_el
     cluster.restart(&returning)?;
     await_exit(&mut cluster, &returning).await?;
     ensure!(salvage(&cluster, &returning, "99")?.contains("no whole copy of shard 99"));
+    ensure!(salvage(&cluster, &returning, "control,99")?.contains("no whole copy of shard"));
     let complaint = salvage(&cluster, &returning, &shards)?;
     ensure!(complaint.is_empty(), "{complaint}");
     cluster.restart(&returning)?;

@@ -143,6 +143,7 @@ impl Driver {
                 self.host.replicas().engine_mut().compact_unread();
                 let room = self.reserve.room();
                 self.host.set_room(room);
+                self.host.replicas().set_reserve_spent(self.reserve.is_spent());
                 if room == Some(0) {
                     patience = Duration::ZERO;
                 }

@@ -8,13 +8,13 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
+use tidewell_model::ShardId;
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
-use tidewell_model::{ShardId, SpaceHash};
 
 use super::buffer::BatchNumber;
 use super::layers::{Below, DiskSnapshot, Layer, SharedBuffer};
 use super::reclaim::Reclaimer;
-use super::rocks::{Rocks, RocksSnapshot};
+use super::rocks::{Rocks, RocksSnapshot, Shrinkage};
 use super::spares::Spares;
 use super::tuning::Budget;
 use super::worker::{Worker, giving_way};
@@ -37,11 +37,10 @@ pub struct DiskEngine {
     last_batch: BatchNumber,
     write_back: Worker<Job>,
     written: Receiver<Written>,
-    /// Takes the spaces that have shrunk.
-    compactor: Worker<Vec<SpaceHash>>,
-    /// RocksDB as the buffers have found it, oldest first, each with the spaces that had shrunk by then. A compaction
-    /// would keep their rows while an earlier one lives.
-    bases: VecDeque<(Weak<RocksSnapshot>, Vec<SpaceHash>)>,
+    compactor: Worker<Shrinkage>,
+    /// RocksDB as the buffers have found it, oldest first, each with what had been deleted by then. A compaction
+    /// would keep those rows while an earlier one lives.
+    bases: VecDeque<(Weak<RocksSnapshot>, Shrinkage)>,
     failure: Option<WriteError>,
     pub(super) rocks: Arc<Rocks>,
     _reclaimer: Reclaimer,
@@ -58,14 +57,14 @@ impl DiskEngine {
         let rocks = Arc::new(giving_way(COMPACTION_NICENESS, || Rocks::open(folder, fresh, &budget))?);
         let (write_back, written) = giving_way(WRITE_BACK_NICENESS, || write_back::start(rocks.clone()))?;
         let compacted = rocks.clone();
-        let compact = move |spaces| compacted.compact_emptied(spaces);
+        let compact = move |shrinkage| compacted.compact_emptied(shrinkage);
         let compactor = giving_way(COMPACTION_NICENESS, || Worker::start("state-compact", compact))?;
         // The copies of a shard take the same writes, and would otherwise all compact at the same moment.
         let mut spares = Spares::new(budget.buffer_bytes - rand::random_range(0..=budget.buffer_bytes / 8));
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
         let base = Arc::new(rocks.snapshot());
         Ok(DiskEngine {
-            bases: VecDeque::from([(Arc::downgrade(&base), Vec::new())]),
+            bases: VecDeque::from([(Arc::downgrade(&base), Shrinkage::default())]),
             top: Layer::new(buffers[0].clone(), Below::Rocks(base)),
             buffers,
             spares,
@@ -138,7 +137,7 @@ impl DiskEngine {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Has the emptied spaces compacted whose rows no snapshot can read any more.
+    /// Has the deleted rows compacted that no snapshot can read any more.
     pub fn compact_unread(&mut self) {
         while self.bases.pop_front_if(|(base, _)| base.strong_count() == 0).is_some() {
             if let Some((_, shrunk)) = self.bases.front_mut().filter(|(_, shrunk)| !shrunk.is_empty()) {

@@ -9,7 +9,6 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use atomic_write_file::AtomicWriteFile;
-use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::label::{FORMAT, Label};
@@ -21,6 +20,8 @@ const DAMAGE_NOTE: &str = "DAMAGED";
 const UNWIPED: &str = "UNWIPED";
 const LOG: &str = "log";
 const STATE: &str = "state";
+/// Beside a state that was set aside while the log was kept, until its rows have been fetched anew.
+const REFETCHING: &str = "REFETCHING";
 const ASIDE_PREFIX: &str = "corrupt-";
 const ASIDE_KEPT: usize = 3;
 
@@ -61,8 +62,6 @@ pub struct DataFolder {
     path: PathBuf,
     name: String,
     handle: File,
-    /// The state that this process has set aside while it kept the log.
-    pub(super) given_up: Mutex<Option<PathBuf>>,
 }
 
 impl DataFolder {
@@ -74,12 +73,7 @@ impl DataFolder {
             TryLockError::WouldBlock => OpenError::Locked,
             TryLockError::Error(error) => OpenError::Io(error),
         })?;
-        Ok(DataFolder {
-            path: path.canonicalize()?,
-            name: name.to_owned(),
-            handle,
-            given_up: Mutex::default(),
-        })
+        Ok(DataFolder { path: path.canonicalize()?, name: name.to_owned(), handle })
     }
 
     pub fn path(&self) -> &Path {
@@ -88,6 +82,8 @@ impl DataFolder {
 
     /// Moves the data into a new subfolder, which is returned, and leaves the folder fresh.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
+        // Only the log knows which groups they hold.
+        self.keep_given_up()?;
         let aside = self.new_aside()?;
         self.move_parts(&[LABEL, LOG, STATE, DAMAGE_NOTE], &aside)?;
         Ok(aside)
@@ -99,12 +95,23 @@ impl DataFolder {
         create_empty: impl FnOnce() -> Result<(), OpenError>,
     ) -> Result<PathBuf, OpenError> {
         let aside = self.new_aside()?;
+        File::create(aside.join(REFETCHING))?;
         self.move_parts(&[STATE], &aside)?;
         create_empty()?;
         self.handle.sync_all()?;
         self.move_parts(&[DAMAGE_NOTE], &aside)?;
-        *self.given_up.lock() = Some(aside.join(STATE));
         Ok(aside)
+    }
+
+    /// The states that were set aside since the store last had all its rows and its present log.
+    pub(super) fn given_up(&self) -> io::Result<Vec<PathBuf>> {
+        let asides = self.aside_numbers()?.into_iter().map(|number| self.aside_path(number));
+        Ok(asides.filter(|aside| aside.join(REFETCHING).exists()).map(|aside| aside.join(STATE)).collect())
+    }
+
+    /// Leaves those states to the operator.
+    pub(super) fn keep_given_up(&self) -> io::Result<()> {
+        self.given_up()?.iter().try_for_each(|state| fs::remove_file(state.with_file_name(REFETCHING)))
     }
 
     pub(super) fn has_only_damaged_rows(&self) -> Result<bool, OpenError> {

@@ -2,14 +2,14 @@
 
 use std::sync::mpsc;
 
-use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
+use tidewell_model::{NodeId, ShardId};
 
-use super::Disk;
+use super::{Disk, DiskEngine};
 use crate::command::Territory;
 use crate::layout::{Contents, Record, decode_stored};
 use crate::writes::EngineQueue;
-use crate::{Engine, Log, LogBatch, LogWrite, WriteError};
+use crate::{Config, Engine, Log, LogBatch, LogWrite, Replicas, WriteError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SalvageError {
@@ -23,9 +23,12 @@ pub enum SalvageError {
 
 impl Disk {
     /// Deletes the rows and the logs of all other groups, and what the store knew of other stores' starts. It can be run again.
-    pub fn keep_only(mut self, shards: &[ShardId]) -> Result<(), SalvageError> {
+    pub fn keep_only(self, node: NodeId, shards: &[ShardId]) -> Result<(), SalvageError> {
+        let mut replicas = Replicas::open(Config::new(node, 1, 0), self.log.clone(), self.engine, 0)?;
+        replay(&mut replicas)?;
+        let engine = replicas.engine_mut();
         let (mut queue, mut whole) = (EngineQueue::default(), Vec::new());
-        for (group, record) in self.engine.records()? {
+        for (group, record) in engine.records()? {
             let record: Record = decode_stored(group, &record)?;
             if shards.contains(&group) {
                 whole.extend(record.has_state().then_some(group));
@@ -39,12 +42,34 @@ impl Disk {
         if let Some(&missing) = shards.iter().find(|shard| !whole.contains(shard)) {
             return Err(SalvageError::NoCopy(missing));
         }
-        queue.write_to(&mut self.engine, 0)?;
-        let (done, flushed) = mpsc::channel();
-        self.engine.flush(move |result| drop(done.send(result)));
-        flushed.recv().expect("a flush always reports")?;
+        queue.write_to(engine, 0)?;
+        flush(engine)?;
         let others = self.log.groups()?.into_iter().filter(|stored| !shards.contains(&stored.group));
         let writes = others.map(|stored| (stored.group, LogWrite::Clear)).collect();
         Ok(self.log.write(&[LogBatch { token: 0, writes }])?)
     }
+}
+
+/// The state trails the log, so a shard that has lately split off has no record yet, and its rows are under its parent's.
+/// The log stays as it is, as after a crash before a start's first sync.
+fn replay(replicas: &mut Replicas<DiskEngine, ()>) -> Result<(), WriteError> {
+    loop {
+        let before = replicas.engine_writes();
+        replicas.flush()?;
+        while replicas.needs_flush() {
+            replicas.flush()?;
+        }
+        if replicas.engine_writes() == before {
+            return Ok(());
+        }
+        // A full engine takes no more entries.
+        flush(replicas.engine_mut())?;
+    }
+}
+
+fn flush(engine: &mut DiskEngine) -> Result<(), WriteError> {
+    let (done, flushed) = mpsc::channel();
+    engine.flush(move |result| drop(done.send(result)));
+    flushed.recv().expect("a flush always reports")?;
+    engine.retire_buffers()
 }

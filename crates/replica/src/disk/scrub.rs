@@ -5,6 +5,7 @@
 //! replacement has shown that the other copies are there and can be read. The log stays, so the store forgets nothing.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,23 +57,31 @@ impl Scrubber {
     /// Waits while a state that was set aside is fetched anew. Deletes the old one if the disk is short of room for
     /// both, but only while every group is sound on two other stores.
     pub fn make_room_for_repair(&self, copies: &impl Copies) {
-        let Some(old) = self.rocks.folder.given_up.lock().clone() else { return };
-        let size = bytes_in(&old);
+        if let Err(error) = self.delete_given_up_if_short(copies) {
+            tracing::error!(%error, "cannot make room for the repair");
+        }
+    }
+
+    fn delete_given_up_if_short(&self, copies: &impl Copies) -> io::Result<()> {
+        let old = Vec::from_iter(self.rocks.folder.given_up()?.into_iter().filter(|state| state.exists()));
+        let size = old.iter().map(|state| bytes_in(state)).sum();
+        if size == 0 {
+            return Ok(());
+        }
         loop {
             let listed = copies.list();
             let is_spare = !listed.is_empty() && listed.iter().all(is_sound_elsewhere);
             if is_spare && copies.room().is_some_and(|room| room < size) {
-                tracing::warn!(folder = %old.display(), "deleting the corrupt state, to make room for a sound one");
-                if let Err(error) = std::fs::remove_dir_all(&old) {
-                    tracing::error!(%error, "cannot delete the corrupt state");
-                }
-                return;
+                tracing::warn!(folders = ?old, "deleting the corrupt state, to make room for a sound one");
+                old.iter().try_for_each(std::fs::remove_dir_all)?;
+                break;
             }
             if listed.iter().all(|copy| copy.has_state) {
-                return;
+                break;
             }
             std::thread::sleep(REPAIR_POLL);
         }
+        self.rocks.folder.keep_given_up()
     }
 
     /// Reads everything once, in about `period` at most. After an error the store must stop.
@@ -155,4 +164,63 @@ fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
 fn is_one_of_three(copy: &GroupStatus) -> bool {
     let takes_part = matches!(copy.role, Role::Follower | Role::Leader);
     takes_part && !copy.damaged && copy.voters.len() >= 3
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::NodeId;
+
+    use super::*;
+
+    struct Store(Option<u64>, Vec<GroupStatus>);
+
+    impl Copies for Store {
+        fn list(&self) -> Vec<GroupStatus> {
+            self.1.clone()
+        }
+
+        fn replace(&self, _: ShardId) {}
+
+        fn room(&self) -> Option<u64> {
+            self.0
+        }
+    }
+
+    #[test]
+    fn a_state_is_given_up_before_its_replacement_ends_only_on_a_full_disk_and_beside_two_sound_copies() {
+        let sound = GroupStatus {
+            group: 1,
+            role: Role::Follower,
+            route: None,
+            applied_index: 1,
+            has_state: true,
+            damaged: false,
+            seems_sound: true,
+            sound_sources: 0,
+            voters: (0..3).map(NodeId).collect(),
+            awaited: Vec::new(),
+            size_bytes: 0,
+            copies: Vec::new(),
+        };
+        let replacing = |has_state, sound_sources| GroupStatus {
+            role: Role::Recovering,
+            has_state,
+            damaged: has_state,
+            sound_sources,
+            ..sound.clone()
+        };
+        let one_of_two = GroupStatus { voters: sound.voters[..2].to_vec(), ..sound.clone() };
+        for (room, copies, is_given_up) in [
+            (Some(1), [sound.clone(), sound.clone()], true),
+            (Some(0), [sound.clone(), replacing(false, 2)], true),
+            (Some(1), [sound.clone(), replacing(false, 2)], false),
+            (None, [sound.clone(), replacing(false, 2)], false),
+            (Some(0), [sound.clone(), replacing(false, 1)], false),
+            (Some(0), [sound.clone(), replacing(true, 2)], false),
+            (Some(0), [one_of_two, replacing(false, 2)], false),
+        ] {
+            let store = Store(room, copies.to_vec());
+            assert_eq!(may_give_up_state(&store), is_given_up, "{room:?} {copies:?}");
+        }
+    }
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use tidewell_model::SpaceHash;
 use tidewell_model::storage::Table;
 
 use super::layers::SharedBuffer;
@@ -20,8 +19,8 @@ const WAITS_FOR_ROOM: usize = 60;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
 pub type Flushed = Box<dyn FnOnce(Result<(), WriteError>) + Send>;
-/// RocksDB just after a buffer went in, and the spaces that shrank by it.
-pub type Written = Result<(RocksSnapshot, Vec<SpaceHash>), WriteError>;
+/// RocksDB just after a buffer went in, and what that deleted.
+pub type Written = Result<(RocksSnapshot, Shrinkage), WriteError>;
 
 pub enum Job {
     Write(Arc<SharedBuffer>),
@@ -67,8 +66,10 @@ impl WriteBack {
         };
         self.rocks.admit(buffer.periods());
         let mut shrinkage = Shrinkage::default();
-        self.rocks.write(buffer.net_writes().filter(is_needed).inspect(|write| shrinkage.count(write)))?;
-        Ok((self.rocks.snapshot(), shrinkage.spaces().collect()))
+        self.rocks.write(
+            buffer.net_writes().filter(is_needed).inspect(|write| shrinkage.count(&self.rocks, write)),
+        )?;
+        Ok((self.rocks.snapshot(), shrinkage))
     }
 }
 

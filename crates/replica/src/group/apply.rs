@@ -72,6 +72,9 @@ impl<T> Group<T> {
     fn apply_reshape(&mut self, context: &mut Context<T>, Reshape { layout, child }: Reshape) {
         mark!("a new layout is applied");
         let old = std::mem::replace(&mut self.record.layout, layout);
+        if !old.is_contender(context.me()) {
+            self.contender_index = self.record.applied.index;
+        }
         if let Some(child) = child {
             self.split_off(context, child, old.range);
         }

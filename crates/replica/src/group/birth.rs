@@ -28,10 +28,12 @@ impl<T> Group<T> {
             lost: true,
             ticket: context.new_ticket,
             recovered_index: 0,
+            contender_index: 0,
 
             written: Default::default(),
             retention: Default::default(),
             repair_at: 0,
+            drop_at: 0,
             is_reading_entries: false,
             dirty: false,
         }
@@ -86,6 +88,7 @@ impl<T> Group<T> {
                 group.restart_log(context);
             }
         }
+        group.contender_index = group.record.applied.index;
         group.start_recovery(context);
         Ok(group)
     }

@@ -7,6 +7,7 @@
 //! Rows are deleted for three reasons only: a checked chunk of a newer state has arrived, a newer state lives on
 //! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
 
+use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{NodeId, mark};
 
 use super::fetch::Goal;
@@ -66,6 +67,18 @@ impl<T> Group<T> {
             && theirs.applied >= self.record.applied.max(Position::BIRTH)
             && theirs.applied.index >= self.record.applied.index
             && theirs.layout.generation >= self.record.layout.generation
+    }
+
+    /// Whether the snapshot's next chunk must wait for the disk. The first need not: it replaces all the rows that
+    /// the copy has, which may be what fills the disk. Entries never wait, since they may hold a deletion.
+    pub(super) fn awaits_room(&self, context: &Context<T>) -> bool {
+        let Phase::Recovering(recovery) = &self.phase else { return false };
+        let Step::Installing(_, Install { pull, .. }) = &recovery.step else { return false };
+        let is_new = self.is_learner(context) && self.record.applied == Position::default();
+        let lacks_room =
+            context.is_nearly_full && is_new || context.is_reserve_spent && self.id != CONTROL_GROUP;
+        let has_begun = !pull.rehearsal && pull.from != Cursor::default();
+        lacks_room && (has_begun || context.now < self.drop_at)
     }
 
     /// `is_taken` says that another group on this node claims part of the snapshot's range: one that has
@@ -129,6 +142,11 @@ impl<T> Group<T> {
         context.engine.clear(Territory::of(self.id, theirs.layout.range));
         (self.record.layout, self.record.contents) = (theirs.layout.clone(), Contents::Partial);
         context.engine.record(self.id, &self.record);
+        self.drop_at = context.now + context.config.quiet_ms;
+        if context.is_nearly_full {
+            // The old rows give their disk back only after a flush.
+            context.engine.want_flush();
+        }
         true
     }
 

@@ -65,11 +65,15 @@ pub(crate) struct Group<T> {
     ticket: Ticket,
     /// Where the log ended at the last recovery without proof. No start that this disk has forgotten applied beyond it.
     recovered_index: u64,
+    /// It has been a contender in each layout that it has left behind since this index.
+    contender_index: u64,
 
     written: persist::Written,
     retention: retention::Retention,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
+    /// A copy that lacks the room for a snapshot does not drop its rows again before then.
+    drop_at: Millis,
     /// Another thread reads entries for one copy at a time.
     is_reading_entries: bool,
     dirty: bool,

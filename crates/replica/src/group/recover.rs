@@ -275,11 +275,9 @@ impl<T> Group<T> {
             Step::Finishing if is_synced => self.finish_recovery(context),
             _ => {}
         }
-        // Entries may hold the deletion that frees the disk.
-        let lacks_room = context.is_nearly_full
-            && self.recovery().is_some_and(|recovery| matches!(recovery.step, Step::Installing(..)));
-        let may_take_more =
-            !context.engine_is_full && (context.pace.has_room() && !lacks_room || !self.is_learner(context));
+        let may_take_more = !context.engine_is_full
+            && !self.awaits_room(context)
+            && (context.pace.has_room() || !self.is_learner(context));
         let is_due = |recovery: &mut Recovery| {
             context.now >= recovery.resend_at && (may_take_more || matches!(recovery.step, Step::Probing))
         };

@@ -51,8 +51,17 @@ impl<T> Group<T> {
         let is_confirmed =
             |layout: &Layout| layout.voters().filter(is_confirmed_by).count() >= layout.quorum();
         // A start that superseded this one asked the contenders of some layout from this one on. Across a wider gap
-        // there are layouts whose contenders need not include a quorum of any that is known here.
-        let is_behind = survey.newest.layout.generation > self.record.layout.generation + 2;
+        // there are layouts whose contenders need not include a quorum of any that is known here. A copy that was a
+        // contender in all of them was asked in any case, and if it recovered just before, it asked this one.
+        let generation = survey.newest.layout.generation;
+        let spans_gap = |answer: &Answer| {
+            confirms(answer)
+                && self.record.layout.is_contender(context.me())
+                && answer.record.layout.generation == generation
+                && answer.contender_since.is_some_and(|index| index <= self.record.applied.index)
+        };
+        let is_behind =
+            generation > self.record.layout.generation + 2 && !recovery.answers.values().any(spans_gap);
         let lagged_in = match context.tickets.own(self.id) {
             Some(Recall::Lagging(_, term)) => Some(term),
             _ => None,
@@ -74,7 +83,7 @@ impl<T> Group<T> {
                 self.touch_log(context);
                 self.set_step(context, Step::Finishing);
             }
-        } else if is_usable && is_behind || has_all_answers() {
+        } else if has_all_answers() {
             mark!("a claim cannot be confirmed");
             self.forfeit_ticket(context);
             self.start_recovery(context);

@@ -50,6 +50,8 @@ impl<T> Group<T> {
             rumour: context.rumour(self.id),
             ticket: Some(self.ticket),
             askers_ticket: None,
+            contender_since: (self.is_active() && self.record.layout.is_contender(context.me()))
+                .then_some(self.contender_index.max(self.recovered_index)),
             starts: Vec::new(),
         }
     }

@@ -48,9 +48,14 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_stalled = is_stalled;
     }
 
-    /// While the disk is nearly full, learners take in no rows and fetch no entries.
+    /// While the disk is nearly full, new copies take in no rows.
     pub fn set_nearly_full(&mut self, is_nearly_full: bool) {
         self.context.is_nearly_full = is_nearly_full;
+    }
+
+    /// The rest of the disk is for the log and for compactions, so no shard's copy takes in rows.
+    pub fn set_reserve_spent(&mut self, is_spent: bool) {
+        self.context.is_reserve_spent = is_spent;
     }
 
     /// Then this node falls silent, since only a silent one is demoted and replaced.

@@ -1,7 +1,8 @@
 //! New copies beside other work, and engines that cannot keep up.
 
 use tidewell_model::Millis;
-use tidewell_replica::{Config, Role};
+use tidewell_model::storage::HashRange;
+use tidewell_replica::{Config, Engine, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
@@ -200,9 +201,47 @@ fn a_nearly_full_store_that_was_demoted_applies_the_entries_that_it_has_missed()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a nearly full learner takes no snapshot")]
-fn known_issue_a_nearly_full_store_that_is_behind_the_logs_never_catches_up() {
-    assert!(catches_up_while_nearly_full(tiny), "known issue: a nearly full learner takes no snapshot");
+fn a_nearly_full_store_that_is_behind_the_logs_catches_up() {
+    assert!(catches_up_while_nearly_full(tiny));
+}
+
+fn rows_on(cluster: &Cluster, node: usize) -> u64 {
+    cluster.nodes[node].disk.engine.size(HashRange::ALL)
+}
+
+fn fill_the_reserve(cluster: &mut Cluster, node: usize, is_full: bool) {
+    cluster.core(node).set_nearly_full(is_full);
+    cluster.core(node).set_reserve_spent(is_full);
+}
+
+/// The rows that it has may be all that fills its disk.
+#[test]
+fn a_copy_with_no_room_for_a_snapshot_drops_its_old_rows_and_waits() {
+    for case in ["behind the logs", "damaged", "half installed", "an emptied voter"] {
+        let mut cluster = Cluster::new(1, 4, 1, slow_snapshots);
+        fill(&mut cluster);
+        let (size, node) = (rows_on(&cluster, 0), if case == "half installed" { 3 } else { 2 });
+        match case {
+            "behind the logs" => {
+                cluster.crash(node);
+                cluster.run(30_000);
+                fill(&mut cluster);
+                cluster.start(node);
+            }
+            "damaged" => cluster.core(node).report_corrupt(1),
+            "half installed" => {
+                add_fourth_copy(&mut cluster, 0);
+                cluster.await_that("half the rows", |cluster| rows_on(cluster, node) > size / 2);
+            }
+            _ => cluster.restart_with(node, Disk::default()),
+        }
+        fill_the_reserve(&mut cluster, node, true);
+        cluster.run(60_000);
+        assert!(rows_on(&cluster, node) < size / 10, "{case}: {} of {size} bytes", rows_on(&cluster, node));
+        cluster.write_everywhere();
+        fill_the_reserve(&mut cluster, node, false);
+        cluster.check();
+    }
 }
 
 #[test]

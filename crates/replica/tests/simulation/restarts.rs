@@ -1,6 +1,6 @@
 //! Restarts beside a voter that stays away: those that need not wait for it, and those that must.
 
-use tidewell_replica::{LogBatch, LogWrite, Role};
+use tidewell_replica::{LogBatch, LogWrite, Marker, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
@@ -189,10 +189,9 @@ fn known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_gro
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
 
-#[test]
-#[should_panic(expected = "known issue: two sound copies wait")]
-fn known_issue_a_copy_that_missed_three_changes_of_members_waits_for_a_dead_voter() {
-    let mut cluster = Cluster::new(1, 4, 1, usual);
+/// Node 1 is down meanwhile, and node 2 then dies.
+fn miss_changes_of_members(seed: u64, meanwhile: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::new(seed, 4, 1, usual);
     cluster.has_power = true;
     cluster.crash(1);
     for _ in 0..2 {
@@ -202,8 +201,78 @@ fn known_issue_a_copy_that_missed_three_changes_of_members_waits_for_a_dead_vote
         cluster.run(100);
     }
     cluster.run(300);
+    meanwhile(&mut cluster);
     cluster.crash(2);
     cluster.start(1);
+    cluster
+}
+
+#[test]
+fn a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter() {
+    for seed in 0..20 {
+        let mut cluster = miss_changes_of_members(seed, |_| {});
+        cluster.write(0);
+        cluster.start(2);
+        cluster.check();
+    }
+}
+
+fn await_voters(cluster: &mut Cluster, voters: &[usize]) {
+    cluster.await_that("the voters", |cluster| {
+        let now = cluster.status(0, 1).unwrap().voters;
+        now.len() == voters.len() && voters.iter().all(|&voter| now.contains(&id(voter)))
+    });
+    cluster.run(1_000);
+}
+
+/// Node 1 comes back there, beside only node 2, which lacks the last write.
+fn demand_a_wait_at(first_home: (Disk, Marker), cluster: &mut Cluster) {
+    cluster.isolate(2);
+    cluster.write(0);
+    (0..cluster.nodes.len()).filter(|&node| node != 2).for_each(|node| cluster.crash(node));
+    (cluster.nodes[1].disk, cluster.markers[1]) = first_home;
+    // Starts that nobody hears take it past the other's start number.
+    for _ in 0..3 {
+        cluster.restart(1);
+        cluster.run(100);
+    }
+    cluster.cuts.clear();
+    cluster.run(30_000);
+    assert_eq!((cluster.leader(1), cluster.role(1, 1)), (None, Some(Role::Recovering)));
+    (0..cluster.nodes.len()).for_each(|node| cluster.start(node));
+    cluster.check();
+}
+
+/// Node 2 is a learner while node 1 recovers on another machine, so it still knows only the first one's ticket.
+#[test]
+fn a_voter_that_was_a_learner_meanwhile_cannot_prove_a_disk_current() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.has_power = true;
+    cluster.crash(1);
+    let first_home = (cluster.nodes[1].disk.duplicate(), std::mem::take(&mut cluster.markers[1]));
+    cluster.core(0).add_copy(1, id(3)).unwrap();
+    await_voters(&mut cluster, &[0, 2, 3]);
+    cluster.isolate(2);
+    await_voters(&mut cluster, &[0, 3]);
+    cluster.start(1);
+    await_voters(&mut cluster, &[0, 1, 3]);
+    cluster.cuts = [(1, 2), (2, 1)].into();
+    await_voters(&mut cluster, &[0, 1, 2, 3]);
+    cluster.core(0).remove_copy(1, id(3)).unwrap();
+    await_voters(&mut cluster, &[0, 1, 2]);
+    demand_a_wait_at(first_home, &mut cluster);
+}
+
+/// Node 0 no longer knows that it was a voter throughout.
+#[test]
+#[should_panic(expected = "known issue: two sound copies wait")]
+fn known_issue_a_copy_that_missed_three_changes_of_members_waits_if_the_other_has_restarted_too() {
+    let mut cluster = miss_changes_of_members(1, |cluster| {
+        cluster.core(0).want_engine_flush();
+        cluster.run(100);
+        cluster.restart(0);
+        cluster.run(1_000);
+    });
     cluster.run(60_000);
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
