@@ -27,6 +27,7 @@ interface Link {
   url: string;
   startedAt: number;
   socket?: InstanceType<WebSocketClass>;
+  isOpen?: boolean;
   /** The last that was sent. */
   token?: string;
   /** Whether the node has accepted a token. */
@@ -53,6 +54,8 @@ export class Live {
   #rebuffs: Rebuffs | undefined;
   /** Since when nothing but the token's source has failed. */
   #tokenlessSince: number | undefined;
+  /** The source's last error, which may come after its link was given up. */
+  #tokenError: Error | undefined;
   #wasStale = false;
 
   constructor(
@@ -76,7 +79,7 @@ export class Live {
     stopWaiting?.();
     if (this.#watches.size === 0) {
       this.#disconnect();
-      this.#rebuffs = this.#tokenlessSince = undefined;
+      this.#rebuffs = this.#tokenlessSince = this.#tokenError = undefined;
     } else if (id && this.#link?.sent.delete(id)) {
       this.#link.socket?.send(JSON.stringify({ id, cancel: true }));
     }
@@ -107,7 +110,10 @@ export class Live {
       .get()
       .then(
         (token) => link === this.#link && use(token),
-        (error) => link === this.#link && this.#lacksToken(link, error),
+        (error) => {
+          this.#tokenError = error;
+          if (link === this.#link) this.#lacksToken(link, error);
+        },
       )
       .catch((error) => this.#drop(link, error));
   }
@@ -122,11 +128,13 @@ export class Live {
   #open(link: Link): void {
     const [socket, join] = [openSocket(this.Socket, link.url), joiningParts()];
     link.socket = socket;
-    socket.onopen = () =>
+    socket.onopen = () => {
+      link.isOpen = true;
       this.#withToken(link, (token) => {
         this.#present(link, token);
         for (const watch of this.#watches.keys()) this.#subscribe(link, watch);
       });
+    };
     socket.onmessage = ({ data }: { data: string }) => link === this.#link && this.#receive(link, join(data));
     socket.onerror = () => this.#drop(link, new TidewellError("unavailable", `cannot reach ${link.url}`));
     socket.onclose = ({ code, reason }: { code: number; reason: string }) => {
@@ -138,7 +146,7 @@ export class Live {
   /** Sends a token, and later the next. */
   #present(link: Link, { text, renewAt }: Token): void {
     link.token = text;
-    this.#tokenlessSince = undefined;
+    this.#tokenlessSince = this.#tokenError = undefined;
     link.socket?.send(JSON.stringify({ id: ++this.#lastId, token: text, parts: true }));
     link.stopRenewal = after(renewAt - Date.now(), () =>
       this.#withToken(link, (token) => this.#present(link, token)),
@@ -212,9 +220,12 @@ export class Live {
 
   #expectWithin(link: Link, ms: number): void {
     link.stopWatchdog?.();
-    link.stopWatchdog = after(ms, () =>
-      this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`)),
-    );
+    link.stopWatchdog = after(ms, () => {
+      if (!link.isOpen || link.token)
+        this.#drop(link, new TidewellError("unavailable", `${link.url} is silent`));
+      else if (this.#tokenError) this.#lacksToken(link, this.#tokenError);
+      else this.#reconnect(link, new TidewellError("unavailable", "the token function has not answered"));
+    });
   }
 
   /** Gives up a link whose node has failed. */

@@ -30,11 +30,11 @@ export class Stop {
   }
 }
 
-/** Runs `work`, which is stopped after `ms`, or when `outer` is. It then throws at once. */
+/** Runs `work`, which is stopped after `ms`, or when `outer` is. It then throws at once. `renew` starts the time again. */
 export function within<Result>(
   ms: number,
   outer: Stop,
-  work: (stop: Stop) => Promise<Result>,
+  work: (stop: Stop, renew: () => void) => Promise<Result>,
 ): Promise<Result> {
   return new Promise((resolve, reject) => {
     outer.throwIfStopped();
@@ -44,9 +44,14 @@ export function within<Result>(
       reject(reason);
       inner.stop(reason);
     };
-    const cancel = after(ms, () => end(new DOMException("timed out", "TimeoutError")));
+    const start = () => after(ms, () => end(new DOMException("timed out", "TimeoutError")));
+    let cancel = start();
     outer.listener = end;
-    work(inner).then(
+    const renew = () => {
+      cancel();
+      cancel = start();
+    };
+    work(inner, renew).then(
       (result) => {
         cancel();
         resolve(result);

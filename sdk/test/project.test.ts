@@ -5,6 +5,7 @@ import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { dirname, join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "tidewell";
 import { BINARY, eventually, ROOT, reservePorts, run, Service, scratchFolder } from "./support.js";
 
@@ -108,6 +109,21 @@ test("several files and a package are bundled, and errors name their own file an
   );
   write("lib/check.ts", "export function check() {}");
   await dev.prints(/No more errors/);
+});
+
+test("saving an imported text deploys it, and a deleted space is deployed again", async () => {
+  write("lib/mail.txt", "first");
+  write("mail.ts", 'import mail from "./lib/mail.txt";\nexport default { on: { read: () => mail } };');
+  write("tidewell.json", '{ "space": "team", "programs": { "post/mail": { "source": "mail.ts" } } }');
+  await dev.prints(/Deployed post\/mail/);
+  write("lib/mail.txt", "second");
+  await dev.prints(/Deployed post\/mail/);
+  assert.equal(await tidewell("post", "post/mail/read"), '"second"');
+
+  await tidewell("spaces", "delete", "post", "--yes");
+  await sleep(1000);
+  write("lib/mail.txt", "third");
+  await dev.prints(/Deployed post\/mail/);
 });
 
 test("what is taken out of the project file is gone, and mistakes in it are named", async () => {

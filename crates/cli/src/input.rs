@@ -1,20 +1,37 @@
 //! What the commands read: files, standard input and JSON arguments.
 
+use std::borrow::Cow;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use encoding_rs::Encoding;
 use tidewell_model::Json;
 
 /// The text of a file, or of standard input for `-`: UTF-8, or what a byte-order mark says.
 pub fn text(path: &Path) -> Result<String> {
+    decoded(path, |bytes| encoding_rs::UTF_8.decode(bytes))
+}
+
+/// Fails unless the file is UTF-8, for one that another tool reads.
+pub fn require_utf_8(path: &Path) -> Result<()> {
+    let decode: Decode = |bytes| {
+        let (text, malformed) = encoding_rs::UTF_8.decode_without_bom_handling(bytes);
+        (text, encoding_rs::UTF_8, malformed)
+    };
+    decoded(path, decode).map(drop)
+}
+
+type Decode = fn(&[u8]) -> (Cow<'_, str>, &'static Encoding, bool);
+
+fn decoded(path: &Path, decode: Decode) -> Result<String> {
     let mut bytes = Vec::new();
     if path == Path::new("-") {
         std::io::stdin().read_to_end(&mut bytes).context("cannot read standard input")?;
     } else {
         bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     }
-    let (text, encoding, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    let (text, encoding, malformed) = decode(&bytes);
     if malformed {
         let line = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count();
         bail!("{}, line {line}: this is not {}; save the file as UTF-8", path.display(), encoding.name());

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hyper::StatusCode;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CACHE_CONTROL, CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -25,6 +25,9 @@ const HEAD_BYTES: usize = 32 * 1024;
 /// that the client closes first and no request meets a closing connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(100);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A socket takes more once half of this has left. Otherwise that needs a third of a buffer that grows to
+/// megabytes, and a slow client would look like one that takes nothing.
+const UNSENT_BYTES: u32 = 128 * 1024;
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
@@ -68,6 +71,7 @@ async fn serve_socket(
     tls: Option<TlsAcceptor>,
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     let Some(tls) = tls else { return converse(gateway, stream).await };
     // Boxed, so that a plain connection does not pay for the size of TLS's state.
     Box::pin(async { converse(gateway, timeout(TLS_TIMEOUT, tls.accept(stream)).await??).await }).await
@@ -83,6 +87,8 @@ pub async fn converse(
     let is_socket = AtomicBool::new(false);
     let service = service_fn(|request| async {
         let mut reply = api::answer(gateway, request).await;
+        // After its Back button a browser reuses any answer that it has stored, whoever has signed in since.
+        reply.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
         if gateway.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
         }

@@ -93,7 +93,10 @@ impl Client {
         loop {
             let url = &self.urls[self.current.get()];
             let failure = match self.attempt(url, request) {
-                Ok(reply) if !matches!(reply.status, 429 | 502..=504) => return Ok(reply),
+                Ok(reply) if !matches!(reply.status, 429 | 502..=504) => {
+                    let is_open = last_failure.is_some() || matches!(reply.status, 408 | 500..);
+                    return Ok(Reply { is_open: is_open && !request.is_settled_by(reply.status), ..reply });
+                }
                 Ok(reply) => reply.success().err().map(|error| error.context(url.clone())),
                 Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => None,
                 Err(error @ (ureq::Error::Http(_) | ureq::Error::BadUri(_) | ureq::Error::HostNotFound)) => {
@@ -159,7 +162,8 @@ impl Client {
             .headers
             .get("etag")
             .and_then(|tag| tag.to_str().ok()?.trim_matches(['W', '/', '"']).parse().ok());
-        let mut reply = Reply { status, version, text: String::new(), bytes: Vec::new(), stream: None };
+        let mut reply =
+            Reply { status, version, text: String::new(), bytes: Vec::new(), stream: None, is_open: false };
         match status {
             200 if request.is_endless => reply.stream = Some(body.into_reader()),
             200 if request.is_binary => reply.bytes = body.with_config().read_to_vec()?,

@@ -17,6 +17,8 @@ pub struct Reply {
     pub version: Option<Seq>,
     /// In place of the text, if an endless request succeeds.
     pub stream: Option<ureq::BodyReader<'static>>,
+    /// It refuses a write, but an attempt that got no answer may take effect all the same.
+    pub is_open: bool,
 }
 
 impl Reply {
@@ -31,7 +33,11 @@ impl Reply {
         struct Body {
             error: Refusal,
         }
-        if self.status < 300 { Ok(self) } else { Err(self.parse::<Body>()?.error.into()) }
+        if self.status < 300 {
+            return Ok(self);
+        }
+        let error = self.parse::<Body>().map_or_else(|error| error, |body| body.error.into());
+        Err(if self.is_open { error.context(NoAnswer) } else { error })
     }
 }
 

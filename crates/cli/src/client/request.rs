@@ -65,6 +65,12 @@ impl Request {
         Self { is_impatient: true, ..self }
     }
 
+    /// Whether an answer with this status also holds for an earlier attempt that arrives late.
+    pub(super) fn is_settled_by(&self, status: u16) -> bool {
+        let is_kept = matches!(status, ..300 | 412 | 422) || (status == 404 && self.method == Method::DELETE);
+        self.key.is_none() || is_kept
+    }
+
     pub(super) fn may_repeat(&self) -> bool {
         self.method == Method::GET || self.key.is_some() || self.is_repeatable
     }

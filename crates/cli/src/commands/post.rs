@@ -47,11 +47,11 @@ struct Event {
 impl Post {
     pub fn run(self) -> Result<()> {
         let key = self.key.clone().unwrap_or_else(fresh_key);
-        let reply = self.send(&key).map_err(|error| match error.is::<NoAnswer>() {
+        let settle = |reply: Reply| if reply.status == 422 { Ok(reply) } else { reply.success() };
+        let reply = self.send(&key).and_then(settle).map_err(|error| match error.is::<NoAnswer>() {
             true => error.context(format!("to try again safely, add --key {key}")),
             false => error,
         })?;
-        let reply = if reply.status == 422 { reply } else { reply.success()? };
         let Event { id, result, error } = reply.parse()?;
         match reply.status {
             _ if self.connection.json => output::line(&reply.text)?,

@@ -8,6 +8,8 @@ use std::time::SystemTime;
 use anyhow::Result;
 use walkdir::{DirEntry, WalkDir};
 
+use crate::project::Bundler;
+
 /// npm writes it when it has changed the packages, which are too many to look at.
 const PACKAGES_MARK: &str = "node_modules/.package-lock.json";
 const EXTENSIONS: [&str; 12] =
@@ -47,8 +49,10 @@ impl Files {
             let name = entry.file_name().to_string_lossy();
             !name.starts_with('.') && name != "node_modules" && entry.path() != self.cluster_folder
         };
-        let is_source =
-            |path: &PathBuf| path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e));
+        let is_source = |path: &PathBuf| {
+            path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e))
+                || Bundler::has_imported(path)
+        };
         let entries =
             WalkDir::new(&self.root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_own);
         let paths = entries.flatten().map(DirEntry::into_path).filter(is_source);

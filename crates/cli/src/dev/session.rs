@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewell_model::{Json, Name};
 
 use super::page::Page;
-use crate::client::Client;
+use crate::client::{Client, is_refusal};
 use crate::commands::{failures, logs};
 use crate::output;
 use crate::project::{Program, Project};
@@ -22,6 +22,7 @@ pub struct Session {
 }
 
 /// How far a space's logs and failures have been shown.
+#[derive(Default)]
 struct Seen {
     log_line: u64,
     failures: failures::Seen,
@@ -83,10 +84,22 @@ impl Session {
 
     pub fn print_news(&mut self) -> Result<()> {
         for (space, seen) in &mut self.seen {
-            seen.log_line = logs::read(&self.client, space, seen.log_line, |line| line.print(self.as_json))?;
-            seen.failures
-                .update(&self.client, space, |failure| failures::print_in_full(failure, self.as_json))?;
+            match seen.print_news(&self.client, space, self.as_json) {
+                // The space has been deleted, so the next save deploys all of it again.
+                Err(error) if is_refusal(&error, "not_found") => {
+                    *seen = Seen::default();
+                    self.deployed.retain(|(of, _), _| of != space);
+                }
+                printed => printed?,
+            }
         }
         Ok(())
+    }
+}
+
+impl Seen {
+    fn print_news(&mut self, client: &Client, space: &Name, as_json: bool) -> Result<()> {
+        self.log_line = logs::read(client, space, self.log_line, |line| line.print(as_json))?;
+        self.failures.update(client, space, |failure| failures::print_in_full(failure, as_json))
     }
 }

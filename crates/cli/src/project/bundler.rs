@@ -1,10 +1,11 @@
 //! The project's own esbuild.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::input;
@@ -20,6 +21,9 @@ const COMMON_FLAGS: [&str; 6] = [
 ];
 /// Where npm has not run esbuild's install script, a wrapper adds a stack of its own to each error.
 const WRAPPER_STACK: &str = "\nnode:child_process:";
+
+/// The user's files that have gone into any bundle.
+static IMPORTED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 pub struct Bundler {
     esbuild: PathBuf,
@@ -38,6 +42,10 @@ impl Bundler {
         Ok(Self { esbuild, entry })
     }
 
+    pub fn has_imported(path: &Path) -> bool {
+        IMPORTED.lock().contains(path)
+    }
+
     /// One module that imports only "tidewell", with a map back to its files.
     pub fn program(&self) -> Result<String> {
         self.run(&["--external:tidewell", "--sources-content=false"])
@@ -52,7 +60,7 @@ impl Bundler {
     fn run(&self, flags: &[&str]) -> Result<String> {
         #[derive(Deserialize)]
         struct Metafile {
-            inputs: BTreeMap<PathBuf, Input>,
+            inputs: BTreeMap<String, Input>,
         }
         #[derive(Deserialize)]
         struct Input {
@@ -65,11 +73,10 @@ impl Bundler {
             [format!("--outdir={}", folder.path().display()), format!("--metafile={}", metafile.display())];
         self.esbuild(&[flags, &files.each_ref().map(String::as_str)].concat())?;
         let Metafile { inputs } = serde_json::from_str(&input::text(&metafile)?)?;
-        // Node.js reads a package's files in the same way.
-        let is_own = |path: &&PathBuf| path.is_file() && path.iter().all(|part| part != "node_modules");
-        let is_text = |input: &Input| input.with.get("type").is_none_or(|kind| kind != "bytes");
-        let texts = inputs.iter().filter_map(|(path, input)| is_text(input).then_some(path));
-        texts.filter(is_own).try_for_each(|path| input::text(path).map(drop))?;
+        let own: Vec<_> = inputs.iter().filter_map(|(name, input)| Some((own_file(name)?, input))).collect();
+        IMPORTED.lock().extend(own.iter().flat_map(|(path, _)| path.canonicalize()));
+        let mut texts = own.iter().filter(|(_, input)| input.with.get("type").is_none_or(|it| it != "bytes"));
+        texts.try_for_each(|(path, _)| input::require_utf_8(path))?;
         Ok(bundle)
     }
 
@@ -82,4 +89,12 @@ impl Bundler {
         ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
         Ok(String::from_utf8(output.stdout)?)
     }
+}
+
+/// The file behind one of esbuild's names, which may end in `?raw` or ` with { … }`.
+/// A package's files are left out, since Node.js reads them as esbuild does.
+fn own_file(name: &str) -> Option<&Path> {
+    let ends = [name.len()].into_iter().chain(name.rmatch_indices(['?', '#', ' ']).map(|(at, _)| at));
+    let path = ends.map(|end| Path::new(&name[..end])).find(|path| path.is_file())?;
+    path.iter().all(|part| part != "node_modules").then_some(path)
 }

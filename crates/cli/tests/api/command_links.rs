@@ -1,7 +1,7 @@
 //! The commands, when their way to a node is slow or one node cannot be trusted.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -19,14 +19,33 @@ pub fn address_of(serve: impl Fn(TcpStream, usize) + Send + 'static) -> String {
     address
 }
 
-fn get_from(urls: &str) -> Command {
+fn command_at(urls: &str, arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
+    command.env_clear().env("TIDEWELL_URL", urls).env("TIDEWELL_TOKEN", "any").args(arguments);
     command
-        .env_clear()
-        .env("TIDEWELL_URL", urls)
-        .env("TIDEWELL_TOKEN", "any")
-        .args(["get", "--space", "s", "a"]);
-    command
+}
+
+fn get_from(urls: &str) -> Command {
+    command_at(urls, &["get", "--space", "s", "a"])
+}
+
+#[test]
+fn a_refusal_after_an_unanswered_attempt_is_not_called_final() {
+    let node = address_of(|mut stream, number| {
+        read_head(&stream);
+        if number > 0 {
+            let refusal = r#"{"error":{"code":"not_found","message":"no such program"}}"#;
+            stream.write_all(&response("404 Not Found", refusal)).unwrap();
+            stream.shutdown(Shutdown::Write).unwrap();
+            let _ = std::io::copy(&mut stream, &mut std::io::sink());
+        }
+    });
+    let post = || stderr(&command_at(&format!("http://{node}"), &["post", "s/p/go"]).output().unwrap());
+    let (after_silence, at_once) = (post(), post());
+    for words in ["add --key", "may or may not", "no such program"] {
+        assert_contains(&after_silence, words);
+    }
+    assert!(at_once.contains("no such program") && !at_once.contains("may or may not"), "{at_once}");
 }
 
 #[test]

@@ -232,3 +232,16 @@ fn an_imported_file_that_is_not_utf_8_is_refused() {
     shell.prints("deploy p.ts");
     assert_contains(shell.prints("post p/go"), "café");
 }
+
+#[test]
+fn an_imported_text_is_checked_whatever_its_mark_or_suffix() {
+    let shell = shell_with_esbuild();
+    for (import, bytes) in [("./mail.txt", &b"\xff\xfeh\0i\0"[..]), ("./mail.txt?raw", b"caf\xe9")] {
+        shell.write("mail.txt", bytes);
+        shell.write("p.ts", format!("import mail from '{import}';\n{}", source("on: { go: () => mail }")));
+        assert_contains(stderr(&shell.run("deploy p.ts")), "mail.txt, line 1: this is not UTF-8");
+    }
+    shell.write("mail.txt", "\u{feff}café");
+    shell.prints("deploy p.ts");
+    assert_contains(shell.prints("post p/go"), "\"café\"");
+}

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tidewell_lab::client::Client;
 
-use crate::support::{Space, assert_contains};
+use crate::support::{Space, assert_contains, eventually};
 
 const ISSUES: &str = "
     indexes: { by: { prefix: 'issues/', key: (issue) => [issue.who] } },
@@ -62,4 +62,23 @@ async fn a_watched_query_gives_each_new_result_and_ends_with_its_program() {
     assert_eq!(result(next().await), json!([1, 1]));
     space.delete("programs/p").is(200);
     assert_eq!(next().await.status, Some(404));
+}
+
+#[tokio::test]
+async fn the_admins_watched_query_does_not_go_on_into_the_next_tenant() {
+    let space = Space::new();
+    let mut socket =
+        Client::new(&space.cluster.urls(), &space.cluster.token).unwrap().connect(0).await.unwrap();
+    space.deploy("p", "query: { tenant: () => 0 }");
+    for id in 1..=5 {
+        let watch = json!({ "space": space.name, "program": "p", "query": "tenant" });
+        socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
+        assert_eq!(socket.receive().await.unwrap().docs[0].value, id - 1);
+        let key = format!("deletion-{id}");
+        let delete = || space.send_with("DELETE ", &[("idempotency-key", &key)], "");
+        eventually("the deletion", || (delete().status == 200).then_some(()));
+        space.deploy("p", &format!("query: {{ tenant: () => {id} }}"));
+        let end = socket.receive().await.unwrap();
+        assert!(matches!(end.status, Some(404 | 503)), "{end:?}");
+    }
 }

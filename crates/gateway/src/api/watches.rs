@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use hyper::StatusCode;
 use hyper::body::Frame;
-use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::header::HeaderValue;
 use tidewell_model::{ApiError, Name, Text};
 use tokio::time::timeout;
 
@@ -53,7 +53,6 @@ pub async fn serve(
     });
     let events = stream::iter([first]).chain(rest).map(|text| Ok(Frame::data(text))).boxed();
     let mut reply = reply_of(StatusCode::OK, "text/event-stream", Vec::new()).map(|_| events);
-    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // Tells nginx not to gather the events.
     reply.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     Ok(reply)

@@ -22,16 +22,25 @@ mod watcher;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_model::NodeId;
 use tidewell_model::watch::Push;
+use tidewell_model::{ApiError, ErrorCode, NodeId};
 
+use crate::calls::unavailable;
 pub use query_watcher::QueryWatcher;
 pub use targets::{require_rights, targets};
 pub use upkeep::keep_up;
 pub use watcher::{Framing, HEARTBEAT, Watcher};
 
-/// How long a watch may be out of touch with its space before it ends.
+/// How long a watch may be out of touch with its space, or without room for an update, before it ends.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A call under `Issued::AtSeq` is refused as a token would be, but the watcher's token may be sound.
+fn name_a_deletion(error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::Unauthorized => unavailable("the space has been deleted since the watch began"),
+        _ => error,
+    }
+}
 
 #[derive(Default)]
 pub struct Watches(Mutex<hub::Hub>);

@@ -13,9 +13,9 @@ use tidewell_model::{ApiError, ErrorCode, Name};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::PATIENCE;
 use super::topic::{Entry, Update};
 use super::watcher::{Framing, hold_rendered};
+use super::{PATIENCE, name_a_deletion};
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
 
@@ -40,6 +40,7 @@ impl QueryWatcher {
     }
 
     pub async fn next(&mut self, framing: Framing) -> Result<Bytes, ApiError> {
+        let mut patience = PATIENCE;
         loop {
             sleep_until(self.next_poll).await;
             // In a task of its own: this future is not polled while its client is slow, and a poll holds one
@@ -48,6 +49,8 @@ impl QueryWatcher {
             task.spawn(poll(self.gateway.clone(), self.space.clone(), self.call.clone(), self.issued));
             let polled = task.join_next().await.and_then(Result::ok);
             let mut docs = polled.unwrap_or_else(|| Err(unavailable("the node is stopping")))?;
+            // The admin's token outlasts a deletion, but the watch must not.
+            self.issued.get_or_insert(Issued::AtSeq(docs.seq));
             let Some((id, Some(found))) = docs.docs.pop() else { return Err(wrong_response()) };
             let digest = Some(QueryCall::digest(&found.value));
             self.next_poll = began + AFTER_NONE;
@@ -56,9 +59,12 @@ impl QueryWatcher {
             }
             let update =
                 Update { seq: docs.seq, reset: true, docs: [Entry::new(&id, Some(&found)).text].into() };
-            if let Some(text) = hold_rendered(&self.gateway, &self.space, &update, framing) {
-                (self.call.unless, self.next_poll) = (digest, began + AFTER_NEWS);
-                return Ok(text);
+            match hold_rendered(&self.gateway, &self.space, &update, framing) {
+                Err(_) if !patience.is_zero() => patience = patience.saturating_sub(AFTER_NONE),
+                held => {
+                    (self.call.unless, self.next_poll) = (digest, began + AFTER_NEWS);
+                    return held;
+                }
             }
         }
     }
@@ -81,6 +87,7 @@ async fn poll(
             {
                 out_of_touch_at = Instant::now() + PATIENCE;
             }
+            Err(error) if matches!(issued, Some(Issued::AtSeq(_))) => return Err(name_a_deletion(error)),
             outcome => return outcome,
         }
         // A call that is not held shows at once whether the executor is back.

@@ -13,9 +13,9 @@ use tidewell_model::watch::ChannelId;
 use tidewell_model::{ApiError, ErrorCode, Millis, Seq, mark};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::PATIENCE;
 use super::hub::{Chore, Errand};
 use super::topic::{Entry, too_large};
+use super::{PATIENCE, name_a_deletion};
 use crate::Gateway;
 use crate::calls::{unavailable, wrong_response};
 
@@ -123,14 +123,8 @@ async fn keep_topic(gateway: &Gateway, errand: Arc<Errand>) {
                 sleep(RETRY_PAUSE).await;
             }
             Ok(Err(error)) | Err(error) => {
-                let error = match error.code {
-                    ErrorCode::Unauthorized => {
-                        unavailable("the space has been deleted since the watch began")
-                    }
-                    _ => error,
-                };
                 let mut hub = gateway.watches.0.lock();
-                hub.slot(errand.id).topic.end(error);
+                hub.slot(errand.id).topic.end(name_a_deletion(error));
                 hub.account(errand.id);
             }
         }

@@ -10,13 +10,14 @@ use bytes::Bytes;
 use tidewell_model::watch::Target;
 use tidewell_model::{ApiError, Name};
 
+use super::PATIENCE;
 use super::hub::TopicId;
 use super::topic::{ReaderId, Update};
 use crate::Gateway;
 
 /// How long a stream or a WebSocket stays silent at most, so that both ends and any proxy know that it lives.
 pub const HEARTBEAT: Duration = Duration::from_secs(15);
-/// How long an update waits for the memory that slow clients hold.
+/// How often an update asks for the memory that slow clients hold.
 const ROOM_RETRY: Duration = Duration::from_millis(100);
 const FRAMING_BYTES: usize = 96;
 
@@ -44,14 +45,16 @@ impl Watcher {
     /// The next update, or why there will be none. Dropping the future loses nothing.
     pub async fn next(&self, framing: Framing) -> Result<Bytes, ApiError> {
         let hub = &self.gateway.watches.0;
+        let mut patience = PATIENCE;
         loop {
             let update = poll_fn(|context| {
                 let taken = hub.lock().slot(self.topic).topic.take(self.reader, context.waker());
                 taken.transpose().map_or(Poll::Pending, Poll::Ready)
             });
             let update = update.await?;
-            if let Some(text) = hold_rendered(&self.gateway, &self.space, &update, framing) {
-                return Ok(text);
+            match hold_rendered(&self.gateway, &self.space, &update, framing) {
+                Err(_) if !patience.is_zero() => patience = patience.saturating_sub(ROOM_RETRY),
+                held => return held,
             }
             drop(update);
             hub.lock().slot(self.topic).topic.rewind(self.reader);
@@ -66,17 +69,17 @@ impl Drop for Watcher {
     }
 }
 
-/// `None` while slow clients hold the memory for it.
+/// Fails while slow clients hold the memory for it.
 pub(super) fn hold_rendered(
     gateway: &Gateway,
     space: &Name,
     update: &Update,
     framing: Framing,
-) -> Option<Bytes> {
+) -> Result<Bytes, ApiError> {
     let bytes = FRAMING_BYTES + update.docs.iter().map(|text| text.len() + 1).sum::<usize>();
-    let text = gateway.memory.account(space).hold_made(bytes, || render(update, framing, bytes)).ok()?;
+    let text = gateway.memory.account(space).hold_made(bytes, || render(update, framing, bytes))?;
     gateway.metrics.count_update(update.reset);
-    Some(text)
+    Ok(text)
 }
 
 fn render(Update { seq, reset, docs }: &Update, framing: Framing, bytes: usize) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! The WebSocket, which carries many requests and watches at once.
 //!
-//! One future serves a connection. While the client takes no bytes, nothing is read from it and no
-//! update is made for it, so all that can pile up is one answer for each request that it had started.
+//! One future serves a connection. While the client takes no bytes, no update is made for it, and it is
+//! read only until a bounded number of answers wait. So a token can be renewed during a long message.
 
 mod metered;
 mod session;
@@ -32,6 +32,8 @@ const MESSAGE_BYTES: usize = limits::COMMIT_BYTES + (1 << 20);
 const WRITE_BYTES: usize = 64 * 1024;
 /// Messages read, or written, before other connections get a turn.
 const TURN: usize = 256;
+/// The library queues a pong for each ping, also while nothing can be written.
+const UNANSWERED_PINGS: usize = 1024;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const REASON_BYTES: usize = 123;
 
@@ -83,6 +85,7 @@ struct Connection<'a, S> {
     session: Session<'a>,
     /// Kept until the next read, which would else take its memory, however large, as its buffer for good.
     last_read: Option<Bytes>,
+    unanswered_pings: usize,
     opened_at: Instant,
     sent_at: Instant,
 }
@@ -94,7 +97,8 @@ pub async fn converse(gateway: &Arc<Gateway>, stream: impl AsyncRead + AsyncWrit
         .serve(Metered::new(stream, &gateway.memory));
     let now = Instant::now();
     let session = Session::new(gateway);
-    let mut connection = Connection { socket, session, last_read: None, opened_at: now, sent_at: now };
+    let mut connection =
+        Connection { socket, session, last_read: None, unanswered_pings: 0, opened_at: now, sent_at: now };
     let mut alarm = pin!(sleep(TOKEN_TIMEOUT));
     let end = poll_fn(|context| match connection.advance(context, alarm.as_mut()) {
         Ok(()) => Poll::Pending,
@@ -134,7 +138,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn read(&mut self, context: &mut Context<'_>) -> Result<bool, End> {
         let mut has_new_token = false;
         for _ in 0..TURN {
-            if self.session.is_backed_up() || self.socket.poll_ready_unpin(context)?.is_pending() {
+            if self.socket.poll_ready_unpin(context)?.is_ready() {
+                self.unanswered_pings = 0;
+            }
+            if self.session.is_backed_up() || self.unanswered_pings >= UNANSWERED_PINGS {
                 return Ok(has_new_token);
             }
             let next = self.socket.poll_next_unpin(context);
@@ -142,6 +149,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             let Poll::Ready(message) = next else { return Ok(has_new_token) };
             let message = message.ok_or(End::Gone)??;
             if !message.is_text() && !message.is_binary() {
+                self.unanswered_pings += usize::from(message.is_ping());
                 self.socket.get_mut().end_control_frame(message.as_payload().len());
                 continue;
             }

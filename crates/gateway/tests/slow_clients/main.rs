@@ -26,6 +26,7 @@ const HANDSHAKE: &str = "GET /v1/connect HTTP/1.1\r\nConnection: upgrade\r\nUpgr
 const LAST: u8 = 0x80;
 const CONTINUATION: u8 = 0;
 const TEXT: u8 = 1;
+const PING: u8 = 9;
 const PONG: u8 = 10;
 
 type Listener = Box<dyn FnMut(Message) + Send>;
@@ -189,6 +190,16 @@ async fn a_kept_connection_answers_for_as_long_as_it_looks_open() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn no_answer_may_be_stored_by_a_browser() {
+    let rig = Rig::reading(|_| (SECOND, Ok(1.into())));
+    for line in ["GET /v1/spaces/s/docs/a", "GET /v1/spaces/s/docs?prefix=a", "GET /healthz", "GET /none"] {
+        let mut answer = String::new();
+        rig.request(line, 0, "").await.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains("\r\ncache-control: no-store\r\n"), "{answer}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_trickle_of_a_body_is_refused() {
     let rig = Rig::new();
     let mut client = rig.request("PUT /v1/spaces/s/docs/a", 5_000, "").await;
@@ -256,6 +267,17 @@ async fn pings_and_pongs_do_not_use_up_the_memory_for_bodies() {
     }
     send_frame(&mut client, LAST | TEXT, br#"{"id":1,"method":"GET","path":"/healthz"}"#).await;
     assert_eq!(short_frame(&mut client).await, br#"{"id":1,"status":200,"body":{"status":"ok"}}"#);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn pongs_do_not_pile_up_for_a_client_that_takes_none() {
+    let mut client = Rig::new().socket().await;
+    let pings = async {
+        for _ in 0..5_000 {
+            send_frame(&mut client, LAST | PING, &[0; 125]).await;
+        }
+    };
+    assert!(timeout(10 * SECOND, pings).await.is_err());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -15,7 +15,7 @@ type Reply = (Duration, Result<Value, ErrorCode>);
 
 impl Rig {
     /// Its store takes every watch, and answers reads as `read` says.
-    fn reading(mut read: impl FnMut(&Selection) -> Reply + Send + 'static) -> Self {
+    pub fn reading(mut read: impl FnMut(&Selection) -> Reply + Send + 'static) -> Self {
         let rig = Self::new();
         let gateway = Arc::downgrade(&rig.gateway);
         *rig.node.on_message.lock() = Some(Box::new(move |message| {
@@ -156,4 +156,46 @@ async fn a_large_message_for_which_there_is_no_room_gets_429_and_its_socket_goes
         send_frame(&mut client, LAST | TEXT, message.to_string().as_bytes()).await;
         assert_eq!(next_message(&mut client).await["status"], status);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_watch_for_whose_update_there_is_no_room_ends_and_does_not_fall_silent() {
+    let rig = Rig::reading(|selection| match selection {
+        Selection::Targets(_) | Selection::Query(_) => (BRIEFLY, Ok(json!("x".repeat(20_000)))),
+        _ => (BRIEFLY, Ok(json!("x".repeat(32 << 20)))),
+    });
+    let mut untaken = rig.request("GET /v1/spaces/s/docs/a", 0, "").await;
+    assert_eq!(status(&mut untaken).await, 200);
+    let mut client = rig.watching([of_id("a".into()), of_query()]).await;
+    for _ in 0..2 {
+        assert_eq!(next_message(&mut client).await["status"], 429);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_token_is_renewed_while_a_large_state_is_on_its_way() {
+    let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(500_000)))));
+    let mut client = rig.watching([of_id("a".into())]).await;
+    sleep(SECOND).await;
+    // Longer than the connection's buffer, so it gets through only if it is read.
+    let renewal = json!({ "id": 2, "token": rig.token }).to_string() + &" ".repeat(5_000);
+    timeout(SECOND, send_frame(&mut client, LAST | TEXT, renewal.as_bytes())).await.unwrap();
+}
+
+/// On real sockets and a real clock, since the kernel's buffers decide.
+#[tokio::test]
+async fn a_client_that_reads_slowly_but_steadily_is_not_cut_off() {
+    let rig = Rig::reading(|_| (BRIEFLY, Ok(json!("x".repeat(8 << 20)))));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(rig.gateway.clone().serve(listener, 1, None));
+    let request = format!("GET /v1/spaces/s/docs/a HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", rig.token);
+    client.write_all(request.as_bytes()).await.unwrap();
+    let mut body = vec![0; 8 << 20];
+    let (slow, fast) = body.split_at_mut(35 * 25_000);
+    for piece in slow.chunks_mut(25_000) {
+        client.read_exact(piece).await.unwrap();
+        sleep(SECOND).await;
+    }
+    client.read_exact(fast).await.unwrap();
 }

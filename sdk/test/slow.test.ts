@@ -1,0 +1,77 @@
+// Links, nodes and token functions that are slow.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "tidewell";
+import WebSocket, { WebSocketServer } from "ws";
+import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
+
+/** Its sockets take anything, and say nothing. */
+async function pretendNode(t: TestContext, onRequest?: RequestListener) {
+  const server = createServer(onRequest).listen(0, "127.0.0.1");
+  const sockets = new WebSocketServer({ server });
+  t.after(() => {
+    for (const socket of sockets.clients) socket.terminate();
+    server.close().closeAllConnections();
+  });
+  await once(server, "listening");
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, sockets };
+}
+
+describe("slowness", { concurrency: true }, () => {
+  test("an answer that keeps coming is waited for, and an upload is given time", async (t) => {
+    const asked: unknown[] = [];
+    const { url } = await pretendNode(t, async (request, response) => {
+      asked.push(request.method);
+      await request.toArray();
+      response.setHeader("content-type", "application/json");
+      for (let second = 0; second < 9; second++) {
+        if (request.url?.includes("/docs")) response.write(" ");
+        await sleep(1000);
+      }
+      response.end('{"seq":1,"docs":[]}');
+    });
+    const client = new Client({ url, space: "s", token: "t", timeoutMs: PATIENCE_MS });
+    await Promise.all([client.list("").next(), client.put("large", "x".repeat(900_000))]);
+    assert.deepEqual(asked.sort(), ["GET", "POST"]);
+  });
+
+  test("a token function that takes long to fail ends the watches", async (t) => {
+    const [{ url }, failure, errors] = [await pretendNode(t), new Error("no server"), [] as Error[]];
+    const token = () => sleep(8000).then(() => Promise.reject(failure));
+    const client = new Client({ url, space: "s", token, WebSocket, timeoutMs: 1 });
+    t.after(() => client.close());
+    client.watch({ ids: ["a"] }, () => {}, { onError: (error) => errors.push(error) });
+    await eventually("the error", () => errors.length > 0);
+    assert.deepEqual(errors, [failure]);
+  });
+
+  test("known_issue_the_built_in_websocket_keeps_a_script_alive_beside_a_silent_node", async (t) => {
+    const { url, sockets } = await pretendNode(t);
+    sockets.on("connection", (socket) =>
+      socket.on("message", (text) => {
+        const { id, watch } = JSON.parse(`${text}`);
+        if (watch) socket.send(JSON.stringify({ id, seq: 1, reset: true, docs: [] }), () => socket.pause());
+      }),
+    );
+    const code = `import { Client } from "./sdk/src/index.ts";
+      const client = new Client({ url: "${url}", space: "s", token: "t" });
+      await new Promise((resolve) => client.watch({ ids: ["a"] }, resolve));
+      setTimeout(() => { client.close(); console.log("finished"); }, 500);`;
+    const flags = [
+      "--import=tsx",
+      "--input-type=module",
+      ...("WebSocket" in globalThis ? [] : ["--experimental-websocket"]),
+    ];
+    const script = new Service(process.execPath, [...flags, "--eval", code], ROOT);
+    t.after(() => script.stop());
+    await script.prints(/finished/);
+    await sleep(3000);
+    assert.ok(script.isRunning, "the script has ended, so this issue is gone");
+    for (const socket of sockets.clients) socket.terminate();
+    await eventually("the script to end with its socket", () => !script.isRunning);
+  });
+});
