@@ -4,7 +4,7 @@
 
 **Cause.** Such a value is not waited for, or the write that mends its input could never come. Its change was then judged by the space's last write, whatever that had touched.
 
-**Fix.** The store keeps the seq of each stale mark, and the seq at which the present run of skipping commits began. A value that was stale before then is not muted. A stuck value always gets a mark of its own, and followed values count as caught up only once their marks are right. So no ordinary write's trigger is lost, through any crash. In the other direction the executor watches a value that a skipping commit left stale, as it does a new program's, and says so if nothing that the value finally read has had an ordinary write since.
+**Fix.** The store keeps the seq of each stale mark, and the seq at which the present run of skipping commits began. A value that was stale before then is not muted. A stuck value always gets a mark of its own, and followed values count as caught up only once their marks are right. So no ordinary write's trigger is lost, through any crash. Only `restore --space`, which replaces those writes too, still mutes every value. In the other direction the executor watches a value that a skipping commit left stale, as it does a new program's, and says so if nothing that the value finally read has had an ordinary write since.
 
 **Cost.** A stale mark is up to 9 bytes longer, and a muted wave reads the graph's row of each value that it changes.
 

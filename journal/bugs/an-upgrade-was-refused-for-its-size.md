@@ -2,10 +2,10 @@
 
 **Found by** a tester of events. An `upgrade` of 4,000 programs with 4.5 KB of config each got 413.
 
-**Cause.** An upgrade is one commit. It writes each program's row again, config included, and names it once more in the change row. It had a limit of its own, 32 MiB.
+**Cause.** An upgrade is one commit. It wrote each program's row again, config included, and named it once more in the change row. It had a limit of its own, 32 MiB.
 
-**Fix, in part.** That limit is gone, and the 80 MiB of any edit remain: about 40 MiB of configs, or 10 KB for each of 4,000 programs. Such an upgrade costs a larger entry.
+**Fix.** Taking that limit away left the 80 MiB of any edit, which is about 40 MiB of configs. Now an upgrade carries no config. It leaves each program's row alone, and writes a small one beside it with the new code, manifest and version, which the next deploy folds in. Its change row has the programs without their configs, and the executor keeps those that it has. Configs in rows of their own would have had to be moved there first, by the very commit that is too large.
 
-**Still open.** A larger one is refused, with the limit's name, and changes nothing. Its programs can be deployed one by one. No attempt was made to lift that. It takes configs in rows of their own, and changes that name only the new code, which is a new layout for two kinds of row.
+**Cost.** Each read of a program's row takes one more lookup, unless the leader has it cached. The two manifests of each program still count towards the 80 MiB.
 
-**Tests.** `an_upgrade_moves_four_thousand_programs_with_some_kilobytes_of_config_each`, `known_issue_an_upgrade_moves_programs_with_over_forty_megabytes_of_config`.
+**Tests.** `an_upgrade_moves_programs_with_more_config_than_a_commit_can_hold`, `an_upgrade_keeps_the_config_and_lasts_until_the_next_deploy`, `an_upgrade_leaves_each_program_its_config_whenever_its_space_opens`.

@@ -10,7 +10,7 @@ use tidewell_model::request::{LoadFault, Refusal, Request, Response, Selection};
 use tidewell_model::{ErrorCode, EventErrorCode, Message};
 
 use crate::language::{Op, get, id, increment, name};
-use crate::user::SPACE;
+use crate::user::{SPACE, code};
 use crate::world::{STORE, Setup, World, loads_in};
 
 fn counter(setup: Setup) -> World {
@@ -201,6 +201,27 @@ fn an_event_queued_before_an_upgrade_runs_the_new_code_or_fails_and_blocks_nothi
     world.deploy_plain(&["renamed"]);
     assert_eq!(world.run("renamed", increment("count")), 2);
     world.finish();
+}
+
+/// The upgrade comes before, between or after the snapshots from which the space opens.
+#[test]
+fn an_upgrade_leaves_each_program_its_config_whenever_its_space_opens() {
+    for wait in 0..30 {
+        let mut world = World::new(Setup { short_pages: 1.0, ..Setup::default() });
+        let [old, new] = [&["old"][..], &["old", "new"]].map(|derived| code(&["run"], &[], &[], derived));
+        for (program, number) in [("p", 1), ("q", 2)] {
+            world.deploy(program, vec![("old", vec![]), ("new", vec![Op::Add(number)])]);
+        }
+        world.upgrade(&new, &old);
+        world.settle();
+        world.filter = Box::new(|_| Some(1));
+        world.evict();
+        world.post("p", Vec::new());
+        world.run_for(wait);
+        world.upgrade(&old, &new);
+        assert_eq!([world.value("@p/new"), world.value("@q/new")], [1, 2], "{wait}");
+        world.finish();
+    }
 }
 
 #[test]

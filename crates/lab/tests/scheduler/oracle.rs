@@ -54,7 +54,10 @@ impl History {
                     self.waves.entry((space.clone(), wave.epoch, wave.number)).or_insert(wave.clone());
                 assert!(first == wave, "two waves have one name");
             }
-            Request::Commit(_) | Request::Deploy { .. } | Request::RemoveProgram(_) => {
+            Request::Commit(_)
+            | Request::Deploy { .. }
+            | Request::Upgrade { .. }
+            | Request::RemoveProgram(_) => {
                 self.spaces.entry(space.clone()).or_default();
                 self.requests.insert(id.number, (space.clone(), request.clone()));
             }
@@ -197,6 +200,7 @@ impl Replay<'_> {
             Request::Deploy { program, code: Some(CodeRef::New(code)), config: Some(config), .. } => {
                 self.state.install(program, Some((code, config)));
             }
+            Request::Upgrade { from, to } => self.state.upgrade(from, &to),
             Request::RemoveProgram(program) => self.state.install(program, None),
             other => unreachable!("no test sends {other:?}"),
         }

@@ -11,7 +11,7 @@ use tidewell_model::index::{Ask, IndexQuery, Key};
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Entry, Host, ListQuery, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::wave::{DerivedValue, is_under};
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, Name, Text};
+use tidewell_model::{CodeHash, DocId, EventError, EventErrorCode, Json, Name, Text};
 
 use crate::language::{Library, entry};
 
@@ -55,6 +55,12 @@ impl State {
         let (docs, programs, derived, values, evaluating, outside_cycle, undo, inputs) = Default::default();
         let (space, script) = (space.clone(), library.script(false));
         Self { space, script, docs, programs, derived, values, evaluating, outside_cycle, undo, inputs }
+    }
+
+    pub fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) {
+        for (program, (_, config)) in self.programs.clone().into_iter().filter(|(_, it)| it.0.hash == from) {
+            self.install(program, Some((to.clone(), config)));
+        }
     }
 
     pub fn install(&mut self, program: Name, new: Option<(Arc<Code>, Json)>) {

@@ -24,6 +24,22 @@ fn split(text: &str) -> (&str, &str) {
     text.split_once(':').unwrap_or((SPACE, text))
 }
 
+pub fn code(streams: &[&str], indexes: &[(&str, &str)], triggers: &[&str], derived: &[&str]) -> Arc<Code> {
+    let manifest = Manifest {
+        streams: streams.iter().map(|stream| name(stream)).collect(),
+        derived: derived.iter().map(|derived| name(derived)).collect(),
+        indexes: indexes
+            .iter()
+            .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
+            .collect(),
+        queries: vec![name("ask")],
+        triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
+    };
+    let source = format!("{manifest:?}");
+    let (javascript, source_map) = Default::default();
+    Arc::new(Code { hash: CodeHash::of(&source), source, javascript, source_map, manifest })
+}
+
 impl World {
     pub fn call_id(&mut self) -> CallId {
         self.calls += 1;
@@ -73,24 +89,12 @@ impl World {
         triggers: &[&str],
         derived: Vec<(&str, Vec<Op>)>,
     ) -> u64 {
+        let code = code(streams, indexes, triggers, &Vec::from_iter(derived.iter().map(|it| it.0)));
         let derived: Vec<_> = derived.into_iter().map(|(derived, ops)| (name(derived), ops)).collect();
-        let manifest = Manifest {
-            streams: streams.iter().map(|stream| name(stream)).collect(),
-            derived: derived.iter().map(|(name, _)| name.clone()).collect(),
-            indexes: indexes
-                .iter()
-                .map(|&(index, prefix)| IndexSpec { name: name(index), prefix: prefix.into() })
-                .collect(),
-            queries: vec![name("ask")],
-            triggers: triggers.iter().map(|&prefix| prefix.into()).collect(),
-        };
-        let source = format!("{manifest:?}");
-        let (javascript, source_map) = Default::default();
-        let code = Code { hash: CodeHash::of(&source), source, javascript, source_map, manifest };
         let (space, program) = split(program);
         let request = Request::Deploy {
             program: name(program),
-            code: Some(CodeRef::New(Arc::new(code))),
+            code: Some(CodeRef::New(code)),
             config: Some(self.library.config(derived)),
             accept_from: Some(vec!["*".into()]),
             annotation: None,
@@ -100,6 +104,10 @@ impl World {
 
     pub fn deploy(&mut self, program: &str, derived: Vec<(&str, Vec<Op>)>) {
         self.deploy_streams(program, &["run"], derived);
+    }
+
+    pub fn upgrade(&mut self, from: &Code, to: &Arc<Code>) {
+        self.ask(SPACE, Request::Upgrade { from: from.hash, to: to.clone() }).unwrap();
     }
 
     pub fn deploy_plain(&mut self, programs: &[&str]) {

@@ -61,6 +61,8 @@ pub struct Change {
     pub docs: Vec<(DocId, Option<Json>)>,
     pub programs: Vec<(Name, Option<Program>)>,
     pub skips_triggers: bool,
+    /// The programs keep their configs, which are left out here.
+    pub is_upgrade: bool,
 }
 
 /// An executor's answer to a store's probe, given off the lanes.

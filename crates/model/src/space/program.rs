@@ -67,6 +67,11 @@ pub struct Program {
 }
 
 impl Program {
+    /// For a program of an upgrade, which comes without its config.
+    pub fn with_config_of(self, old: &Self) -> Self {
+        Self { config: old.config.clone(), ..self }
+    }
+
     pub fn accepts_effects_from(&self, space: &Name, program: &Name) -> bool {
         self.accept_from.iter().any(|entry| match entry.split_once('/') {
             Some(pair) => pair == (space.as_str(), program.as_str()),

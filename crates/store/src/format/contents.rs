@@ -8,8 +8,8 @@ use tidewell_model::storage::Table;
 use tidewell_model::{ApiError, DocId, HashMap, Json, Name, SpaceHash};
 
 use super::rows::{
-    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, OUTBOX, PROGRAMS, REQUESTS,
-    SECRETS, StoredSecret, TIMERS,
+    CARRIED, CODE, DELETION_KEYS, DOCS, DUE_TIMERS, EARLY_TOKENS, EVENTS, Installed, OUTBOX, PROGRAMS,
+    REQUESTS, SECRETS, StoredSecret, TIMERS, UPGRADES,
 };
 use super::{Family, Header, Row, decode, name_in};
 use crate::problem::{Problem, Result};
@@ -75,7 +75,7 @@ impl Contents {
 
     fn gather(rows: Vec<StoredRow>) -> Result<Self> {
         let (mut contents, mut sources, mut programs) = (Self::default(), HashMap::default(), Vec::new());
-        let mut deleted_at = 0;
+        let (mut deleted_at, mut upgrades) = (0, HashMap::default());
         for row in rows {
             if row.table == Table::Spaces {
                 deleted_at = decode::<Header>(&row.value).and_then(|it| it.deletion).map_or(0, |it| it.seq);
@@ -89,6 +89,8 @@ impl Contents {
                 contents.documents.extend([id.zip(doc.value.ok()).ok_or(DOCS.malformed())?]);
             } else if let Some((key, installed)) = read(&PROGRAMS, &row)? {
                 programs.push((name_in(key).ok_or(PROGRAMS.malformed())?, installed));
+            } else if let Some((key, upgrade)) = read(&UPGRADES, &row)? {
+                upgrades.insert(name_in(key).ok_or(UPGRADES.malformed())?, upgrade);
             } else if let Some((_, code)) = read(&CODE, &row)? {
                 sources.insert(code.hash, code);
             } else if let Some(name) = SECRETS.own_key(row.table, &row.key).and_then(name_in) {
@@ -98,7 +100,7 @@ impl Contents {
             }
         }
         for (name, installed) in programs {
-            let (program, annotation) = (installed.program, installed.annotation);
+            let Installed { program, annotation, .. } = installed.after(upgrades.remove(&name));
             let code = sources.get(&program.code).ok_or(CODE.malformed())?.clone();
             let (config, accept_from) = (program.config, program.accept_from);
             contents.programs.push(SavedProgram { name, code, config, accept_from, annotation });

@@ -188,6 +188,8 @@ impl Row for FailureRow {
     }
 }
 
+impl Row for Upgraded {}
+
 impl Row for TimerKey {}
 
 impl Row for StoredSecret {
@@ -221,12 +223,18 @@ impl Row for Change {
     fn from_format_1(bytes: &[u8]) -> Option<Self> {
         let (seq, docs, programs) = whole::<(Seq, _, Vec<(Name, Option<OldProgram>)>)>(bytes)?;
         let programs = programs.into_iter().map(|(name, program)| (name, program.map(Into::into))).collect();
-        Some(Self { seq, docs, programs, skips_triggers: false })
+        Some(Self { seq, docs, programs, skips_triggers: false, is_upgrade: false })
     }
 
     /// The header alone said whether it skipped triggers.
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|(seq, docs, programs)| Self { seq, docs, programs, skips_triggers: false })
+        whole(bytes).map(|(seq, docs, programs)| Self {
+            seq,
+            docs,
+            programs,
+            skips_triggers: false,
+            is_upgrade: false,
+        })
     }
 }
 

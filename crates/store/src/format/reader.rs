@@ -3,8 +3,9 @@
 use tidewell_model::Name;
 use tidewell_model::storage::{Scan, Table, View};
 
-use super::{Family, Header, KeyPart, Row, SpacePrefix, decode, successor};
-use crate::problem::{Problem, Result};
+use super::rows::{Installed, PROGRAMS, UPGRADES};
+use super::{Family, Header, KeyPart, Row, SpacePrefix, decode, name_in, successor};
+use crate::problem::{Problem, Result, absent_if_malformed};
 
 /// Some of a family's rows, by their own keys.
 #[derive(Clone, Debug, Default)]
@@ -69,6 +70,17 @@ impl Reader<'_> {
     pub fn get<K: KeyPart, R: Row>(&self, family: &Family<K, R>, key: &K) -> Result<Option<R>> {
         let bytes = self.view.get(family.table, &self.prefix.key(family.tag, key))?;
         bytes.map(|bytes| family.decode(&bytes)).transpose()
+    }
+
+    pub fn program(&self, name: &Name) -> Result<Option<Installed>> {
+        self.get(&PROGRAMS, name)?.map(|row| Ok(row.after(self.get(&UPGRADES, name)?))).transpose()
+    }
+
+    /// For a row that a scan of [`PROGRAMS`] gave. `None` if it is malformed.
+    pub fn scanned_program(&self, key: &[u8], row: &[u8]) -> Result<Option<(Name, Installed)>> {
+        let Some((name, row)) = name_in(key).zip(decode::<Installed>(row)) else { return Ok(None) };
+        let upgrade = absent_if_malformed(self.get(&UPGRADES, &name).map(Some))?;
+        Ok(upgrade.map(|upgrade| (name, row.after(upgrade))))
     }
 
     /// Visits each row's own key and its bytes, for as long as `visit` returns true.

@@ -22,7 +22,9 @@ pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
+/// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
+pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
 pub const CODE: Family<CodeHash, Arc<Code>> = Family::new(Data, b'c', "source");
 pub const CODE_USES: Family<CodeHash, CodeUse> = Family::new(Data, b'u', "count of a source's programs");
 /// By source.
@@ -98,6 +100,23 @@ pub struct Installed {
     pub version: Seq,
     /// The deployer's own text, which means nothing to the cluster.
     pub annotation: Text,
+}
+
+/// What upgrades have changed of a program since its last deploy. It lies apart, so that they rewrite no config.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upgraded {
+    pub code: CodeHash,
+    pub manifest: Manifest,
+    pub version: Seq,
+}
+
+impl Installed {
+    pub fn after(mut self, upgrade: Option<Upgraded>) -> Self {
+        if let Some(Upgraded { code, manifest, version }) = upgrade {
+            (self.program.code, self.program.manifest, self.version) = (code, manifest, version);
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

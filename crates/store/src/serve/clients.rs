@@ -10,9 +10,7 @@ use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
 use super::pages::is_full;
-use crate::format::rows::{
-    CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, PROGRAMS, values_of,
-};
+use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, values_of};
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::{find_event, no_such_event, no_such_program};
@@ -113,7 +111,7 @@ impl Snapshot<'_> {
     }
 
     pub(super) fn program(&self, name: &Name) -> Result<Response> {
-        let row = self.rows.get(&PROGRAMS, name)?.ok_or_else(|| no_such_program(name))?;
+        let row = self.rows.program(name)?.ok_or_else(|| no_such_program(name))?;
         let Installed { program, version, annotation, .. } = row;
         let code = self.rows.get(&CODE, &program.code)?.ok_or_else(|| CODE.malformed())?;
         Ok(Response::Program { program, source: code.source.clone(), version, annotation })

@@ -7,8 +7,8 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, Name};
 
 use super::Snapshot;
-use crate::format::rows::{Installed, PROGRAMS};
-use crate::format::{Family, Span, decode, name_in};
+use crate::format::rows::PROGRAMS;
+use crate::format::{Family, Span};
 use crate::problem::Result;
 
 /// A page, or a reply of several, ends with the item that takes it past this size.
@@ -62,7 +62,7 @@ impl Snapshot<'_> {
     /// A malformed program is left out, so its events fail and the other programs run.
     pub(super) fn programs(&self, after: Option<&Name>, limit: u32) -> Result<Page<(Name, Program)>> {
         self.page(&PROGRAMS, &Span::all().after(after), limit, |key, row| {
-            Ok(name_in(key).zip(decode::<Installed>(row).map(|row| row.program)))
+            Ok(self.rows.scanned_program(key, row)?.map(|(name, row)| (name, row.program)))
         })
     }
 }

@@ -248,6 +248,15 @@ fn a_space_that_is_being_put_back_runs_nothing_and_keeps_its_work_whoever_leads(
 }
 
 #[test]
+fn a_backup_has_each_program_as_its_last_upgrade_left_it() {
+    let world = &mut World::new(Mode::Warm);
+    let [old, new] = ["old", "new"].map(|source| code(source, &[], &[]));
+    world.ok("a", deploy("p", old.clone()));
+    world.ok("a", Request::Upgrade { from: old.hash, to: new.clone() });
+    assert_eq!(Contents::of(rows_of(world)).unwrap().programs[0].code, new);
+}
+
+#[test]
 fn a_space_that_is_put_back_into_another_cluster_keeps_its_former_tenant_out() {
     let [old, new] = &mut [Mode::Warm; 2].map(World::new);
     old.put("a", "doc", "1");

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Write as _;
 
+use tidewell_model::CodeHash;
 use tidewell_model::EventErrorCode::{self, *};
 use tidewell_model::event::{LogLevel, LogLine};
 use tidewell_model::hops::Hops;
@@ -84,12 +85,14 @@ fn the_stored_format_has_not_changed() {
     let failed = world.failures("a").remove(0).id;
     world.ok("a", Request::RetryFailure(failed));
     write_keys_and_tokens(world);
+    world.ok("a", deploy("r", code("old", &[], &[])));
+    world.ok("a", Request::Upgrade { from: CodeHash::of("old"), to: code("source", &["d"], &["x"]) });
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 30, "the header and every family of rows");
+    assert_eq!(families.len(), 31, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -101,11 +101,32 @@ fn an_upgrade_moves_four_thousand_programs_with_some_kilobytes_of_config_each() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upgrade is refused for its size")]
-fn known_issue_an_upgrade_moves_programs_with_over_forty_megabytes_of_config() {
-    let answer = upgrade_programs_with_config(200, 250_000);
-    assert!(
-        answer.is_ok() || code_of(answer) != ErrorCode::LimitExceeded,
-        "known issue: an upgrade is refused for its size"
-    );
+fn an_upgrade_moves_programs_with_more_config_than_a_commit_can_hold() {
+    upgrade_programs_with_config(400, 250_000).unwrap();
+}
+
+#[test]
+fn an_upgrade_keeps_the_config_and_lasts_until_the_next_deploy() {
+    in_every_mode(|world| {
+        let shown = |world: &mut World| match world.ok("a", Request::Program(name("p"))) {
+            Response::Program { program, source, version, .. } => (source, program.config, version),
+            other => panic!("{other:?}"),
+        };
+        world.install("a");
+        world.ok("a", change("p", None, Some("1")));
+        for (from, to) in [("plain", "second"), ("second", "third")] {
+            let before = shown(world).2;
+            world.ok("a", Request::Upgrade { from: CodeHash::of(from), to: code(to, &[], &[]) });
+            let (source, config, version) = shown(world);
+            assert_eq!((source.as_str(), config, version > before), (to, json("1"), true));
+        }
+        world.ok("a", change("p", None, Some("2")));
+        assert!(matches!(shown(world), (source, config, _) if source == "third" && config == json("2")));
+        world.ok("a", Request::Upgrade { from: CodeHash::of("third"), to: code("fourth", &[], &[]) });
+        world.ok("a", deploy("p", code("fifth", &[], &[])));
+        assert_eq!(shown(world).0, "fifth");
+        world.ok("a", Request::Upgrade { from: CodeHash::of("fifth"), to: code("sixth", &[], &[]) });
+        world.ok("a", Request::RemoveProgram(name("p")));
+        assert!(['c', 'p', 'q'].iter().all(|&tag| world.keys(Table::Data, "a", tag).is_empty()));
+    });
 }

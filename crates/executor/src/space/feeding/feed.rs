@@ -114,7 +114,7 @@ impl Space {
         self.lag.repair_at = self.is_behind().then_some(cx.now + GRACE);
     }
 
-    fn apply_change(&mut self, cx: &mut Context, change: Change) {
+    fn apply_change(&mut self, cx: &mut Context, mut change: Change) {
         self.waves.note_change(&change, !self.followers.is_empty(), cx.now);
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
@@ -133,6 +133,9 @@ impl Space {
                 }
             }
             self.disturb(&id, Cause::Client);
+        }
+        for (name, new) in change.programs.iter_mut().filter(|_| change.is_upgrade) {
+            *new = new.take().zip(self.programs.get(name)).map(|(new, old)| new.with_config_of(old));
         }
         self.note_deploys(&change.programs, change.seq);
         self.deploy(change.programs);

@@ -22,6 +22,8 @@ use crate::space::{Space, Start};
 pub struct Opening {
     /// Each with the seq at which it was so.
     programs: BTreeMap<Name, (Seq, Option<Program>)>,
+    /// Each program's last upgrade. Its config may come with a later page.
+    upgrades: BTreeMap<Name, (Seq, Program)>,
     /// The seq of the newest page of programs.
     programs_seq: Seq,
     programs_done: bool,
@@ -107,7 +109,12 @@ impl Space {
             for (name, program) in change.programs {
                 self.newborn.watch_newborn(&name, program.as_ref(), change.seq, |_| false);
                 opening.changed_programs.insert(name.clone());
-                opening.learn(name, change.seq, program);
+                match program {
+                    Some(program) if change.is_upgrade => {
+                        _ = opening.upgrades.insert(name, (change.seq, program))
+                    }
+                    program => opening.learn(name, change.seq, program),
+                }
             }
         }
         if let Some(after) = after {
@@ -136,7 +143,12 @@ impl Space {
             opening.changes_through = None;
             return self.load_for_space(Want::Changes { after: seq });
         }
-        let opening = self.opening.take().expect("it was just looked at");
+        let mut opening = self.opening.take().expect("it was just looked at");
+        for (name, (seq, new)) in std::mem::take(&mut opening.upgrades) {
+            if let Some((_, Some(old))) = opening.programs.get_mut(&name).filter(|(known, _)| *known < seq) {
+                *old = new.with_config_of(old);
+            }
+        }
         let oldest_page = opening.oldest_programs_seq.unwrap_or_default();
         // A program that no page showed, and that no change has named since the first page, is gone.
         let programs = opening.programs.into_iter().filter(|(_, (seq, _))| *seq >= oldest_page);

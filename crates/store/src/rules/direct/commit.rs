@@ -47,7 +47,10 @@ impl Edit<'_> {
         if !firings.is_empty() {
             self.check_backlog(&user, key.as_ref())?;
         }
-        self.record_change(Change { seq, docs: writes, programs: Vec::new(), skips_triggers }, false);
+        self.record_change(
+            Change { seq, docs: writes, programs: Vec::new(), skips_triggers, is_upgrade: false },
+            false,
+        );
         self.fire(firings)?;
         self.remember_answer(claim, Ok(seq));
         self.counters.direct_commits += 1;

@@ -7,13 +7,10 @@ use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::CodeRef;
 use tidewell_model::{CodeHash, ErrorCode, Json, Name, Seq, Text};
 
-use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS};
-use crate::format::{Span, decode, name_in};
+use crate::format::Span;
+use crate::format::rows::{CODE, CODE_USES, CodeUse, Installed, PROGRAMS, UPGRADES, Upgraded};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
-
-/// A program's name, its old row and what it becomes, with its annotation.
-type Replacement = (Name, Option<Arc<Installed>>, Option<(Program, Text)>);
 
 pub fn no_such_program(name: &Name) -> Problem {
     Problem::not_found(format!("the space has no program {name:?}"))
@@ -28,7 +25,7 @@ impl Edit<'_> {
         if let Some(cached) = self.cache.program(name) {
             return Ok(Some(cached));
         }
-        let row = self.stored.get(&PROGRAMS, name)?.map(Arc::new);
+        let row = self.stored.program(name)?.map(Arc::new);
         self.cache.set_program(name, row.clone(), self.setting.cache_bytes);
         Ok(row)
     }
@@ -77,22 +74,20 @@ impl Edit<'_> {
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
-            old => Ok((hash, self.replace_programs(vec![(name, old, Some((program, annotation)))])?)),
+            old => Ok((hash, self.replace_program(name, old, Some((program, annotation)))?)),
         }
     }
 
     pub(super) fn upgrade(&mut self, from: CodeHash, to: &Arc<Code>) -> Result<Seq> {
-        let mut replacements = Vec::new();
+        let mut moved = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
-            let found = name_in(key).zip(decode::<Installed>(row));
-            if let Some((name, old)) = found.filter(|(_, old)| old.program.code == from) {
-                let new = Program { code: to.hash, manifest: to.manifest.clone(), ..old.program.clone() };
-                let annotation = old.annotation.clone();
-                replacements.push((name, Some(Arc::new(old)), Some((new, annotation))));
-            }
+            let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
+            moved.extend(
+                found.map(|(name, old)| (name, Program { config: Json::from_compact("{}"), ..old.program })),
+            );
             Ok(true)
         })?;
-        if replacements.is_empty() {
+        if moved.is_empty() {
             return Err(no_such_code(from));
         }
         if from == to.hash {
@@ -100,47 +95,78 @@ impl Edit<'_> {
         }
         self.check_room()?;
         self.store_code(to)?;
-        self.replace_programs(replacements)
+        self.change_programs(true, |edit, version| {
+            let mut programs = Vec::with_capacity(moved.len());
+            let row = Upgraded { code: to.hash, manifest: to.manifest.clone(), version };
+            for (name, old) in moved {
+                let new = Program { code: to.hash, manifest: to.manifest.clone(), ..old.clone() };
+                edit.count_replacement(&name, Some(&old), Some(&new))?;
+                edit.put(&UPGRADES, &name, &row);
+                edit.cache.set_program(&name, None, edit.setting.cache_bytes);
+                programs.push((name, Some(new)));
+            }
+            Ok(programs)
+        })
     }
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {
         let old = absent_if_malformed(self.existing_program(&name).map(Some))?;
         self.cancel_timers_of(&name)?;
-        self.replace_programs(vec![(name, old, None)])
+        self.replace_program(name, old, None)
     }
 
-    fn replace_programs(&mut self, replacements: Vec<Replacement>) -> Result<Seq> {
+    /// `None` removes it.
+    fn replace_program(
+        &mut self,
+        name: Name,
+        old: Option<Arc<Installed>>,
+        new: Option<(Program, Text)>,
+    ) -> Result<Seq> {
+        self.change_programs(false, |edit, seq| {
+            let since = old.as_ref().map_or(seq, |old| old.since);
+            let row = new.map(|(program, annotation)| {
+                Arc::new(Installed { since, program, version: seq, annotation })
+            });
+            let program = row.as_ref().map(|row| row.program.clone());
+            edit.count_replacement(&name, old.as_ref().map(|old| &old.program), program.as_ref())?;
+            match &row {
+                Some(row) => edit.put(&PROGRAMS, &name, row),
+                None => edit.delete(&PROGRAMS, &name),
+            }
+            edit.delete(&UPGRADES, &name);
+            edit.cache.set_program(&name, row, edit.setting.cache_bytes);
+            Ok(vec![(name, program)])
+        })
+    }
+
+    /// Makes one commit of what `write` does to the programs that it returns.
+    fn change_programs(
+        &mut self,
+        is_upgrade: bool,
+        write: impl FnOnce(&mut Self, Seq) -> Result<Vec<(Name, Option<Program>)>>,
+    ) -> Result<Seq> {
         self.check_change_backlog()?;
         self.begin_change(false)?;
         let seq = self.next_seq();
         let had_derived_values = self.header.deriving_programs > 0;
-        let mut programs = Vec::with_capacity(replacements.len());
-        for (name, old, new) in replacements {
-            if let Some(old) = &old {
-                self.count_manifest(&name, &old.program.manifest, -1);
-            }
-            let since = old.as_ref().map_or(seq, |old| old.since);
-            let row = new.clone().map(|(program, annotation)| {
-                Arc::new(Installed { since, program, version: seq, annotation })
-            });
-            match &row {
-                Some(row) => {
-                    self.count_manifest(&name, &row.program.manifest, 1);
-                    self.count_code_use(&row.program, 1)?;
-                    self.put(&PROGRAMS, &name, row);
-                }
-                None => self.delete(&PROGRAMS, &name),
-            }
-            // Only now, so that code which the program keeps is never without a user.
-            if let Some(old) = &old {
-                self.count_code_use(&old.program, -1)?;
-            }
-            self.cache.set_program(&name, row, self.setting.cache_bytes);
-            programs.push((name, new.map(|(program, _)| program)));
-        }
-        let skips_triggers = self.header.restoring.is_some();
-        self.record_change(Change { seq, docs: Vec::new(), programs, skips_triggers }, had_derived_values);
+        let (programs, skips_triggers) = (write(self, seq)?, self.header.restoring.is_some());
+        self.record_change(
+            Change { seq, docs: Vec::new(), programs, skips_triggers, is_upgrade },
+            had_derived_values,
+        );
         Ok(seq)
+    }
+
+    fn count_replacement(&mut self, name: &Name, old: Option<&Program>, new: Option<&Program>) -> Result<()> {
+        if let Some(old) = old {
+            self.count_manifest(name, &old.manifest, -1);
+        }
+        if let Some(new) = new {
+            self.count_manifest(name, &new.manifest, 1);
+            self.count_code_use(new, 1)?;
+        }
+        // Only now, so that code which the program keeps is never without a user.
+        old.map_or(Ok(()), |old| self.count_code_use(old, -1))
     }
 
     fn count_manifest(&mut self, name: &Name, manifest: &Manifest, step: i64) {

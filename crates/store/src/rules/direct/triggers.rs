@@ -11,8 +11,8 @@ use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
-use crate::format::rows::{Installed, PROGRAMS, values_of};
-use crate::format::{Span, decode, name_in};
+use crate::format::Span;
+use crate::format::rows::{PROGRAMS, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
@@ -229,7 +229,7 @@ impl Edit<'_> {
         if self.cache.triggers.is_none() {
             let mut triggers = Triggers::default();
             self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
-                if let Some((name, row)) = name_in(key).zip(decode::<Installed>(row)) {
+                if let Some((name, row)) = self.stored.scanned_program(key, row)? {
                     triggers.add(&name, &row.program.manifest.triggers);
                 }
                 Ok(true)
