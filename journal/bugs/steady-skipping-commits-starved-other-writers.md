@@ -8,6 +8,6 @@
 
 **Cost.** Where both kinds flow, each waits for a round trip to the executor. A change that got 503 at once may now wait up to 8 s for each party ahead of it, and 8 s for the values.
 
-**Slow values.** At first, a party that had waited 8 s got 503 and the next went on, which put the values behind again. So values that needed longer shut the other kind out after all. Now a party that waits in vain for the second time within a minute keeps its place: all held changes get 503, and the other kind stays held back. It loses the place if none of its changes has come back after 8 s more. Handlers keep theirs at once, since they do not ask again. So one attempt costs the others no more than before, but a client that keeps repeating a change holds up the other kind for as long as the values take. Without an executor nothing is held.
+**Slow values.** At first, a party that had waited 8 s got 503 and the next went on, which put the values behind again. So values that needed longer shut the other kind out after all. Now a party that waits in vain for the second time within a minute keeps its place: all held changes get 503, and the other kind stays held back. It loses the place if none of its changes has come back after 8 s more. Handlers keep theirs at once, since the commit that they wait for has been taken. So one attempt costs the others no more than before, but a client that keeps repeating a change holds up the other kind for as long as the values take. Without an executor nothing is held.
 
 **Tests.** `a_steady_flow_of_one_kind_of_change_lets_the_other_kind_in`, `handlers_and_both_kinds_of_change_all_get_on`, `a_change_that_is_repeated_gets_in_however_long_the_values_take`, `handlers_keep_their_place_…`, and the others in the store's `alternation.rs`. `an_import_waits_for_followed_values_but_not_for_others_and_fires_nothing` now expects the import to be held and taken, where it expected 503 first.

@@ -101,6 +101,8 @@ fn event(round: u64) -> [Request; 2] {
         }],
         derived_logs: Vec::new(),
         takes_turn: false,
+        spares_followed: false,
+        asks_to_write: false,
     };
     [
         Request::Post { program, stream, payload, user: "user-1".into(), key, wait: 1_000 },

@@ -309,6 +309,39 @@ fn known_issue_a_handover_ends_the_muting_of_a_value_that_cannot_be_computed() {
     );
 }
 
+/// A skipping commit waits in vain for a followed value whose input has an outage.
+fn beside_a_waiting_import() -> World {
+    let mut world = following(vec![get("input"), get("slow")]);
+    world.deploy_plain(&["writer"]);
+    world.settle();
+    world.fault("slow", LoadFault::Flaky(1_000_000));
+    world.evict();
+    world.put("input", 1);
+    world.run_for(100);
+    world.commit_as(SPACE, vec![(id("imported"), Some(Json::of(&1)))], true);
+    world.run_for(100);
+    world
+}
+
+#[test]
+fn handlers_go_on_once_the_import_that_they_waited_for_is_refused() {
+    let mut world = beside_a_waiting_import();
+    assert_eq!(world.run("writer", increment("input")), 2);
+    assert_eq!(told(&world), NOTHING);
+    assert_eq!(told_once_mended(world), 1);
+}
+
+#[test]
+fn a_waiting_import_holds_up_no_handler_whose_writes_no_followed_value_reads() {
+    let mut world = beside_a_waiting_import();
+    assert_eq!(world.run("writer", increment("other")), 1);
+    world.clear_faults();
+    assert_eq!(world.value("@p/v"), 1);
+    world.settle();
+    assert_eq!(world.value("imported"), 1, "it was still waiting");
+    world.finish();
+}
+
 /// The model has no limits, so this history is not replayed.
 #[test]
 fn a_value_that_was_too_large_for_its_triggers_comes_back_under_another_holder() {

@@ -151,6 +151,10 @@ pub struct Wave {
     pub stale_count: u64,
     /// Though some are stale, those that triggers follow are current, or cannot be computed for a failed load.
     pub followed_are_current: bool,
+    /// Its writes leave no followed value to be computed.
+    pub spares_followed: bool,
+    /// It has no runs, and is to be refused if writes must still wait for the followed values.
+    pub asks_to_write: bool,
     /// In the order in which they ran.
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.

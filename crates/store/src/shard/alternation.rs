@@ -136,7 +136,8 @@ impl Alternation {
         }
     }
 
-    /// Notes that the first has waited in vain. Handlers do not ask again, so they need not have done so before.
+    /// Notes that the first has waited in vain. Handlers wait only for a commit that was taken, so they need not
+    /// have done so before.
     fn keeps_its_place(&mut self, space: &Name, now: Millis) -> bool {
         let Some(party) = self.parties(space).next().filter(|it| !it.is_away()).map(|it| it.party) else {
             return false;

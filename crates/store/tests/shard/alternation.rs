@@ -2,6 +2,7 @@
 
 use tidewell_model::ErrorCode;
 use tidewell_model::request::{Commit, Request};
+use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Wave};
 
 use crate::shorthand::*;
@@ -169,6 +170,27 @@ fn a_change_that_is_repeated_no_more_loses_its_place() {
     assert!(!is_taken(world, call));
     world.pass(8_000);
     assert!(is_taken(world, call));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a value that the upgrade corrects fires nothing")]
+fn known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived() {
+    for was_importing in [false, true] {
+        let world = &mut following();
+        world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
+        // A header of format 2, with one stale value and one program that derives and follows.
+        let status = world.status("a");
+        let fields = (2u8, status.seq, status.epoch, [0u8; 7], [1u8; 3], [0u8; 12], was_importing);
+        let header = postcard::to_stdvec(&(fields, [0u8; 3], true, [0u8; 4])).unwrap();
+        let mut rows = world.disk.tables.0.iter_mut();
+        *rows.find(|((table, _), _)| *table == Table::Spaces).unwrap().1 = header.into();
+        world.change_leader();
+        world.pass(100);
+        world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "8")));
+        let has_fired = world.pending("a").len() == 1;
+        assert!(has_fired || was_importing);
+        assert!(has_fired, "known issue: a value that the upgrade corrects fires nothing");
+    }
 }
 
 #[test]

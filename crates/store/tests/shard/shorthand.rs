@@ -191,6 +191,8 @@ impl World {
             derived,
             stale_count: 0,
             followed_are_current: false,
+            spares_followed: false,
+            asks_to_write: false,
             handled,
             derived_logs,
             takes_turn: false,

@@ -25,6 +25,7 @@ const CHANGES_LINGER: Millis = 1_000;
 const CHANGES_BYTES: usize = 256 * KIB;
 /// Stale marks alone wait this long for the loads that would make them needless.
 pub const MARKS_LINGER: Millis = 20;
+const ASK_TO_WRITE_AFTER: Millis = 1_000;
 const RESEND_AFTER_ERROR: Millis = 100;
 
 struct Flight {
@@ -137,6 +138,9 @@ impl Space {
             number: self.waves.last_number,
             seen: self.seq,
             reads: Footprint::read_set(runs.iter().map(|run| &run.footprint).chain(&values), &self.cache),
+            spares_followed: followed_are_current || !self.bear_on_followed(&writes),
+            asks_to_write: !followed_are_current
+                && self.followers.must_catch_up.is_some_and(|at| at <= cx.now),
             writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
@@ -207,7 +211,10 @@ impl Space {
                 self.contention.on_committed();
                 self.oversize.on_committed();
                 self.muting.on_committed(&flight.wave);
-                self.followers.must_catch_up &= !flight.wave.followed_are_current;
+                self.followers
+                    .must_catch_up
+                    .take_if(|_| flight.wave.followed_are_current || flight.wave.asks_to_write);
+                self.followers.must_catch_up.inspect(|&at| self.waves.send_no_later_than(at));
             }
             Verdict::Conflict
             | Verdict::Full
@@ -223,10 +230,12 @@ impl Space {
                 self.unsend_derived(flight.undo, &flight.wave.derived_logs);
                 self.withdraw_queries(None);
                 self.waves.send_no_later_than(cx.now + MARKS_LINGER);
-                self.contention.on_refused();
+                if !flight.wave.asks_to_write {
+                    self.contention.on_refused();
+                }
                 self.send_less(cx, &flight.wave, fate.verdict);
                 if fate.verdict == Verdict::FollowedFirst {
-                    self.followers.must_catch_up = true;
+                    self.followers.must_catch_up = Some(cx.now + ASK_TO_WRITE_AFTER);
                     self.keep_first_runs(cx, 0);
                 }
                 if matches!(fate.verdict, Verdict::Full | Verdict::HasRoom) {

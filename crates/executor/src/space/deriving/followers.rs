@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::Text;
 use tidewell_model::program::Program;
-use tidewell_model::wave::IdRange;
+use tidewell_model::wave::{IdRange, Write};
+use tidewell_model::{Millis, Text};
 
+use super::graph::downstream;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Status, StoredNode};
 use crate::space::Space;
@@ -14,8 +15,9 @@ use crate::space::Space;
 pub struct Followers {
     /// How many programs follow each prefix of derived values.
     prefixes: BTreeMap<Text, usize>,
-    /// The store takes no writes until it hears that the followed values are current.
-    pub must_catch_up: bool,
+    /// The store takes no writes until it hears that the followed values are current. But the commit that it waits to
+    /// let in may be refused, so a wave asks again at this time.
+    pub must_catch_up: Option<Millis>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
 }
@@ -69,6 +71,11 @@ impl Space {
                 self.graph.removed.range::<str, _>(span.bounds()).filter_map(|id| self.cache.find(id));
             members.chain(removed).all(is_told)
         })
+    }
+
+    pub(in crate::space) fn bear_on_followed(&self, writes: &[Write]) -> bool {
+        let readers = downstream(&self.cache, writes.iter().map(|write| &write.id), |_| {});
+        readers.iter().any(|ix| self.followers.follow(&self.cache[*ix].id))
     }
 
     /// The node is clean or stuck. If it was the last followed one, a wave must say so.

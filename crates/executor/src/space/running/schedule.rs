@@ -269,7 +269,9 @@ impl Space {
 
     /// Whether no handler may run before a wave has gone.
     pub(in crate::space) fn handlers_must_wait(&self) -> bool {
-        self.journal.is_full() || self.followers.must_catch_up || self.followers.has_a_value_to_catch
+        self.journal.is_full()
+            || self.followers.must_catch_up.is_some()
+            || self.followers.has_a_value_to_catch
     }
 
     fn may_derive_now(&self, cx: &Context) -> bool {

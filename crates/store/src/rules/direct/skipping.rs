@@ -46,10 +46,15 @@ impl Edit<'_> {
     }
 
     pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
-        let followed = self.header.followed_values();
-        let must_wait = !wave.writes.is_empty()
-            && (followed == Followed::Muted
-                || (followed == Followed::Behind && self.setting.skipping_is_next))
+        let is_in_the_way = match self.header.followed_values() {
+            Followed::Muted => true,
+            Followed::Behind => {
+                self.setting.skipping_is_next && (wave.asks_to_write || !wave.spares_followed)
+            }
+            Followed::Current | Followed::CaughtUp => false,
+        };
+        let must_wait = is_in_the_way
+            && (wave.asks_to_write || !wave.writes.is_empty())
             && self.follows_derived_values()?;
         if must_wait {
             mark!("a wave's writes wait for values that skip triggers");
