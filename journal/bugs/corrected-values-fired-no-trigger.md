@@ -6,6 +6,6 @@
 
 **Fix.** The flag counts only if the old header itself says that values were behind (`format_2.rs`). Format 1 had no such flag.
 
-**What remains.** If a space was stopped while its values were still catching up with such a commit, its corrections fire nothing. One evaluation gives both changes, so they cannot be told apart, and firing would run the triggers that the commit asked to skip.
+**What remains.** If a space was stopped while its values were still catching up with such a commit, its corrections fire nothing. One evaluation gives both changes, so they cannot be told apart, and firing would run the triggers that the commit asked to skip. To catch up first with the old code is not possible, since the faults were also in the engine. Only values that the commit did not touch could be told apart, by an executor, and the result would have to last through a handover. That takes a further kind of stale mark in the protocol and in the format, for a window of mostly milliseconds, once, and it would leave the rest as it is. It was not built. The changelog has the step that avoids the window.
 
-**Test.** `corrected_values_fire_triggers_unless_an_import_was_still_being_derived`.
+**Tests.** `corrected_values_fire_triggers_unless_an_import_was_still_being_derived`, and `known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived`.
