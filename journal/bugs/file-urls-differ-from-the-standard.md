@@ -1,11 +1,15 @@
-# `file:` URLs differ from the standard (open)
+# `file:` URLs differ from the standard
 
-**Found by** the comparison of `URL` and `Intl` with Node.js. `new URL("file://host//a").pathname` is `/a` for `//a`, and `file:///C|/` keeps its bar.
+**Found by** the comparison of `URL` and `Intl` with Node.js. `new URL("file://host//a").pathname` was `/a` for `//a`, and `file:///C|/` kept its bar.
 
 **Cause.** The `url` crate parses them so.
 
-**Tried.** 3,000 random URLs against Node.js 26, to see how far it goes. 183 differed. In those that we read, the differences were in `file:` paths, in a segment such as `C|` before `..`, and in hosts with invalid Punycode, which we refuse. No fix was built. Rewriting the text first would need a second parser, and the one exact library is C++, which [would read tenants' text outside the sandbox](../intl.md).
+**Tried.** 3,000 random URLs against Node.js 26, to see how far it goes. 183 differed. In those that we read, the differences were in `file:` paths, in a segment such as `C|` before `..`, and in hosts with invalid Punycode, which we refuse. Upstream has no release with a fix: 2.5.9 is the newest, and its pull requests 1138, 1147 and 1149 for drives are open. The one exact library that is well kept is C++, which [would read tenants' text outside the sandbox](../intl.md).
+
+**Fix.** The paths of `file:` URLs are resolved in `calls/file_url.rs`, since the crate cannot even hold them. It still parses their hosts and escapes their parts. Setting `protocol` to `file` now works too. Of 30,000 random parses, resolutions and assignments around `file:`, 3 differed from the standard's own `whatwg-url` 14. Those were not `file:` URLs, but opaque paths that end in a space, which the standard has lately begun to escape.
+
+**Still open.** Under other schemes the crate keeps a segment such as `C:` before `..`, which pull request 1138 mends. To get round that here, we would have to find the path in every kind of URL ourselves.
 
 `Intl`'s wording also differs from Node's in places. The standard leaves wording to each engine's data, and two releases of Node.js differ too, so that stays as [the manual](../../docs/globals.md#intl) describes it.
 
-**Test.** `known_issue_file_urls_lose_empty_segments_and_keep_a_bar_after_a_drive`, which is expected to fail.
+**Tests.** `urls_are_as_in_node`, and `known_issue_web_urls_keep_a_segment_like_a_drive_before_two_dots`.

@@ -6,6 +6,7 @@
 mod ambient;
 mod documents;
 mod effects;
+mod file_url;
 mod intl;
 mod job;
 mod refusal;

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use url::{Url, form_urlencoded, quirks};
 
+use super::file_url::{FileUrl, after_scheme};
 use super::text::bounded;
 use super::{Refusal, within};
 use crate::value::{Arguments, Reply};
@@ -11,37 +12,64 @@ use crate::value::{Arguments, Reply};
 /// Punycode takes time as the square of a name's length. DNS allows 253 bytes.
 const ESCAPED_HOST_BYTES: usize = 4096;
 
+enum Parsed {
+    File(FileUrl),
+    Other(Url),
+}
+
 /// Takes a URL and its base, and gives the parts, or nothing if it is invalid.
 pub fn parse(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
     let text = url_text(args)?;
     let parsed = match args.optional(url_text)? {
-        Some(base) => Url::parse(&base).and_then(|base| base.join(&text)),
-        None => Url::parse(&text),
+        Some(base) => resolve(&base, None).and_then(|base| resolve(&text, Some(base))),
+        None => resolve(&text, None),
     };
     parsed.iter().for_each(|url| put(url, reply));
     Ok(())
 }
 
+fn resolve(text: &str, base: Option<Parsed>) -> Option<Parsed> {
+    match (after_scheme(text, matches!(base, Some(Parsed::File(_)))), base) {
+        (Some(rest), Some(Parsed::File(base))) => FileUrl::parse(&rest, Some(base)).map(Parsed::File),
+        (Some(rest), _) => FileUrl::parse(&rest, None).map(Parsed::File),
+        (None, Some(Parsed::Other(base))) => base.join(text).ok().map(Parsed::Other),
+        (None, _) => Url::parse(text).ok().map(Parsed::Other),
+    }
+}
+
 /// Takes a URL, the name of a part and its new value. As the standard has it, an invalid one is ignored.
 pub fn change(args: &mut Arguments<'_>, reply: &mut Reply<'_>) -> Result<(), Refusal> {
-    let url = &mut Url::parse(&url_text(args)?).map_err(|it| Refusal::Misuse(it.to_string()))?;
+    let mut url = resolve(&url_text(args)?, None).ok_or_else(|| Refusal::Misuse("an invalid URL".into()))?;
     let (part, value) = (args.string("a part")?, bounded(args.string("a value")?)?);
     if part.starts_with("host") {
         check_host(&value)?;
     }
-    match &*part {
-        "protocol" => _ = quirks::set_protocol(url, &value),
-        "username" => _ = quirks::set_username(url, &value),
-        "password" => _ = quirks::set_password(url, &value),
-        "host" => _ = quirks::set_host(url, &value),
-        "hostname" => _ = quirks::set_hostname(url, &value),
-        "port" => _ = quirks::set_port(url, &value),
-        "pathname" => quirks::set_pathname(url, &value),
-        "search" => quirks::set_search(url, &value),
-        _ => quirks::set_hash(url, &value),
+    match &mut url {
+        Parsed::File(file) if part == "protocol" => {
+            url = file.with_protocol(&value).map_or(url, Parsed::Other)
+        }
+        Parsed::File(file) => file.set(&part, &value),
+        Parsed::Other(other) => match (part == "protocol").then(|| FileUrl::of(other, &value)).flatten() {
+            Some(file) => url = Parsed::File(file),
+            None => set(other, &part, &value),
+        },
     }
-    put(url, reply);
+    put(&url, reply);
     Ok(())
+}
+
+fn set(url: &mut Url, part: &str, value: &str) {
+    match part {
+        "protocol" => _ = quirks::set_protocol(url, value),
+        "username" => _ = quirks::set_username(url, value),
+        "password" => _ = quirks::set_password(url, value),
+        "host" => _ = quirks::set_host(url, value),
+        "hostname" => _ = quirks::set_hostname(url, value),
+        "port" => _ = quirks::set_port(url, value),
+        "pathname" => quirks::set_pathname(url, value),
+        "search" => quirks::set_search(url, value),
+        _ => quirks::set_hash(url, value),
+    }
 }
 
 fn url_text<'a>(args: &mut Arguments<'a>) -> Result<Cow<'a, str>, Refusal> {
@@ -61,8 +89,16 @@ fn check_host(host: &str) -> Result<(), Refusal> {
 }
 
 /// In the order of `PARTS` in `url.js`.
-fn put(url: &Url, reply: &mut Reply<'_>) {
+fn put(url: &Parsed, reply: &mut Reply<'_>) {
     use quirks::*;
+    let url = match url {
+        Parsed::File(file) => {
+            let parts = file.parts();
+            parts.iter().for_each(|part| reply.string(part));
+            return reply.array(parts.len());
+        }
+        Parsed::Other(url) => url,
+    };
     let parts = [protocol, username, password, host, hostname, port, pathname, search, hash];
     reply.string(href(url));
     reply.string(&origin(url));

@@ -46,14 +46,10 @@ fn urls_are_as_in_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a file URL's path differs from the standard's")]
-fn known_issue_file_urls_lose_empty_segments_and_keep_a_bar_after_a_drive() {
-    let paths =
-        Space::new().result("return ['file://host//a', 'file:///C|/'].map((it) => new URL(it).pathname)");
-    assert!(
-        paths == r#"["//a","/C:/"]"#,
-        "known issue: a file URL's path differs from the standard's: {paths}"
-    );
+#[should_panic(expected = "known issue: a segment like a drive outlasts its two dots")]
+fn known_issue_web_urls_keep_a_segment_like_a_drive_before_two_dots() {
+    let path = Space::new().result("return new URL('https://host/a/C:/..').pathname");
+    assert!(path == r#""/a/""#, "known issue: a segment like a drive outlasts its two dots: {path}");
 }
 
 #[test]
