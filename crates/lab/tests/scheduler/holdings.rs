@@ -120,6 +120,35 @@ fn known_issue_loads_that_were_sent_while_there_was_memory_all_arrive() {
 }
 
 #[test]
+fn a_derived_value_reads_in_the_turn_of_a_run_that_waits_for_it() {
+    let mut world = with_budget(MIB);
+    let spaces = Vec::from_iter((0..200).map(|n| format!("s{n}")));
+    let reads = |docs: &[&str]| Vec::from_iter(docs.iter().map(|doc| get(doc)));
+    let value = padded(1, 7 * MIB / 8);
+    for space in &spaces {
+        let call = world.commit(space, ["a", "b", "c", "d"].map(|doc| (id(doc), Some(value.clone()))).into());
+        world.answer(call).unwrap();
+        world.deploy(
+            &format!("{space}:p"),
+            vec![("sum", vec![get("n"), Op::IfEven(reads(&["c", "d", "e"]))])],
+        );
+        world.put(&format!("{space}:n"), 1);
+    }
+    world.run_for(40_000);
+    world.filter = Box::new(|message| Some(if loads_in(message).next().is_some() { 50 } else { 0 }));
+    let events = Vec::from_iter(
+        spaces.iter().map(|it| world.post(&format!("{it}:p"), reads(&["a", "b", "x", "@p/sum"]))),
+    );
+    // The values go stale once their readers have lined up.
+    world.run_for(90);
+    spaces.iter().for_each(|space| _ = world.put(&format!("{space}:n"), 2));
+    let began = world.now;
+    world.run_until("all have run", |world| events.iter().all(|event| world.is_done(event)));
+    assert!(world.now - began < 5_000, "turns were held until they stalled: {} ms", world.now - began);
+    world.finish();
+}
+
+#[test]
 fn replies_do_not_pile_up_behind_a_feed_that_stands_still() {
     let mut world = with_budget(MIB);
     world.deploy_plain(&["p"]);

@@ -63,19 +63,31 @@ impl Space {
         if read <= NOT_WORTH_A_RERUN || !cx.is_out_of_memory() {
             return;
         }
-        let place = cx.readers.place(job.holding.place.take(), read);
-        if cx.readers.ahead_of(&place) > 0 {
+        job.holding.place = Some(cx.readers.place(job.holding.place.take(), read));
+        if self.readers_ahead_of(cx, owner) > 0 {
             mark!("a run that reads much waits for its turn");
             self.set_aside(owner);
             self.wake(owner, false);
         }
-        self.job(owner).holding.place = Some(place);
+    }
+
+    /// A small reader also has the turns of those that wait for it, which would otherwise hold theirs in vain.
+    fn readers_ahead_of(&mut self, cx: &mut Context, id: JobId) -> u64 {
+        let Job { holding, waiters, .. } = &*self.jobs[&id];
+        let Some(place) = holding.place.as_ref().filter(|_| cx.is_out_of_memory()) else { return 0 };
+        let own = cx.readers.ahead_of(place);
+        if own == 0 || place.is_large() {
+            return own;
+        }
+        let behind = self.jobs_behind(waiters.to_vec());
+        let places =
+            behind.iter().filter_map(|id| self.jobs[&self.jobs[id].owner(*id)].holding.place.as_ref());
+        places.map(|place| cx.readers.ahead_of(place)).fold(own, u64::min)
     }
 
     /// True if the job is not to begin again yet.
     pub(super) fn rests_for_memory(&mut self, cx: &mut Context, id: JobId) -> bool {
-        let place = self.jobs[&id].holding.place.as_ref().filter(|_| cx.is_out_of_memory());
-        let ahead = place.map_or(0, |place| cx.readers.ahead_of(place));
+        let ahead = self.readers_ahead_of(cx, id);
         if ahead > 0 {
             self.set_aside(id);
             self.rest(id, cx.now + LONGEST_WAIT.min(ahead * WAIT_PER_PLACE));

@@ -20,7 +20,7 @@ pub struct Place {
 }
 
 impl Place {
-    fn is_large(&self) -> bool {
+    pub fn is_large(&self) -> bool {
         self.need > SMALL_READS
     }
 }
