@@ -1,6 +1,6 @@
 # A shard stopped although two sound copies ran
 
-**Found by** the simulator and a reading of the code. There are four ways; one is mended, and one in part.
+**Found by** the simulator and a reading of the code. There are four ways; one is mended, and two in part.
 
 ## A restart in the upper half of a split
 
@@ -12,6 +12,17 @@
 any copy ends the vouching, since an older engine could have the split applied again. It costs nothing.
 
 **Test.** `a_process_restarts_at_any_moment_of_a_split_beside_a_dead_voter`.
+
+## A voter that fails while a damaged copy is replaced
+
+**Cause.** The damaged copy had been demoted, and promoting it again takes a quorum.
+
+**Fix.** It stays a voter. Where the leader used to demote it, it now tells it to replace its rows, and does not demote it for its silence while its store is heard. It fetches at a learner's pace. Only one voter is told at a time:
+if damaged voters began by themselves, two of them would stop their group for the whole repair.
+
+**What it cost.** One more message.
+
+**Tests.** `either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair` and `two_damaged_followers_are_repaired_in_turn_under_one_leader`.
 
 ## A copy that missed three changes of members
 
@@ -26,8 +37,9 @@ any copy ends the vouching, since an older engine could have the split applied a
 | Way | Why |
 |---|---|
 | A reboot within 8 s of another store's death | No fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait. `cluster resume` is the operator's word for the difference. |
-| A voter fails while a damaged copy is replaced | The copy is a learner by then, and promoting it takes a quorum. Keeping it a voter would help only with shards that are copied within 8 s, so that was not built. |
+| A voter fails during a repair, after a handover | The next leader has not heard of the damage, and demotes the copy after 8 s, as it does one whose disk was emptied. Sparing every voter that fetches rows would have all of those fetch at full speed beside the load, and was not built. |
 | A copy that missed three changes of members restarts beside a dead voter, and the third has flushed and restarted since | The span is kept in memory, and begins anew at the flushed state. Keeping it with the tickets is unsafe, since the engine may be flushed past a demotion before the log has the note of it. It needs a field in the stored record, which was not built. |
 
-The first two have tests: `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group` and `known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_group`.
+The first has the test `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group`.
+The second has `known_issue_a_voter_that_fails_after_a_handover_during_a_repair_stops_the_group`.
 The third has `known_issue_a_copy_that_missed_three_changes_of_members_waits_if_the_other_has_restarted_too`.

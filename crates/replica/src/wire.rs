@@ -59,6 +59,10 @@ pub(crate) enum Message {
     Hurry,
     /// For no group.
     Refusal(Refusal),
+    /// The leader of this term can spare the damaged voter while it replaces its rows.
+    Repair {
+        term: u64,
+    },
 }
 
 /// The sender has dropped an envelope, since it listens to another start of that store.

@@ -33,6 +33,7 @@ impl<T> Group<T> {
             written: Default::default(),
             retention: Default::default(),
             repair_at: 0,
+            is_spared: false,
             drop_at: 0,
             is_reading_entries: false,
             dirty: false,

@@ -64,7 +64,7 @@ impl Goal {
 impl<T> Group<T> {
     /// As far as this copy knows, no quorum counts on it.
     pub(super) fn is_learner(&self, context: &Context<T>) -> bool {
-        self.claim().is_some() && !self.record.layout.is_voter(context.me())
+        self.claim().is_some() && (self.is_spared || !self.record.layout.is_voter(context.me()))
     }
 
     /// The goal is from before the snapshot, so a learner asks how far the log has got since.

@@ -142,8 +142,15 @@ impl<T> Group<T> {
         if beat == Beat::Quiet {
             self.quiet_until = Some(context.now + 2 * context.config.quiet_ms);
         }
-        if damaged && !self.record.layout.is_voter(context.me()) && context.now >= self.repair_at {
+        if !self.record.layout.is_voter(context.me()) {
+            self.begin_repair(context, leader);
+        }
+    }
+
+    pub(super) fn begin_repair(&mut self, context: &mut Context<T>, leader: NodeId) {
+        if self.record.contents == Contents::Damaged && context.now >= self.repair_at {
             self.start_catching_up(context, leader, self.raft.term);
+            self.is_spared = true;
         }
     }
 

@@ -72,6 +72,8 @@ pub(crate) struct Group<T> {
     retention: retention::Retention,
     /// A damaged copy does not try to replace itself again before then.
     repair_at: Millis,
+    /// Its leader could do without it when its present recovery began.
+    is_spared: bool,
     /// A copy that lacks the room for a snapshot does not drop its rows again before then.
     drop_at: Millis,
     /// Another thread reads entries for one copy at a time.
@@ -161,8 +163,11 @@ impl<T> Group<T> {
             Message::Fetched { nonce, reply } => self.on_fetched(context, nonce, reply),
             Message::PullEnded { nonce } => self.on_pull_ended(context, nonce),
             Message::KeepLog(window) => self.on_copying(context, from, 0, window),
+            Message::Repair { term } if term == self.raft.term && self.leader() == Some(from) => {
+                self.begin_repair(context, from)
+            }
             Message::Hurry => context.pace.hurry(&context.config),
-            Message::Pull(_) | Message::Chunk(_) | Message::Refusal(_) => {}
+            Message::Pull(_) | Message::Chunk(_) | Message::Refusal(_) | Message::Repair { .. } => {}
         }
     }
 

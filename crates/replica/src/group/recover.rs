@@ -432,7 +432,7 @@ impl<T> Group<T> {
         };
         let needs_snapshot = !self.record.has_state() || self.raft.raft_log.committed < oldest;
         let wants_repair = self.record.contents == Contents::Damaged
-            && !self.record.layout.is_voter(context.me())
+            && self.is_learner(context)
             && context.now >= self.repair_at;
         let usable = |answer: &Answer| {
             self.can_install(&answer.record)
@@ -477,7 +477,7 @@ impl<T> Group<T> {
     }
 
     pub(super) fn activate(&mut self, context: &mut Context<T>) {
-        self.phase = Phase::Active;
+        (self.phase, self.is_spared) = (Phase::Active, false);
         self.recovered_index = match context.tickets.own(self.id) {
             Some(Recall::WholeSince(_, index)) if self.ticket.is_claim => index,
             _ => self.log().last().index,

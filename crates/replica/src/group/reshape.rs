@@ -15,6 +15,7 @@ use super::lead::{Follower, Handover};
 use crate::command::Reshape;
 use crate::context::Context;
 use crate::layout::{Contents, Layout, Standing};
+use crate::wire::Message;
 use crate::{CopyStatus, Refused};
 
 /// With one voter, no other copy could tell it that its disk is old.
@@ -163,14 +164,17 @@ impl<T> Group<T> {
             return;
         }
         self.call_roll(context);
+        if !is_damaged {
+            self.order_repair(context);
+        }
         let Some(leadership) = &self.leadership else { return };
         // A damaged leader cannot repair others, so it treats them as sound.
         let needs_repair = |follower: &Follower| follower.damaged && !is_damaged;
         let change = leadership.followers.iter().find_map(|follower| {
             let standing = if self.record.layout.is_voter(follower.node) {
                 let is_silent = context.now - follower.heard >= context.config.demote_ms;
-                let is_due = is_silent || (needs_repair(follower) && self.is_roll_answered(follower));
-                let must_go = is_due && self.can_spare(context, follower.node);
+                let is_excused = follower.is_in_repair && !context.peers.is_silent(follower.node);
+                let must_go = is_silent && !is_excused && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
                 let is_briefed = follower.round >= leadership.briefing_round;
@@ -185,6 +189,21 @@ impl<T> Group<T> {
         }
     }
 
+    /// One voter at a time. It keeps its vote, since promoting it again would take a quorum that may be gone by then.
+    fn order_repair(&mut self, context: &mut Context<T>) {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        let damaged = followers.filter(|it| it.damaged && self.record.layout.is_voter(it.node));
+        let next = damaged.max_by_key(|follower| follower.is_in_repair);
+        let next = next.filter(|it| self.is_roll_answered(it) && self.can_spare(context, it.node));
+        if let Some(node) = next.map(|follower| follower.node)
+            && let Some(follower) = self.leadership.as_mut().and_then(|it| it.follower_mut(node))
+        {
+            mark!("a damaged voter is told to repair itself");
+            follower.is_in_repair = true;
+            self.send(context, node, Message::Repair { term: self.raft.term });
+        }
+    }
+
     /// A damaged copy's vote still counts, and another voter may have just failed unnoticed, the leader's own
     /// disk included. So the others first have to sync an entry that is newer than the news of the damage.
     fn call_roll(&mut self, context: &mut Context<T>) {
@@ -195,6 +214,7 @@ impl<T> Group<T> {
         }
         let last = self.log().last().index;
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
+            follower.is_in_repair &= follower.damaged;
             follower.roll_call = follower.damaged.then_some(follower.roll_call.unwrap_or(last));
         }
     }

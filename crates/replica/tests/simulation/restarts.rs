@@ -177,16 +177,59 @@ fn known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group() {
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
 
+/// A snapshot then takes several times as long as a silent voter keeps its vote.
+fn with_slow_repairs(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3, 1, |config| {
+        tiny(config);
+        config.snapshot_bytes_per_s = 10_000;
+    });
+    cluster.has_power = true;
+    (0..100).for_each(|_| cluster.write_everywhere());
+    cluster
+}
+
+#[test]
+fn either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair() {
+    for moment in (0..24_000).step_by(1_000).chain((10..600).step_by(40)) {
+        for dead in 0..2 {
+            let mut cluster = with_slow_repairs(moment);
+            cluster.core(2).report_corrupt(1);
+            cluster.run(moment);
+            cluster.crash(dead);
+            cluster.write(0);
+            cluster.start(dead);
+            cluster.await_that("the repair", |cluster| !cluster.status(2, 1).unwrap().damaged);
+            cluster.check();
+        }
+    }
+}
+
+/// The next leader takes the copy for a silent one, and demotes it.
 #[test]
 #[should_panic(expected = "known issue: two sound copies wait")]
-fn known_issue_a_voter_that_fails_while_a_damaged_copy_is_replaced_stops_the_group() {
-    let mut cluster = with_power(1);
-    cluster.write_everywhere();
+fn known_issue_a_voter_that_fails_after_a_handover_during_a_repair_stops_the_group() {
+    let mut cluster = with_slow_repairs(1);
     cluster.core(2).report_corrupt(1);
-    cluster.await_that("its demotion", |cluster| cluster.role(2, 1) == Some(Role::Learner));
-    cluster.crash(1);
+    cluster.run(2_000);
+    cluster.core(0).transfer(1, id(1)).unwrap();
+    cluster.run(5_000);
+    cluster.crash(0);
     cluster.run(60_000);
     assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+}
+
+#[test]
+fn two_damaged_followers_are_repaired_in_turn_under_one_leader() {
+    let mut cluster = with_slow_repairs(1);
+    let route = cluster.core(0).route(1);
+    (1..3).for_each(|node| cluster.core(node).report_corrupt(1));
+    let took = cluster.await_that("both repairs", |cluster| {
+        cluster.offer_write(0);
+        assert_eq!(cluster.core(0).route(1), route);
+        (1..3).all(|node| cluster.status(node, 1).is_some_and(|it| it.role == Role::Follower && !it.damaged))
+    });
+    assert!(took > 20_000, "the repairs were too short to show anything: {took} ms");
+    cluster.check();
 }
 
 /// Node 1 is down meanwhile, and node 2 then dies.

@@ -37,6 +37,8 @@ pub(super) struct Follower {
     pub damaged: bool,
     /// An entry that was proposed after its damage became known.
     pub roll_call: Option<u64>,
+    /// It has been told to replace its damaged rows.
+    pub is_in_repair: bool,
     pub reluctant: bool,
     /// Whether it held, at the last beat, all that was committed at the beat before.
     pub keeps_up: bool,
@@ -90,7 +92,7 @@ impl<T> Leadership<T> {
         self.followers.iter().find(|follower| follower.node == node)
     }
 
-    fn follower_mut(&mut self, node: NodeId) -> Option<&mut Follower> {
+    pub(super) fn follower_mut(&mut self, node: NodeId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.node == node)
     }
 
@@ -105,6 +107,7 @@ impl<T> Leadership<T> {
                     round: 0,
                     damaged: false,
                     roll_call: None,
+                    is_in_repair: false,
                     reluctant: false,
                     keeps_up: false,
                     matched: 0,
