@@ -9,7 +9,7 @@
 | A job kept what it had loaded, but the derived values that it waited for did not, and nor did a withdrawn run. Each attempt was as slow as the first, and lost again. | A job that has lost inherits those documents, up to a run's limit. A withdrawn run keeps its own. |
 | A derived value's loads went by the age of its own job, which is younger than all that wait for it. | They go by the oldest of those. |
 | Hundreds of older reads took all the room for loads. | Events and reads take turns. |
-| A handler's shield lapsed in the midst of a row of loads. | It is renewed if any load of its chain has ended meanwhile. |
+| A handler's shield lapsed in the midst of a row of loads. | It is renewed if any load of its chain has ended meanwhile, [up to a bound](one-handlers-slow-loads-stopped-its-space.md). |
 | The limit on a wave's runs grew back with every wave, and runs that were dropped for a wave's size asked for a turn. | It grows only with a wave that reaches it, and such a loss asks for no turn. |
 
 **Not taken.** Letting a handler that has lost five times put off every other handler. Its slow loads would then hold up programs that have nothing to do with it.

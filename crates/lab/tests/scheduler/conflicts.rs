@@ -1,9 +1,10 @@
 //! Clients' direct writes against runs that have not committed.
 
 use tidewell_model::Message;
-use tidewell_model::request::Request;
+use tidewell_model::event::EventId;
+use tidewell_model::request::{LoadFault, Request};
 
-use crate::language::{Op, get, increment, list, set};
+use crate::language::{Op, get, increment, list, padded, set};
 use crate::world::{Setup, World};
 
 /// A warm space whose waves take 50 ms to reach the store, so that a direct write can get there first.
@@ -204,4 +205,76 @@ fn a_space_with_a_backlog_loses_few_runs_to_a_direct_writer() {
         assert!(runs < 2_400 && longest_write < 50);
         world.finish();
     }
+}
+
+/// Starts a handler that reads `rate` and has 30 s of loads before it, and has it lose eight times.
+fn slow_loser(lose: impl Fn(&mut World)) -> (World, EventId) {
+    let mut world = World::default();
+    world.deploy_plain(&["slow", "other"]);
+    world.fault("cold/", LoadFault::Delay(200));
+    let loads = (0..150).map(|n| list(&format!("cold/{n}/")));
+    let event = world.post("slow", [get("rate")].into_iter().chain(loads).collect());
+    for _ in 0..8 {
+        world.run_for(250);
+        lose(&mut world);
+    }
+    (world, event)
+}
+
+#[test]
+fn a_turn_does_not_keep_waves_back_for_all_of_a_handlers_slow_loads() {
+    let (mut world, slow) = slow_loser(write_rate);
+    while !world.is_done(&slow) {
+        let began = world.now;
+        world.run("other", increment("count"));
+        assert!(world.now - began < 2_000, "{} ms", world.now - began);
+        world.run_for(200);
+    }
+    world.finish();
+}
+
+#[test]
+fn a_shield_does_not_put_handlers_off_for_all_of_a_handlers_slow_loads() {
+    let (world, _) = slow_loser(|world| {
+        let began = world.now;
+        world.run("other", increment("rate"));
+        assert!(world.now - began < 2_000, "{} ms", world.now - began);
+    });
+    world.finish();
+}
+
+/// Runs a handler each of whose attempts has so many other documents to load, while `rate` keeps changing.
+fn gets_through_a_chase(loads: usize, change: impl Fn(&mut World)) -> bool {
+    let mut world = World::default();
+    world.deploy_plain(&["slow", "other"]);
+    world.fault("cold/", LoadFault::Delay(400));
+    let chase = (0..loads).map(|n| Op::Follow(format!("cold/{n}/").leak()));
+    // After so much, no neighbours are loaded ahead.
+    let large = ["a", "b", "c", "d"];
+    world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
+    let slow = world.post("slow", large.into_iter().chain(["rate"]).map(get).chain(chase).collect());
+    while !world.is_done(&slow) && world.now < 120_000 {
+        change(&mut world);
+        world.run_for(20);
+    }
+    let is_done = world.is_done(&slow);
+    world.finish();
+    is_done
+}
+
+fn write_rate(world: &mut World) {
+    let write = world.put("rate", world.now);
+    world.answer(write).unwrap();
+}
+
+#[test]
+fn a_handler_whose_slow_loads_depend_on_a_hot_document_gets_through() {
+    assert!(gets_through_a_chase(40, |world| _ = world.run("other", increment("rate"))));
+    assert!(gets_through_a_chase(15, write_rate));
+}
+
+#[test]
+#[should_panic(expected = "known issue: it starves")]
+fn known_issue_a_handler_with_very_slow_loads_that_a_client_keeps_redirecting_gets_through() {
+    assert!(gets_through_a_chase(45, write_rate), "known issue: it starves");
 }

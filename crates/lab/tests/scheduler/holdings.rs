@@ -235,3 +235,52 @@ fn runs_that_have_read_next_to_nothing_are_not_run_again_and_keep_no_other_from_
     assert_eq!(world.take_started(), [""; 0]);
     world.finish();
 }
+
+/// Reads of so many MiB of stored documents.
+fn large_reads(world: &mut World, prefix: &str, mib: usize) -> Vec<Op> {
+    let docs = Vec::from_iter((0..2 * mib).map(|n| format!("{prefix}{n}")));
+    world.put_all(docs.iter().map(|doc| (doc.clone(), padded(1, MIB / 2))));
+    world.run_for(300);
+    docs.iter().map(|doc| get(doc)).collect()
+}
+
+#[test]
+fn a_large_run_and_the_large_values_that_it_reads_do_not_wait_for_each_other() {
+    let mut world = with_budget(MIB);
+    let (own, outer, inner) = [("own/", 24), ("outer/", 4), ("inner/", 4)]
+        .map(|(prefix, mib)| large_reads(&mut world, prefix, mib))
+        .into();
+    let outer = [vec![get("rate")], outer, vec![get("@values/inner")]].concat();
+    world.deploy("values", vec![("outer", outer), ("inner", [vec![get("rate")], inner].concat())]);
+    world.deploy_plain(&["p"]);
+    world.settle();
+    world.evict();
+    let (began, event) = (world.now, world.post("p", [own, vec![get("@values/outer")]].concat()));
+    while !world.is_done(&event) {
+        assert!(world.now - began < 1_000, "it has waited until it was set aside");
+        world.put("rate", world.now);
+        world.run_for(20);
+    }
+    world.finish();
+}
+
+/// No handler runs until the value has caught up with the commit.
+#[test]
+fn a_followed_value_does_not_wait_for_a_large_run_that_waits_for_it_to_catch_up() {
+    let mut world = with_budget(MIB);
+    let (own, inputs) = (large_reads(&mut world, "own/", 40), large_reads(&mut world, "input/", 4));
+    world.deploy("values", vec![("sum", [vec![get("rate")], inputs].concat())]);
+    world.deploy_following("follower", &["@values/"], Vec::new());
+    world.deploy_plain(&["large", "small"]);
+    world.settle();
+    world.evict();
+    world.fault("own/", LoadFault::Delay(10));
+    let large = world.post("large", own);
+    world.run_until("memory has run out", |world| world.total(|stats| stats.cache_bytes) > 25 * MIB as u64);
+    let import = world.commit_as(SPACE, vec![(id("rate"), Some(padded(1, 0)))], true);
+    world.answer(import).unwrap();
+    let began = world.now;
+    world.run("small", vec![Op::Add(7), Op::Set(id("rate"))]);
+    assert!(world.now - began < 500 && !world.is_done(&large), "{} ms", world.now - began);
+    world.finish();
+}

@@ -4,8 +4,8 @@
 //! it has finished. If it lost to clients, the space also takes its turn, during which the store holds
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
 //! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss.
-//! A handler's has that long for each of its loads. So a slow load holds others up for a bounded time, and the job
-//! still gets through in the end.
+//! A handler's has that long for each of its loads, up to a total that doubles too. So slow loads hold others up for a
+//! bounded time, and the job still gets through in the end. A turn has a bound of its own, as it holds up all programs.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
@@ -37,6 +37,8 @@ const WARY_FOR: Millis = 2_000;
 const BUSY_RUNS: usize = 3;
 const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
+/// How long any shield, and any turn, bears with a row of loads.
+const LEAST_FOR_LOADS: Millis = 1_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Turn {
@@ -59,6 +61,8 @@ pub struct Contention {
     /// Halved with each wave.
     recent_runs: usize,
     asked_at: Millis,
+    /// After this the turn waits only for jobs that can run.
+    awaits_loads_until: Option<Millis>,
     /// How long the last turn took to get.
     pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
@@ -76,7 +80,7 @@ impl Contention {
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.shields.first().map(|(at, _)| *at)
+        self.shields.first().map(|(at, _)| *at).into_iter().chain(self.awaits_loads_until).min()
     }
 
     pub fn on_committed(&mut self) {
@@ -138,6 +142,8 @@ impl Space {
         }
         mark!("a job that keeps losing is shielded");
         self.shield(id, now + self.patience_of(id));
+        let for_loads = backoff(FIRST_SHIELD, Millis::MAX, losses.count - LOSSES_ALLOWED);
+        self.job(id).shield_limit = now + for_loads.max(LEAST_FOR_LOADS);
         if losses.to_clients {
             self.contention.want_turn();
         }
@@ -160,12 +166,16 @@ impl Space {
 
     /// Whether the turn's favourite has yet to get as far as the wave.
     pub(in crate::space) fn is_favourite_busy(&self) -> bool {
-        self.contention.favourite.is_some_and(|id| self.can_go_on_without_wave(id))
+        self.contention.favourite.is_some_and(|id| self.is_worth_the_wait(id))
     }
 
     /// A turn must not keep its wave back for a job that waits for that wave, even through others.
-    fn can_go_on_without_wave(&self, id: JobId) -> bool {
-        self.end_of_waits(id).is_some_and(|(_, wait)| *wait != Wait::Wave)
+    fn is_worth_the_wait(&self, id: JobId) -> bool {
+        self.end_of_waits(id).is_some_and(|(_, wait)| match wait {
+            Wait::Nothing => true,
+            Wait::Wave => false,
+            _ => self.contention.awaits_loads_until.is_some(),
+        })
     }
 
     /// The job itself, or the one that it waits for in the end.
@@ -208,11 +218,13 @@ impl Space {
     }
 
     pub(in crate::space) fn lift_shields(&mut self, now: Millis) {
+        self.contention.awaits_loads_until.take_if(|until| *until <= now);
         while let Some(&(_, id)) = self.contention.shields.first().filter(|(until, _)| *until <= now) {
+            let job = &self.jobs[&id];
             if self.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
-            } else if self.jobs[&id].is_writer() && self.progress_of(id) != self.jobs[&id].progress {
-                self.shield(id, now + self.patience_of(id));
+            } else if job.is_writer() && now < job.shield_limit && self.progress_of(id) != job.progress {
+                self.shield(id, job.shield_limit.min(now + self.patience_of(id)));
             } else {
                 self.lift_shield(id);
             }
@@ -283,6 +295,8 @@ impl Space {
         if let Some(Response::Turn(seq)) = answer {
             self.contention.turn = Turn::Held(seq);
             self.contention.round_trip = cx.now - self.contention.asked_at;
+            let patience = self.contention.shields.iter().map(|(_, id)| self.patience_of(*id));
+            self.contention.awaits_loads_until = Some(cx.now + patience.fold(LEAST_FOR_LOADS, Millis::max));
             self.expect(seq, cx.now);
         }
     }
@@ -303,7 +317,7 @@ impl Space {
             Turn::Held(seq) => {
                 let is_awaited = |(_, id): &(Millis, JobId)| {
                     let is_favourite = self.contention.favourite == Some(*id);
-                    (self.jobs[id].is_writer() || is_favourite) && self.can_go_on_without_wave(*id)
+                    (self.jobs[id].is_writer() || is_favourite) && self.is_worth_the_wait(*id)
                 };
                 let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);
                 seq <= self.seq && (all_in || self.handlers_must_wait())
@@ -313,7 +327,7 @@ impl Space {
 
     /// True if there was one.
     pub(super) fn end_turn(&mut self) -> bool {
-        self.contention.favourite = None;
+        (self.contention.favourite, self.contention.awaits_loads_until) = (None, None);
         self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
         self.contention.last_wave_had_turn
     }

@@ -3,7 +3,7 @@
 //! While the thread is short of memory, a job that gets nowhere is *set aside*: it lets go of all that it has read, is not
 //! counted among the few that a space may then have, and starts again when its wait ends. Each time it is given twice as long
 //! first, so it ends however slow its loads are. Once memory has run out, jobs read by turns (`readers`), and are set aside
-//! until theirs has come.
+//! until theirs has come. A job shares its turn with those that it waits for, which may be behind it in line.
 
 use std::collections::BTreeSet;
 
@@ -63,7 +63,8 @@ impl Space {
         if read <= NOT_WORTH_A_RERUN || !cx.is_out_of_memory() {
             return;
         }
-        job.holding.place = Some(cx.readers.place(job.holding.place.take(), read));
+        let is_value = matches!(job.task, Task::Derive(_));
+        job.holding.place = Some(cx.readers.place(job.holding.place.take(), read, is_value));
         if self.readers_ahead_of(cx, owner) > 0 {
             mark!("a run that reads much waits for its turn");
             self.set_aside(owner);
@@ -71,18 +72,17 @@ impl Space {
         }
     }
 
-    /// A small reader also has the turns of those that wait for it, which would otherwise hold theirs in vain.
+    /// A job also has the turns of those that wait for it, if they are large enough.
     fn readers_ahead_of(&mut self, cx: &mut Context, id: JobId) -> u64 {
         let Job { holding, waiters, .. } = &*self.jobs[&id];
         let Some(place) = holding.place.as_ref().filter(|_| cx.is_out_of_memory()) else { return 0 };
-        let own = cx.readers.ahead_of(place);
-        if own == 0 || place.is_large() {
-            return own;
+        let (own, is_large) = (cx.readers.ahead_of(place), place.is_large());
+        if own == 0 {
+            return 0;
         }
         let behind = self.jobs_behind(waiters.to_vec());
-        let places =
-            behind.iter().filter_map(|id| self.jobs[&self.jobs[id].owner(*id)].holding.place.as_ref());
-        places.map(|place| cx.readers.ahead_of(place)).fold(own, u64::min)
+        let places = behind.iter().filter_map(|id| self.jobs[id].holding.place.as_ref());
+        places.filter(|it| it.is_large() || !is_large).map(|it| cx.readers.ahead_of(it)).fold(own, u64::min)
     }
 
     /// True if the job is not to begin again yet.
@@ -103,7 +103,7 @@ impl Space {
         let stalled = self.jobs.iter().filter(|(id, job)| {
             let may_stall = match job.wait {
                 Wait::Loads { .. } | Wait::Job(_) => job.owner(**id) == **id,
-                // What it waits for may be behind it in the line of readers.
+                // It must not keep the line of readers waiting for as long as its space stands still.
                 Wait::Nothing | Wait::Wave => job.holding.place.is_some(),
                 Wait::Rest(_) => false,
             };

@@ -135,6 +135,8 @@ pub struct Job {
     pub shield: Option<Millis>,
     /// Where it stood when it last got that.
     pub progress: Option<(JobId, u32)>,
+    /// No load that is answered prolongs its shield beyond this.
+    pub shield_limit: Millis,
     pub paused: Option<RunKey>,
     pub slices: u64,
     /// It, or one that it has waited for, has taken more than one slice or batch.
@@ -197,6 +199,7 @@ impl Space {
             losses,
             shield: None,
             progress: None,
+            shield_limit: 0,
             paused: None,
             slices: 0,
             is_long: false,

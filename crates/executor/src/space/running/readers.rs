@@ -2,6 +2,7 @@
 //!
 //! Jobs line up as their loads come. One at a time may read much. Of the others the nth may read an nth of a fixed
 //! amount, so the first ones always finish, and what all of them hold hardly grows with their number.
+//! Derived values have lines of their own, since a run that has its turn may be kept standing until they have caught up.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -17,6 +18,7 @@ pub struct Place {
     number: Arc<u64>,
     /// The most that it has read, which it will again if it starts anew.
     need: usize,
+    is_value: bool,
 }
 
 impl Place {
@@ -27,8 +29,8 @@ impl Place {
 
 #[derive(Default)]
 pub struct Readers {
-    /// The small, and the large.
-    lines: [Line; 2],
+    /// The small and the large, of other jobs and of derived values.
+    lines: [[Line; 2]; 2],
 }
 
 #[derive(Default)]
@@ -41,21 +43,21 @@ struct Line {
 
 impl Readers {
     /// The place of a job that has now read so much.
-    pub fn place(&mut self, old: Option<Place>, read: usize) -> Place {
+    pub fn place(&mut self, old: Option<Place>, read: usize, is_value: bool) -> Place {
         let is_large = read > SMALL_READS;
         if let Some(old) = old.filter(|old| old.is_large() || !is_large) {
             return Place { need: old.need.max(read), ..old };
         }
-        let line = &mut self.lines[usize::from(is_large)];
+        let line = &mut self.lines[usize::from(is_value)][usize::from(is_large)];
         line.joined += 1;
         let number = Arc::new(line.joined);
         line.places.push_back((*number, Arc::downgrade(&number)));
-        Place { number, need: read }
+        Place { number, need: read, is_value }
     }
 
     /// At most how many must finish before it is this one's turn.
     pub fn ahead_of(&mut self, place: &Place) -> u64 {
-        let line = &mut self.lines[usize::from(place.is_large())];
+        let line = &mut self.lines[usize::from(place.is_value)][usize::from(place.is_large())];
         line.asked += 1;
         if 2 * line.asked >= line.places.len() {
             line.places.retain(|(_, it)| it.strong_count() > 0);
