@@ -61,6 +61,22 @@ fn code_is_stored_once_and_only_while_it_is_used() {
     });
 }
 
+/// An earlier release may have found other names in the same source.
+#[test]
+fn a_deploy_by_hash_gets_the_names_that_its_source_gave_last() {
+    in_every_mode(|world| {
+        let new = code("same", &["right"], &[]);
+        for program in ["p", "old"] {
+            world.ok("a", deploy(program, code("same", &["wrong"], &[])));
+        }
+        world.ok("a", deploy("p", new.clone()));
+        world.ok("a", change("old", None, Some("1")));
+        world.ok("a", change("q", Some("same"), None));
+        let Response::Program { program, .. } = world.ok("a", Request::Program(name("q"))) else { panic!() };
+        assert_eq!(program.manifest, new.manifest);
+    });
+}
+
 /// An event that was queued for code which is gone must not block its stream for ever.
 #[test]
 fn an_event_queued_before_an_upgrade_still_gets_an_outcome() {

@@ -190,21 +190,26 @@ impl Edit<'_> {
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
+            if let Some(uses) = absent_if_malformed(self.get(&CODE_USES, &code.hash))? {
+                self.put(&CODE_USES, &code.hash, &CodeUse { manifest: code.manifest.clone(), ..uses });
+            }
         }
         Ok(())
     }
 
     fn count_code_use(&mut self, program: &Program, step: i64) -> Result<()> {
-        let programs = match self.get(&CODE_USES, &program.code) {
+        let new = |programs| CodeUse { programs, manifest: program.manifest.clone() };
+        let mut uses = match self.get(&CODE_USES, &program.code) {
             // With the count lost, the code is kept for good.
-            Err(Problem::Malformed(_)) => u64::MAX / 2,
-            row => row?.map_or(0, |row| row.programs).saturating_add_signed(step),
+            Err(Problem::Malformed(_)) => new(u64::MAX / 2),
+            row => row?.unwrap_or_else(|| new(0)),
         };
-        if programs == 0 {
+        uses.programs = uses.programs.saturating_add_signed(step);
+        if uses.programs == 0 {
             self.delete(&CODE_USES, &program.code);
             self.delete(&CODE, &program.code);
         } else {
-            self.put(&CODE_USES, &program.code, &CodeUse { programs, manifest: program.manifest.clone() });
+            self.put(&CODE_USES, &program.code, &uses);
         }
         Ok(())
     }
