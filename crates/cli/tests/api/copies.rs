@@ -42,7 +42,7 @@ fn new_documents_in_a_copy_follow_the_old_ones_and_replace_none() {
 
 #[test]
 fn an_import_that_would_fire_a_trigger_must_say_whether_to() {
-    let [original, copy] = [(); 2].map(|()| Shell::new());
+    let [original, copy] = [(); 2].map(|()| Shell::alone());
     original.space.deploy("p", TOTAL);
     copy.space.deploy("p", TOTAL);
     original.write("new.jsonl", sales(0..5, "100"));
@@ -66,7 +66,7 @@ fn an_import_that_would_fire_a_trigger_must_say_whether_to() {
 
 #[test]
 fn skipping_covers_the_triggers_of_derived_values_until_another_write() {
-    let shell = Shell::new();
+    let shell = Shell::alone();
     let sum = "derive: { sum: (ctx) => ctx.list('sales/').reduce((sum, it) => sum + it.value, 0) }";
     shell.space.deploy("p", &format!("{sum}, {}", TOTAL.replace("sales/", "@p/sum")));
     shell.write("all.jsonl", sales(0..5_000, "1") + r#"{"id":"total","value":5000}"#);
@@ -95,7 +95,7 @@ fn only_a_deployer_may_skip_triggers_but_any_writer_may_import() {
 
 #[test]
 fn an_import_sizes_its_commits_to_what_their_triggers_allow() {
-    let shell = Shell::new();
+    let shell = Shell::alone();
     // A small file that replaces large documents: each event holds the value before.
     let large = format!("\"{}\"", "x".repeat(500_000));
     (0..20).for_each(|number| _ = shell.space.put(&format!("sales/{number}"), &large));

@@ -99,7 +99,7 @@ fn a_repeated_commit_does_not_undo_a_later_write() {
 
 #[test]
 fn what_is_just_within_the_limits_is_taken() {
-    let space = Space::new();
+    let space = Space::alone();
     let largest = json!("x".repeat((1 << 20) - 2));
     space.put(&"i".repeat(512), &largest);
     assert!(space.doc(&"i".repeat(512)) == largest);

@@ -98,7 +98,7 @@ fn a_run_that_passes_a_limit_fails_and_the_next_one_runs() {
     ];
     let streams = excesses.iter().enumerate().map(|(index, body)| format!("s{index}(ctx) {{ {body} }}"));
     let space =
-        Space::running(&format!("on: {{ fine: () => 1, {} }}", streams.collect::<Vec<_>>().join(",")));
+        Space::running_alone(&format!("on: {{ fine: () => 1, {} }}", streams.collect::<Vec<_>>().join(",")));
     for (index, body) in excesses.iter().enumerate() {
         println!("{body}");
         space.post(&format!("s{index}"), "").fails(422, "limit_exceeded");
@@ -121,7 +121,7 @@ fn logs_are_kept_for_runs_that_commit() {
 
 #[test]
 fn a_loop_that_has_a_derived_value_evaluated_again_and_again_runs_out_of_time() {
-    let space = Space::running(
+    let space = Space::running_alone(
         "on: { go(ctx) { for (let n = 0; ; n++) try { ctx.set('n', n); ctx.get('@p/slow'); } catch {} } },
         derive: { slow(ctx) { for (let i = 0; i < 1e6; i++); return ctx.get('n'); } }",
     );

@@ -20,7 +20,7 @@ fn wait_for_count(space: &Space, id: &str, wanted: u64) {
 
 #[test]
 fn a_job_that_sends_itself_the_rest_finishes() {
-    let space = Space::running(
+    let space = Space::running_alone(
         "on: {
             fill(ctx, from) { for (let n = from; n < from + 5000; n++) ctx.set(`old/${n}`, n); },
             purge(ctx) {
@@ -63,7 +63,7 @@ fn a_loop_through_a_send_and_a_change_is_cut_at_the_limit_for_changes() {
 
 #[test]
 fn an_endless_chain_of_sends_is_cut_visibly_whoever_began_it() {
-    let space = Space::running(
+    let space = Space::running_alone(
         "on: {
             again(ctx, id) { ctx.set(id, (ctx.get(id) ?? 0) + 1); ctx.send('p/again', id); },
             later: (ctx, id) => ctx.send('p/again', id, { delayMs: 1 }),
@@ -91,7 +91,7 @@ const MENDER: &str =
 
 fn mends_under_eight_clients(sum: &str, add: impl Fn(&Space, u64, u64) + Sync) {
     const ROUNDS: u64 = 400;
-    let space = Space::running(&MENDER.replace("SUM", sum));
+    let space = Space::running_alone(&MENDER.replace("SUM", sum));
     thread::scope(|scope| {
         for client in 0..8 {
             let (space, add) = (&space, &add);
@@ -118,7 +118,7 @@ fn a_trigger_that_mends_a_stale_total_keeps_up_with_direct_writes() {
 
 #[test]
 fn runaway_triggers_are_cut_though_they_read_what_a_client_goes_on_writing() {
-    let space = Space::running(
+    let space = Space::running_alone(
         "onChange: { 'n/'(ctx, { id, after }) { ctx.get('clock'); ctx.set(id, after + 1); } },
          on: { start(ctx) { for (let n = 0; n < 20; n++) ctx.set(`n/${n}`, 0); } }",
     );

@@ -15,7 +15,15 @@ pub struct Shell {
 
 impl Shell {
     pub fn new() -> Self {
-        Self { space: Space::new(), folder: TempDir::new().unwrap() }
+        Self::at(Space::new())
+    }
+
+    pub fn alone() -> Self {
+        Self::at(Space::alone())
+    }
+
+    fn at(space: Space) -> Self {
+        Self { space, folder: TempDir::new().unwrap() }
     }
 
     pub fn write(&self, name: &str, content: impl AsRef<[u8]>) {

@@ -60,7 +60,7 @@ async fn requests_are_answered_as_over_http() {
 
 #[tokio::test]
 async fn one_connection_carries_many_posts_and_watches_at_once() {
-    let space = Space::running(COUNTER);
+    let space = Space::running_alone(COUNTER);
     let mut socket = connect(&space).await;
     let (watches, posts) = (200, 300);
     for id in 1..=watches {
@@ -83,7 +83,7 @@ async fn one_connection_carries_many_posts_and_watches_at_once() {
 
 #[tokio::test]
 async fn an_array_carries_many_messages_each_way() {
-    let space = Space::running(COUNTER);
+    let space = Space::running_alone(COUNTER);
     let post = |id| request(&space, id, "POST programs/p/streams/add?wait=90", json!({ "body": 1 }));
     let mut socket = client(&space, "none").open_socket(0).await.unwrap();
     let others = [json!({ "id": 0, "token": space.cluster.token }), json!({ "id": 1, "metod": "GET" })];

@@ -7,7 +7,7 @@ use crate::support::{COUNTER, Space, assert_contains, each, eventually};
 
 #[test]
 fn spaces_are_listed_in_pages_with_their_size_load_and_failures() {
-    let shell = Shell::new();
+    let shell = Shell::alone();
     let named = |name: &str| Space::on(shell.space.cluster.clone(), &format!("listed-{name}"));
     let list = |query: &str| shell.space.get(&format!("/v1/spaces?prefix=listed-&{query}")).is(200);
     let line =

@@ -30,17 +30,16 @@ pub fn options(flags: &str) -> Options {
     Options { binary: Some(BINARY.into()), flags, ..Options::default() }
 }
 
-static RUNNING: Mutex<Weak<LocalCluster>> = Mutex::new(Weak::new());
-
-fn is_shared(cluster: &Arc<LocalCluster>) -> bool {
-    RUNNING.lock().unwrap_or_else(PoisonError::into_inner).as_ptr() == Arc::as_ptr(cluster)
+fn new_cluster() -> Arc<LocalCluster> {
+    Arc::new(LocalCluster::start(options("--allow-faults")).unwrap())
 }
 
 /// It stops when its last user ends.
 fn shared_cluster() -> Arc<LocalCluster> {
+    static RUNNING: Mutex<Weak<LocalCluster>> = Mutex::new(Weak::new());
     let mut running = RUNNING.lock().unwrap_or_else(PoisonError::into_inner);
     running.upgrade().unwrap_or_else(|| {
-        let cluster = Arc::new(LocalCluster::start(options("--allow-faults")).unwrap());
+        let cluster = new_cluster();
         *running = Arc::downgrade(&cluster);
         cluster
     })
@@ -109,11 +108,23 @@ impl Space {
         Self::on(shared_cluster(), &format!("space-{}", unique_number()))
     }
 
+    /// On a cluster of its own, for a test whose load could make lanes refuse other tests.
+    pub fn alone() -> Self {
+        Self::on(new_cluster(), "alone")
+    }
+
     /// With the program `p`.
     pub fn running(fields: &str) -> Self {
-        let space = Self::new();
-        space.deploy("p", fields);
-        space
+        Self::new().with_program(fields)
+    }
+
+    pub fn running_alone(fields: &str) -> Self {
+        Self::alone().with_program(fields)
+    }
+
+    fn with_program(self, fields: &str) -> Self {
+        self.deploy("p", fields);
+        self
     }
 
     pub fn on(cluster: Arc<LocalCluster>, name: &str) -> Self {
@@ -185,12 +196,8 @@ impl Space {
                 headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
             let (head, mut body) = self.agent.run(request.body(body.as_ref()).unwrap()).unwrap().into_parts();
             let text = body.with_config().read_to_string().unwrap();
-            // Other tests can overload a lane of the shared cluster. A limit on this test's own space still shows.
-            let is_crowded_out = head.status == 429
-                && text.contains("the cluster gets more requests")
-                && is_shared(&self.cluster);
             Some(Reply { status: head.status.as_u16(), text, headers: head.headers })
-                .filter(|it| it.status != 503 && !is_crowded_out)
+                .filter(|it| it.status != 503)
         })
     }
 

@@ -22,7 +22,7 @@ fn assert_fired(space: &Space, count: usize) {
 
 #[test]
 fn a_run_with_too_many_triggers_fails_whole_and_the_same_work_in_halves_runs_them_all() {
-    let space = Space::running(
+    let space = Space::running_alone(
         "on: {
             fill(ctx, [from, to, letter]) {
                 for (let n = from; n < to; n++) ctx.set(`d/${n}`, letter.repeat(1000));
@@ -59,7 +59,8 @@ fn a_run_with_too_many_triggers_fails_whole_and_the_same_work_in_halves_runs_the
 #[test]
 fn derived_values_whose_triggers_are_too_many_together_change_and_go_apart() {
     let value = |name| format!("{name}: (ctx) => String(ctx.get('n') ?? 0).repeat(600_000)");
-    let space = Space::running(&format!("derive: {{ {} }}", ["a", "b", "c", "d"].map(value).join(", ")));
+    let space =
+        Space::running_alone(&format!("derive: {{ {} }}", ["a", "b", "c", "d"].map(value).join(", ")));
     space.send("POST read", json!({ "ids": ["@p/a", "@p/b", "@p/c", "@p/d"] })).is(200);
     add_triggers(&space, "@p/", 16);
     space.put("n", 1);
@@ -76,7 +77,7 @@ const SIZED: &str = "derive: {
 
 #[test]
 fn a_derived_value_that_is_too_large_for_its_triggers_holds_an_error_while_it_is() {
-    let space = Space::running(SIZED);
+    let space = Space::running_alone(SIZED);
     assert_eq!(space.doc("@p/length"), 1);
     add_triggers(&space, "@p/text", 40);
     space.put("size", 1_000_000);
@@ -98,7 +99,7 @@ fn a_derived_value_that_is_too_large_for_its_triggers_holds_an_error_while_it_is
 
 #[test]
 fn each_trigger_that_a_derived_values_old_value_is_too_large_for_is_listed() {
-    let space = Space::running(SIZED);
+    let space = Space::running_alone(SIZED);
     space.put("size", 1_000_000);
     space.doc("@p/text");
     add_triggers(&space, "@p/text", 40);

@@ -98,7 +98,7 @@ fn a_write_that_no_derived_value_reads_is_shown_beside_them() {
 /// It comes back to one node after another, where other watchers may already be following.
 #[test]
 fn a_watcher_that_reconnects_under_heavy_writes_misses_nothing() {
-    let space = Space::running(TASKS);
+    let space = Space::running_alone(TASKS);
     let query = "id=@p/total&prefix=tasks/";
     let _stayers = [0, 2].map(|node| Events::open(&space, node, query));
     std::thread::scope(|scope| {
@@ -124,7 +124,7 @@ fn a_watcher_that_reconnects_under_heavy_writes_misses_nothing() {
 
 #[test]
 fn a_slow_watcher_skips_to_the_newest_state() {
-    let space = Space::new();
+    let space = Space::alone();
     let (mut events, mut mirror) = (Events::open(&space, 0, "id=big&id=round"), Mirror::default());
     let (rounds, big) = (64, "x".repeat(800_000));
     for round in 1..=rounds {
@@ -140,7 +140,7 @@ fn a_slow_watcher_skips_to_the_newest_state() {
 
 #[test]
 fn a_watch_that_is_or_grows_too_large_ends_with_the_limit() {
-    let space = Space::running(TASKS);
+    let space = Space::running_alone(TASKS);
     let set: serde_json::Map<_, _> = (0..10_000).map(|n| (format!("many/{n}"), json!(n))).collect();
     space.send("POST commit", json!({ "set": set })).is(200);
     let mut events = Events::open(&space, 0, "prefix=many/");

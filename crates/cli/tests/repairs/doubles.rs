@@ -1,6 +1,7 @@
 //! Two processes under one name.
 
 use anyhow::{Result, ensure};
+use tidewell_lab::chaos::wait_until_whole;
 use tidewell_lab::local::{LocalCluster, Node, Ports};
 
 use crate::{await_exit, await_ready, client_of, flag, relocate, start};
@@ -21,13 +22,14 @@ async fn a_stalled_store_that_was_replaced_stops_when_it_wakes() -> Result<()> {
     define_double(&mut cluster, &ports)?;
     cluster.restart("double")?;
     await_ready(&cluster, "double").await?;
+    // Until then it may be a learner, which makes no majority with `node-3`.
+    wait_until_whole(&client_of(&cluster, "double")?, || Ok(())).await?;
     cluster.pause("double");
     cluster.pause("node-1");
     cluster.resume("node-2");
     let said = await_exit(&mut cluster, "node-2").await?;
     ensure!(said.contains("has been started again elsewhere"), "{said}");
-    // The double may still be a learner, and then makes no majority with `node-3`.
-    ["double", "node-1"].into_iter().for_each(|node| cluster.resume(node));
+    cluster.resume("double");
     ensure!(client_of(&cluster, "double")?.get("shop", "note").await? == "kept");
     cluster.check_health()
 }

@@ -34,6 +34,7 @@ pub use self::outside::Outside;
 pub use self::recorder::Recorder;
 pub use self::run::{Args, run};
 pub use self::trial::{Load, Trial};
+pub use self::whole::wait_until_whole;
 pub use self::workload::burst;
 
 /// A cluster that has healed and still makes no headway for this long is stuck.

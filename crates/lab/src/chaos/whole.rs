@@ -14,7 +14,7 @@ use crate::client::{Client, ClusterView, Request};
 const REPORT_AGE: Duration = Duration::from_secs(3);
 
 /// Waits until each of the client's nodes is ready and every shard has three caught-up copies.
-pub(super) async fn wait_until_whole(client: &Client, mut check: impl FnMut() -> Result<()>) -> Result<()> {
+pub async fn wait_until_whole(client: &Client, mut check: impl FnMut() -> Result<()>) -> Result<()> {
     let (mut last_doubt, mut doubted_at) = (String::new(), Instant::now());
     let whole = until("three caught-up copies of every shard", async || {
         check()?;

@@ -105,8 +105,6 @@ pub fn run_restore_of_strangers(seed: u64) -> Result<Passed> {
         for store in &machines[..3] {
             retire(&client, store).await?;
         }
-        // Until every saved map has the last retirement, a roll call would wait for that store.
-        sleep(WAVE).await;
         snapshots.extend(machines[3..].iter().map(copy));
         put_back(&world, &mut machines, snapshots).await;
         // Neither side's map has a store of the other, so neither misses it.
