@@ -10,4 +10,6 @@
 
 **What stays open.** Users' tokens are refused until that time, or until the space is deleted again. The tester proposed lowering it when it lies in the future. But a leader cannot tell that its predecessor was ahead from being behind itself, and in that case the former tenant's tokens would open the next. So it refuses.
 
+A leader now goes by the majority's time, and begins no deletion while it doubts the time (`a_deletion_waits_while_its_leader_doubts_the_time`). So this takes most clocks being ahead, or a lone machine's. A trusted time does not mend that rest: the majority was wrong either at the deletion or is wrong now, and nothing tells which.
+
 **Tests.** `no_clock_holds_up_a_deletion_or_decides_which_watches_it_ends`; `known_issue_fresh_tokens_after_a_deletion_under_a_fast_clock`.

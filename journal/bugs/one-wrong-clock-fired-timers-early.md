@@ -8,10 +8,10 @@
 
 **What failed.** At first a node asked only at intervals, and in two runs of three a restarted store led its shards before it had an answer. It now asks as soon as it has a map, and again ahead of its replies to any store that has not answered.
 
-With one answer it first took the earlier time. A tester of that fix showed that a clock which was a day behind then spread to a right machine, whose 16 timers of an hour all fired when the third machine came. Now it keeps its own time, and only fires timers by the earlier.
+With one answer it first took the earlier time. A tester of that fix showed that a clock which was a day behind then spread to a right machine, whose 16 timers of an hour all fired when the third machine came. It then kept its own time, and only fired timers by the earlier. That was not enough either: see [what replaced it](wrong-clocks-without-a-majority.md).
 
 **Considered.** Timing delays by the age clock, which stands still while a cluster is down, so timers would be late by the length of every outage.
 
-**Cost.** Four questions from each node every 5 s, and up to four more links. While only two machines run and their clocks differ, timers wait for the slower, and the wrong one stamps its own events wrongly, as before. The simulator's nodes have no such correction, and go on testing the rules under wrong clocks.
+**Cost.** Four questions from each node every 5 s, and up to four more links. The simulator's nodes have no such correction, and go on testing the rules under wrong clocks.
 
-**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_timer_waits_for_as_long_as_the_clock_may_be_ahead`, and those of `node/src/clock.rs`.
+**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_timer_waits_for_as_long_as_the_clock_may_be_ahead`, and those of `node/src/timekeeping/tests.rs`.

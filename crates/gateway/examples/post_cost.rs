@@ -40,7 +40,7 @@ impl Backend for Store {
 
     fn now(&self) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        Now { mono: self.started.elapsed().as_secs(), wall }
+        Now { mono: self.started.elapsed().as_secs(), wall, ..Now::default() }
     }
 
     fn name_of(&self, _: NodeId) -> Option<Name> {

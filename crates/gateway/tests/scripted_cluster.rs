@@ -59,7 +59,7 @@ impl Backend for Cluster {
     fn now(&self) -> Now {
         Now {
             mono: self.first_loss.get().map_or(0, |at| at.elapsed().as_millis() as u64 * CLOCK_SPEED),
-            wall: 0,
+            ..Now::default()
         }
     }
 

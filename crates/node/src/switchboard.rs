@@ -132,7 +132,7 @@ impl Switchboard {
         change.nodes.iter().for_each(|info| parts.transport.set_address(info.id().0, &info.address));
         change.mates_of(self.me).for_each(|mate| parts.transport.set_mate(mate.0));
         parts.gateway.on_map(change);
-        parts.timekeeper.on_map(change, |to, question| self.send(to, question));
+        parts.timekeeper.on_map(self, change);
         parts.duty.lanes.on_map(change);
         parts.duty.store.iter().for_each(|store| store.on_map(change));
     }
@@ -158,10 +158,7 @@ impl Switchboard {
                     self.send(from, Message::Beat(duty.lanes.beat()))
                 }
                 _ => match mail.open(from) {
-                    Some(Message::Time(message)) => timekeeper
-                        .receive(from, message)
-                        .into_iter()
-                        .for_each(|answer| self.send(from, answer)),
+                    Some(Message::Time(message)) => timekeeper.receive(self, from, message),
                     Some(Message::Beat(beat)) => duty.lanes.on_beat(from, beat),
                     Some(message) => {
                         route(gateway, from, message).into_iter().for_each(|it| membership.receive(from, it))
@@ -172,7 +169,7 @@ impl Switchboard {
         }
         let mut has_room = true;
         if let Some(store) = duty.store.as_ref().filter(|_| !for_store.is_empty()) {
-            timekeeper.on_contact(from).into_iter().for_each(|question| self.send(from, question));
+            timekeeper.on_contact(self, from);
             let share = bytes * for_store.len() / count;
             has_room = store.deliver(from, for_store, share);
         }

@@ -40,7 +40,8 @@ struct Store {
 
 impl Store {
     fn found() -> Self {
-        let (log, engine, now) = (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1 });
+        let (log, engine, now) =
+            (MemoryLog::default(), MemoryEngine::default(), Now { mono: 1, wall: 1, ..Now::default() });
         let replica = tidewell_replica::Config::new(STORE, 1, 1);
         let config = Config { replica, placement: Default::default(), lanes: LANES };
         let mut host =

@@ -121,6 +121,7 @@ fn event(name: &Name) -> Event {
         source: Source::User { user: "u17".into() },
         key: None,
         accepted_at: 0,
+        doubt: Default::default(),
         attempt: 1,
         hops: Hops::NONE,
         reply_to: None,

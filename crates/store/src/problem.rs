@@ -28,6 +28,10 @@ impl Problem {
         Self::refused(ErrorCode::NotFound, message)
     }
 
+    pub fn time_in_doubt() -> Self {
+        Self::refused(ErrorCode::Unavailable, "this depends on the time, and the machines' clocks disagree")
+    }
+
     /// The error to show once no other copy is left to try.
     pub fn into_error(self) -> ApiError {
         match self {

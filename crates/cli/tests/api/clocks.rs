@@ -13,10 +13,8 @@ fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
-#[test]
-fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys() {
-    let mut cluster = LocalCluster::start(options("")).unwrap();
-    let name = cluster.nodes[0].name.clone();
+/// Takes effect at the first node's next start. Returns its name.
+fn set_days_ahead(cluster: &mut LocalCluster) -> String {
     let faked = [
         "env",
         "FAKETIME=+3d",
@@ -24,6 +22,18 @@ fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys(
         "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
     ];
     cluster.nodes[0].command.splice(0..0, faked.map(String::from));
+    cluster.nodes[0].name.clone()
+}
+
+fn fresh_key() -> String {
+    let now = now();
+    format!("{:08x}-{:04x}-7000-8000-000000000000", now >> 16, now & 0xffff)
+}
+
+#[test]
+fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys() {
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let name = set_days_ahead(&mut cluster);
     let first = Space::once_ready(cluster, "first");
     let program =
         "on: { later: (ctx, delayMs) => (ctx.send('p/_due', 1, { delayMs }), Date.now()), _due() {} }";
@@ -40,10 +50,42 @@ fn a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys(
     let spaces = Vec::from_iter(spaces.iter().map(|name| Space::on(first.cluster.clone(), name)));
     let is_led_by_it = |space: &&Space| space.send("GET", "").is(200)["leader"] == name;
     let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
-    let key = format!("{:08x}-{:04x}-7000-8000-000000000000", now() >> 16, now() & 0xffff);
+    let key = fresh_key();
     let path = "POST programs/p/streams/later?wait=90";
     let answer = space.send_with(path, &[("idempotency-key", &key)], json!(DAY_MS).to_string()).is(200);
     assert!(answer["result"].as_u64().unwrap().abs_diff(now()) < DAY_MS / 2, "{answer}");
     assert_eq!(space.send("GET timers", "").is(200)["timers"].as_array().unwrap().len(), 2);
     eventually("the warning", || first.cluster.logs().contains("clock is wrong").then_some(()));
+}
+
+#[test]
+fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cancels() {
+    let mut cluster = LocalCluster::start(options("")).unwrap();
+    let name = set_days_ahead(&mut cluster);
+    let first = Space::once_ready(cluster, "first");
+    let program = "on: {
+        later(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs, key: 'k' }); },
+        cancel(ctx) { ctx.cancel('k'); },
+        _due(ctx) { ctx.set('fired', true); },
+    }";
+    let spaces = Vec::from_iter((0..24).map(|number| format!("team{number}")));
+    for name in &spaces {
+        let space = Space::on(first.cluster.clone(), name);
+        space.deploy("p", program);
+        space.run("later", DAY_MS);
+    }
+    let mut cluster = first.into_cluster();
+    cluster.kill_all().unwrap();
+    cluster.nodes.pop();
+    cluster.restart_killed().unwrap();
+    let first = Space::once_ready(cluster, "first");
+
+    let spaces = Vec::from_iter(spaces.iter().map(|name| Space::on(first.cluster.clone(), name)));
+    let is_led_by_it = |space: &&Space| space.send("GET", "").is(200)["leader"] == name;
+    let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
+    let path = "POST programs/p/streams/cancel?wait=90";
+    space.send_with(path, &[("idempotency-key", &fresh_key())], "null").is(200);
+    assert_eq!(space.send("GET timers", "").is(200)["timers"], json!([]));
+    space.get("docs/fired").is(404);
+    eventually("the warning", || first.cluster.logs().contains("clocks disagree").then_some(()));
 }

@@ -115,7 +115,7 @@ fn route() -> Route {
 }
 
 fn clock(now: Millis) -> Now {
-    Now { mono: now, wall: 1_800_000_000_000 + now }
+    Now { mono: now, wall: 1_800_000_000_000 + now, ..Now::default() }
 }
 
 fn open_shard(setup: &Setup, tables: &MemoryTables, term: u64, now: Millis) -> Shard {

@@ -210,10 +210,13 @@ pub enum ClusterMessage {
     ToForeman(bytes::Bytes),
 }
 
-/// A question for a machine's wall clock, or its answer.
+/// How nodes compare their machines' wall clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeMessage {
-    /// By the asker's monotonic clock.
-    pub asked_at: crate::Millis,
-    pub wall: Option<crate::UnixMs>,
+pub enum TimeMessage {
+    /// `asked_at` is by the asker's monotonic clock.
+    Question { asked_at: crate::Millis },
+    /// What the machine's clock shows, and the time that other machines have confirmed to the node.
+    Answer { asked_at: crate::Millis, own: crate::UnixMs, trusted: Option<crate::UnixMs> },
+    /// The receiver does not go by the majority's time, of which its machine's clock is this far ahead.
+    Objection { ahead_ms: i64 },
 }

@@ -9,7 +9,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::hops::Hops;
 use crate::ids::excerpt;
 use crate::outbox::Place;
-use crate::{EventError, Json, Leadership, Name, Seq, Text, UnixMs};
+use crate::{Doubt, EventError, Json, Leadership, Name, Seq, Text, UnixMs};
 
 /// Names an event for good, through retries and rollbacks. It also seeds the event's random numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +93,8 @@ pub struct Event {
     /// The poster's idempotency key.
     pub key: Option<Text>,
     pub accepted_at: UnixMs,
+    /// That of `accepted_at`.
+    pub doubt: Doubt,
     /// 1 at first, and one more for each retry of a failure.
     pub attempt: u32,
     pub hops: Hops,

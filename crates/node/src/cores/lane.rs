@@ -74,11 +74,6 @@ impl<R: Runner, S: View> Lane<R, S> {
         }
     }
 
-    /// The wall clock may be this far ahead.
-    pub fn set_clock_doubt(&mut self, doubt: Millis) {
-        self.leaders.iter_mut().for_each(|leaders| leaders.clock_doubt = doubt);
-    }
-
     pub fn take_in(&mut self, now: Now, inputs: impl Iterator<Item = LaneInput<S>>) {
         self.leaders.iter_mut().for_each(|leaders| leaders.set_time(now));
         for input in inputs {

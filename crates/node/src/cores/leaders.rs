@@ -42,7 +42,6 @@ pub struct Leaders<S> {
     readings_at: Millis,
     past_counters: Counters,
     is_behind: bool,
-    pub(super) clock_doubt: Millis,
     pub(super) outgoing: Vec<(NodeId, Message)>,
     pub(super) loads: Vec<Load<S>>,
     pub(super) reports: Vec<Report>,
@@ -70,7 +69,6 @@ impl<S: View> Leaders<S> {
             readings_at: 0,
             past_counters: Counters::default(),
             is_behind: false,
-            clock_doubt: 0,
             outgoing: Vec::new(),
             loads: Vec::new(),
             reports: Vec::new(),
@@ -223,7 +221,6 @@ impl<S: View> Leaders<S> {
         let cache_bytes = self.config.cache_bytes / self.led.len().max(1);
         for led in self.led.values_mut() {
             led.rules.set_cache_bytes(cache_bytes);
-            led.rules.hold_timers_back(self.clock_doubt);
             led.run(&mut self.around, Shard::tick);
         }
         if now >= self.readings_at {

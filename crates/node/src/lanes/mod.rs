@@ -65,8 +65,8 @@ fn drive(
     let mut longest_sleep = vitals::INTERVAL;
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
-        let (woke, now) = (clock.elapsed(), clock.now());
-        lane.set_clock_doubt(clock.doubt(now));
+        let now = switchboard.parts().timekeeper.await_time(switchboard);
+        let woke = clock.elapsed();
         lane.take_in(now, batch.drain(..).filter_map(Input::open));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.

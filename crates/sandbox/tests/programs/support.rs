@@ -103,6 +103,7 @@ impl Space {
             source: Source::User { user: "ann".into() },
             key: Some("k1".into()),
             accepted_at: 1_700_000_000_123,
+            doubt: Default::default(),
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,

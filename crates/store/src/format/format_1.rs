@@ -11,7 +11,7 @@ use tidewell_model::outbox::{HttpRequest, Letter, Mark, OutboxRow, Parcel, Place
 use tidewell_model::program::{Code, Manifest, Program};
 use tidewell_model::request::{LogEntry, Secret};
 use tidewell_model::wave::{GraphNode, WaveFate};
-use tidewell_model::{CodeHash, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
+use tidewell_model::{CodeHash, Doubt, Epoch, EventError, Json, Leadership, Millis, Name, Seq, Text, UnixMs};
 
 use super::rows::*;
 use super::{Header, Row, Secrets, format_2, whole};
@@ -215,7 +215,41 @@ impl Row for Event {
         let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
             whole::<Old>(bytes)?;
         let (id, hops) = (id.into(), hops_of(hops));
-        Some(Self { id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to })
+        let doubt = Doubt::NONE;
+        Some(Self {
+            id,
+            seq,
+            program,
+            stream,
+            payload,
+            source,
+            key,
+            accepted_at,
+            doubt,
+            attempt,
+            hops,
+            reply_to,
+        })
+    }
+
+    fn from_format_2(bytes: &[u8]) -> Option<Self> {
+        let (id, seq, program, stream, payload, source, key, accepted_at, attempt, hops, reply_to) =
+            whole(bytes)?;
+        let doubt = Doubt::NONE;
+        Some(Self {
+            id,
+            seq,
+            program,
+            stream,
+            payload,
+            source,
+            key,
+            accepted_at,
+            doubt,
+            attempt,
+            hops,
+            reply_to,
+        })
     }
 }
 

@@ -3,13 +3,13 @@
 //! A token tells only when it was signed, by its signer's clock. If that is ahead, a token from before a deletion
 //! comes to look like one from after it. So a space remembers each time of issue that it is shown too early.
 
-use tidewell_model::{Millis, UnixMs};
+use tidewell_model::{Doubt, Millis, UnixMs};
 
 use super::Edit;
 use super::deletion::TOKEN_RESOLUTION;
 use crate::format::rows::EARLY_TOKENS;
 use crate::format::{Header, Span, decode};
-use crate::problem::Result;
+use crate::problem::{Problem, Result};
 
 /// A signer may be this far ahead just after a deletion...
 const LEEWAY: Millis = 1_000;
@@ -30,7 +30,7 @@ impl Edit<'_> {
     /// Whether a token that was issued then is the present tenant's.
     pub fn admits_token(&mut self, issued: UnixMs) -> Result<bool> {
         let (now, deletion, second) =
-            (self.setting.now.wall, self.header.deletion, issued / TOKEN_RESOLUTION);
+            (self.setting.now.earliest(), self.header.deletion, issued / TOKEN_RESOLUTION);
         if deletion.is_some_and(|it| issued < it.tokens_from) {
             return Ok(false);
         }
@@ -43,6 +43,9 @@ impl Edit<'_> {
         }
         let leeway = |since: UnixMs| LEEWAY + now.saturating_sub(since) / LEEWAY_PARTS;
         let is_admitted = deletion.is_none_or(|it| issued - now <= leeway(it.tokens_from));
+        if !is_admitted && self.setting.now.doubt != Doubt::NONE {
+            return Err(Problem::time_in_doubt());
+        }
         self.put(&EARLY_TOKENS, &second, &if is_admitted { self.header.seq } else { 0 });
 
         // The next deletion shuts out those whose time has come by itself.

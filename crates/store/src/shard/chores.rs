@@ -50,7 +50,7 @@ impl Shard {
             || self.alternation.any_waits()
             || self.turns.any_is_taken()
             || self.deletions.any_is_under_way()
-            || self.timers.first_due(now.wall + span).is_some()
+            || self.timers.first_due(now.earliest() + span).is_some()
             || self.waiters.any_lapses_by(now.mono + span)
     }
 
@@ -130,7 +130,7 @@ impl Shard {
     }
 
     fn fire_timers(&mut self, context: &mut Context<'_>) {
-        let (mut budget, now) = (TIMERS_PER_TICK, context.now.wall.saturating_sub(self.timers_held_back));
+        let (mut budget, now) = (TIMERS_PER_TICK, context.now.earliest());
         while budget > 0
             && let Some(space) = self.timers.first_due(now)
         {

@@ -75,7 +75,7 @@ impl Shard {
         let is_absent = header.seq == 0 && !matches!(request, Request::Commit(_) | Request::Guarded(..));
         let holds = match issued {
             Issued::AtSeq(seq) => header.deletion.is_none_or(|it| it.seq <= seq),
-            Issued::At(at) if is_absent || !token_needs_a_look(&header, at, context.now.wall) => true,
+            Issued::At(at) if is_absent || !token_needs_a_look(&header, at, context.now.earliest()) => true,
             Issued::At(at) => self.edit_in_any_state(context, space, |edit| edit.admits_token(at))?,
         };
         let message = "the token may be from before the space was deleted: its `iat` is missing, older, not in \

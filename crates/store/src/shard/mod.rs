@@ -78,7 +78,6 @@ pub struct Shard {
     channels: Channels,
     /// By the wall clock.
     timers: Agenda,
-    timers_held_back: Millis,
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
@@ -154,7 +153,6 @@ impl Shard {
                 now.wall,
             )),
             timers: Agenda::default(),
-            timers_held_back: 0,
             sweeps: Agenda::default(),
             sweeping: None,
             expired: BTreeSet::new(),
@@ -251,11 +249,6 @@ impl Shard {
     pub fn set_cache_bytes(&mut self, bytes: usize) {
         self.config.cache_bytes = bytes;
         self.residents.set_max_bytes(bytes);
-    }
-
-    /// For as long as the wall clock may be this far ahead.
-    pub fn hold_timers_back(&mut self, span: Millis) {
-        self.timers_held_back = span;
     }
 
     pub fn burden(&self) -> Burden {

@@ -312,3 +312,20 @@ fn a_key_that_outlives_its_outcome_does_not_call_the_event_pending() {
     assert_eq!(code_of(world.call("a", post("1", Some(&key), 0))), ErrorCode::KeyExpired);
     assert_eq!(world.pending("a"), []);
 }
+
+#[test]
+fn a_leader_in_doubt_of_the_time_takes_fresh_keys_and_runs_no_forgotten_one_again() {
+    for is_ahead in [false, true] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        let forgotten = uuid_v7(world.now.wall);
+        seq_of(world, &forgotten);
+        world.pass(RETENTION * 3 / 2);
+        let fresh = uuid_v7(world.now.wall);
+        world.now.wall += if is_ahead { 10 * RETENTION } else { 0 };
+        world.now.doubt.earlier = 10 * RETENTION;
+        seq_of(world, &fresh);
+        let refusal = if is_ahead { ErrorCode::KeyExpired } else { ErrorCode::Unavailable };
+        assert_eq!(code_of(world.call("a", post("1", Some(&forgotten), 0))), refusal);
+    }
+}

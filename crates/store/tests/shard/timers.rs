@@ -1,11 +1,11 @@
 //! The place that falling due takes among a program's events.
 
-use tidewell_model::EventErrorCode;
 use tidewell_model::event::Source;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::{Doubt, EventErrorCode};
 
 use crate::damage::spoil;
 use crate::shorthand::*;
@@ -181,10 +181,43 @@ fn a_timer_waits_for_as_long_as_the_clock_may_be_ahead() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     world.emit("a", vec![send_later("1", 100, None), send_later("2", 600, None)]);
-    world.shard.hold_timers_back(500);
+    world.now.doubt.earlier = 500;
     world.pass(800);
     assert_eq!(sent(world), ["1"]);
-    world.shard.hold_timers_back(0);
+    world.now.doubt = Doubt::NONE;
     world.pass(10);
     assert_eq!(sent(world), ["1", "2"]);
+}
+
+#[test]
+fn an_event_that_may_have_been_accepted_in_time_cancels() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 5_000, Some("k"))]);
+        let right = world.now;
+        (world.now.wall, world.now.doubt.earlier) = (right.wall + 60_000, 60_000);
+        world.post("a");
+        (world.now.wall, world.now.doubt) = (right.wall, Doubt::NONE);
+        world.change_leader();
+        run_next(world, vec![cancel()]);
+        world.pass(6_000);
+        assert_eq!(sent(world), [""; 0]);
+    });
+}
+
+#[test]
+fn a_delay_counts_from_the_latest_time_at_which_its_event_may_have_been_accepted() {
+    // The clock is a minute behind, or it is right and the doubt ends before the run.
+    for behind in [60_000, 0] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        (world.now.wall, world.now.doubt.later) = (world.now.wall - behind, 60_000);
+        world.post("a");
+        (world.now.wall, world.now.doubt) = (world.now.wall + behind, Doubt::NONE);
+        run_next(world, vec![send_later("1", 1_000, None)]);
+        world.pass(900);
+        assert_eq!(sent(world), [""; 0]);
+        world.pass(200);
+        assert_eq!(sent(world), ["1"]);
+    }
 }

@@ -3,7 +3,7 @@
 use tidewell_model::message::Issued;
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
-use tidewell_model::{ErrorCode, Message, UnixMs};
+use tidewell_model::{Doubt, ErrorCode, Message, UnixMs};
 
 use crate::keys::delete;
 use crate::shorthand::*;
@@ -15,11 +15,15 @@ pub fn admits(world: &mut World, issued: UnixMs) -> bool {
     holds_for(world, Issued::At(issued))
 }
 
-fn holds_for(world: &mut World, issued: Issued) -> bool {
+fn check(world: &mut World, issued: Issued) -> Answer {
     let id = world.call_id();
     let call = Message::Call { id, space: name("a"), request: Request::CheckIssued, issued: Some(issued) };
     world.drive(|shard, context| shard.handle(context, CLIENT, call));
-    let answer = world.replies.remove(&id.number).unwrap();
+    world.replies.remove(&id.number).unwrap()
+}
+
+fn holds_for(world: &mut World, issued: Issued) -> bool {
+    let answer = check(world, issued);
     answer.is_ok() || {
         assert_eq!(code_of(answer), ErrorCode::Unauthorized);
         false
@@ -93,6 +97,30 @@ fn no_clock_holds_up_a_deletion_or_decides_which_watches_it_ends() {
     assert!(delete(world, "a", "key"));
     let after = world.status("a").seq;
     assert_eq!([before, after].map(|seq| holds_for(world, Issued::AtSeq(seq))), [false, true]);
+}
+
+#[test]
+fn a_deletion_waits_while_its_leader_doubts_the_time() {
+    let world = &mut World::new(Mode::Warm);
+    let seen = world.put("a", "doc", "1");
+    (world.now.wall, world.now.doubt.earlier) = (world.now.wall + HOUR, HOUR);
+    let deletion = Request::Delete { seen, key: Some("key".into()) };
+    assert_eq!(code_of(world.call("a", deletion)), ErrorCode::Unavailable);
+    (world.now.wall, world.now.doubt) = (world.now.wall - HOUR, Doubt::NONE);
+    pass_name_on(world);
+    assert!(admits(world, world.now.wall));
+}
+
+#[test]
+fn a_leader_that_may_be_behind_bars_no_token_for_good() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    pass_name_on(world);
+    let fresh = world.now.wall;
+    (world.now.wall, world.now.doubt.later) = (fresh - HOUR, HOUR);
+    assert_eq!(code_of(check(world, Issued::At(fresh))), ErrorCode::Unavailable);
+    (world.now.wall, world.now.doubt) = (fresh, Doubt::NONE);
+    assert!(admits(world, fresh));
 }
 
 #[test]

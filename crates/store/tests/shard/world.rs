@@ -148,7 +148,7 @@ impl World {
     }
 
     pub fn with_executors(mode: Mode, count: usize) -> Self {
-        let (now, disk) = (Now { mono: 5_000, wall: 1_800_000_000_000 }, Disk::default());
+        let (now, disk) = (Now { mono: 5_000, wall: 1_800_000_000_000, ..Now::default() }, Disk::default());
         let (range, replicas) = (HashRange::ALL, vec![STORE, NodeId(2), NodeId(3)]);
         let keyring = Keyring::new(b"first", None);
         let mut world = Self {
@@ -283,7 +283,7 @@ impl World {
 
     /// Time passes while the store is paused.
     pub fn jump(&mut self, length: Millis) {
-        self.now = Now { mono: self.now.mono + length, wall: self.now.wall + length };
+        self.now = Now { mono: self.now.mono + length, wall: self.now.wall + length, ..self.now };
     }
 
     pub fn call_id(&mut self) -> CallId {

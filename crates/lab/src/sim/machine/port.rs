@@ -84,6 +84,7 @@ impl Backend for Port {
         Now {
             mono: (elapsed - self.started) * self.pace_percent / 100 + conditions.aged,
             wall: (EPOCH_MS + elapsed).saturating_add_signed(conditions.clock_error_ms),
+            ..Now::default()
         }
     }
 

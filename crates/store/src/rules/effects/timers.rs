@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
 use tidewell_model::outbox::Parcel;
-use tidewell_model::{Json, Name, Seq, Text, UnixMs, mark};
+use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
 
 use crate::format::rows::{
     DUE_TIMERS, DueTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name,
@@ -28,6 +28,14 @@ const BYTES_PER_STEP: usize = 4_096;
 const MARKER_STREAM: &str = "(timers)";
 
 impl Edit<'_> {
+    /// When a delay that `cause` starts is surely over.
+    pub(in crate::rules) fn end_of_delay(&self, cause: &Event, delay: Millis) -> UnixMs {
+        let (earliest, latest) =
+            (cause.doubt.earliest(cause.accepted_at), cause.doubt.latest(cause.accepted_at));
+        // It was accepted before now, which may be better known by this time.
+        self.setting.now.latest().clamp(earliest, latest).saturating_add(delay)
+    }
+
     pub(in crate::rules) fn set_timer(&mut self, due: UnixMs, timer: &Timer) {
         self.header.last_timer += 1;
         self.header.timers += 1;
@@ -51,7 +59,7 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        if cause.accepted_at <= due {
+        if cause.doubt.earliest(cause.accepted_at) <= due {
             return self.delete_timer(timer_key);
         }
         self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);
@@ -100,7 +108,7 @@ impl Edit<'_> {
         }
         if orphans.cursor.is_some() {
             self.put(&ORPHANS, program, &orphans);
-            self.look_at_timers_by(self.setting.now.wall);
+            self.look_at_timers_by(self.setting.now.earliest());
         } else {
             self.delete(&ORPHANS, program);
         }

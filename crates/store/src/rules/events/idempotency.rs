@@ -4,13 +4,15 @@
 //! later than that is refused instead of being run again.
 
 use serde::Serialize;
-use tidewell_model::{ErrorCode, Seq, Text, UnixMs};
+use tidewell_model::{ErrorCode, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::rows::{FORMER_KEYS, FirstAnswer, KEYS, KeyUse, STAMPED_KEYS};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
+
+const FRESH_FOR: Millis = 60_000;
 
 /// A user's key, and the request that it came with.
 pub(in crate::rules) struct Claim {
@@ -86,9 +88,15 @@ impl Edit<'_> {
 
     /// For a key that is not known.
     pub(in crate::rules) fn check_is_young(&self, claim: &Claim) -> Result<()> {
-        let expired_before = self.setting.now.wall.saturating_sub(self.reach_of_keys());
-        if claim.made_at.is_none_or(|made_at| made_at > expired_before) {
+        let (Some(made_at), now) = (claim.made_at, self.setting.now) else { return Ok(()) };
+        let is_young_at = |time: UnixMs| made_at > time.saturating_sub(self.reach_of_keys());
+        if is_young_at(now.latest()) {
             return Ok(());
+        }
+        if is_young_at(now.earliest()) {
+            // A key that was just made by the earlier time shows that the client's clock sides with that.
+            let is_fresh = made_at.abs_diff(now.earliest()) <= FRESH_FOR.min(self.reach_of_keys() / 10);
+            return if is_fresh { Ok(()) } else { Err(Problem::time_in_doubt()) };
         }
         let message = "this idempotency key is older than the retention, so it may have been used already";
         Err(Problem::refused(ErrorCode::KeyExpired, message))
@@ -118,7 +126,7 @@ impl Edit<'_> {
     pub(in crate::rules) fn keep_first_answer(&mut self, claim: Option<Claim>, answer: FirstAnswer) {
         let Some(Claim { digest, fingerprint, made_at, .. }) = claim else { return };
         // The key of a client whose clock is ahead looks young for longer, and is kept for longer.
-        let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.wall));
+        let ahead = made_at.map_or(0, |made_at| made_at.saturating_sub(self.setting.now.earliest()));
         let period = self.enter_period(ahead.min(self.setting.retention));
         self.put(&KEYS.of(period), &digest, &KeyUse { fingerprint, answer });
     }

@@ -3,7 +3,7 @@
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::feed::FeedItem;
 use tidewell_model::hops::Hops;
-use tidewell_model::{EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
+use tidewell_model::{Doubt, EventError, EventErrorCode, Json, Leadership, Millis, Name, Seq, Text};
 
 use crate::format::rows::EVENTS;
 use crate::format::{Span, decode, number_in};
@@ -32,6 +32,7 @@ pub(super) fn stand_in(space: &Name, seq: Seq) -> Event {
         source: Source::Reply,
         key: None,
         accepted_at: 0,
+        doubt: Doubt::NONE,
         // A real event starts at 1.
         attempt: 0,
         hops: Hops::NONE,
@@ -66,6 +67,7 @@ impl Edit<'_> {
             source,
             key: None,
             accepted_at: self.setting.now.wall,
+            doubt: self.setting.now.doubt,
             attempt: 1,
             hops: Hops::NONE,
             reply_to: None,

@@ -222,7 +222,7 @@ impl Edit<'_> {
                         .map(drop);
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
-                let due = cause.accepted_at.saturating_add(*delay_ms);
+                let due = self.end_of_delay(cause, *delay_ms);
                 self.set_timer(due, &Timer { set_at, sender, key, target, letter });
                 Ok(())
             }

@@ -1,0 +1,206 @@
+//! Machines whose comparisons talk to each other, under clocks that the tests set.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tidewell_model::cluster::{MapChange, NodeInfo, Role};
+use tidewell_model::{Millis, Name};
+
+use super::comparison::Comparison;
+use crate::clock::Reading;
+
+const HOUR: i64 = 3_600_000;
+const EPOCH: i64 = 1_800_000_000_000;
+const RIGHT: [i64; 2] = [0, 0];
+
+struct Fleet {
+    /// In the order of their ids, so that each asks those that follow it.
+    infos: Vec<NodeInfo>,
+    running: Vec<Option<Comparison>>,
+    hours_ahead: Vec<i64>,
+    mono: Millis,
+    sent: usize,
+}
+
+impl Fleet {
+    fn new(size: usize) -> Self {
+        let info = |number| NodeInfo {
+            name: Name::new(&format!("node-{number}")).unwrap(),
+            role: Role::Both,
+            machine: format!("machine-{number}").into(),
+            zone: None,
+            address: "".into(),
+            url: "".into(),
+        };
+        let mut infos = Vec::from_iter((0..size).map(info));
+        infos.sort_by_key(NodeInfo::id);
+        let running = Vec::from_iter(infos.iter().map(|_| None));
+        Self { infos, running, hours_ahead: vec![0; size], mono: 0, sent: 0 }
+    }
+
+    fn running(size: usize) -> Self {
+        let mut fleet = Self::new(size);
+        fleet.start(0..size);
+        fleet.pass(10);
+        fleet
+    }
+
+    fn start(&mut self, nodes: Range<usize>) {
+        for node in nodes {
+            let mut comparison = Comparison::new(self.infos[node].clone(), self.reading(node));
+            comparison.advance(self.reading(node));
+            comparison.on_map(&MapChange { nodes: self.infos.clone(), ..MapChange::default() });
+            self.running[node] = Some(comparison);
+        }
+    }
+
+    fn reading(&self, node: usize) -> Reading {
+        Reading { mono: self.mono, own: EPOCH + self.hours_ahead[node] * HOUR }
+    }
+
+    /// The earliest and the latest time that each running node thinks possible, in hours.
+    fn times(&self) -> Vec<[i64; 2]> {
+        let time = |(node, comparison): (usize, &Option<Comparison>)| {
+            let now = self.reading(node).judged_by(comparison.as_ref()?.verdict());
+            Some([now.earliest(), now.latest()].map(|wall| (wall as i64 - now.mono as i64 - EPOCH) / HOUR))
+        };
+        self.running.iter().enumerate().filter_map(time).collect()
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        self.pass_checking(seconds, |_| {});
+    }
+
+    /// `check` is called after every message.
+    fn pass_checking(&mut self, seconds: u64, check: impl Fn(&Self)) {
+        let ids = Vec::from_iter(self.infos.iter().map(NodeInfo::id));
+        for _ in 0..seconds {
+            self.mono += 1_000;
+            let mut queue = VecDeque::from_iter((0..ids.len()).map(|node| (node, None)));
+            while let Some((node, mail)) = queue.pop_front() {
+                let reading = self.reading(node);
+                let Some(comparison) = &mut self.running[node] else { continue };
+                mail.into_iter().for_each(|(from, message)| comparison.receive(reading, from, message));
+                for (to, message) in comparison.advance(reading) {
+                    self.sent += 1;
+                    queue.push_back((ids.binary_search(&to).unwrap(), Some((ids[node], message))));
+                }
+                check(self);
+            }
+        }
+    }
+
+    fn none_rules_out(&self, hours: i64) {
+        let times = self.times();
+        assert!(times.iter().all(|&[earliest, latest]| (earliest..=latest).contains(&hours)), "{times:?}");
+    }
+}
+
+#[test]
+fn while_clocks_agree_a_node_asks_four_others_every_five_seconds() {
+    let mut fleet = Fleet::new(40);
+    fleet.start(0..40);
+    fleet.pass_checking(10, |fleet| assert_eq!(fleet.times(), [RIGHT; 40]));
+    assert_eq!(fleet.sent, 40 * 4 * 2 * 2);
+}
+
+#[test]
+fn no_minority_of_clocks_that_jump_misleads_a_node() {
+    for (size, hours) in [(3, 2), (4, -2), (5, 2), (7, 2), (7, -2), (21, 2)] {
+        let mut fleet = Fleet::running(size);
+        fleet.hours_ahead[..(size - 1) / 2].fill(hours);
+        fleet.none_rules_out(0);
+        fleet.pass_checking(6, |fleet| fleet.none_rules_out(0));
+        assert_eq!(fleet.times(), vec![RIGHT; size]);
+    }
+}
+
+#[test]
+fn a_node_that_starts_among_wrong_neighbours_is_told() {
+    let mut fleet = Fleet::new(21);
+    fleet.hours_ahead[..10].fill(2);
+    fleet.start(0..21);
+    fleet.pass(1);
+    assert_eq!(fleet.times(), [RIGHT; 21]);
+}
+
+#[test]
+fn one_wrong_clock_raises_no_doubt_in_others_and_the_questions_end_with_it() {
+    let mut fleet = Fleet::running(12);
+    fleet.hours_ahead[0] = 2;
+    fleet.pass_checking(10, |fleet| assert_eq!(fleet.times()[1..], [RIGHT; 11]));
+    fleet.hours_ahead[0] = 0;
+    fleet.pass(70);
+    fleet.sent = 0;
+    fleet.pass(120);
+    assert_eq!(fleet.sent, 12 * 4 * 2 * 24);
+}
+
+#[test]
+fn beside_a_dead_machine_a_wrong_clock_yields_to_the_time_that_was_trusted() {
+    for (hours, restarts) in [(25, true), (-1, true), (25, false), (-1, false)] {
+        let mut fleet = Fleet::running(3);
+        fleet.running[2] = None;
+        fleet.pass(600);
+        fleet.hours_ahead[1] = hours;
+        fleet.start(1..1 + usize::from(restarts));
+        fleet.pass(1);
+        fleet.pass_checking(600, |fleet| assert_eq!(fleet.times(), [RIGHT; 2]));
+    }
+}
+
+#[test]
+fn machines_that_start_with_no_majority_for_any_time_doubt_until_there_is_one() {
+    for (size, hours) in [(3, 25), (3, -1), (5, 25)] {
+        let (mut fleet, wrong) = (Fleet::new(size), size / 2);
+        fleet.hours_ahead[..wrong].fill(hours);
+        fleet.start(0..wrong);
+        fleet.pass(10);
+        fleet.start(wrong..wrong + 1);
+        fleet.pass(10);
+        assert_eq!(fleet.times(), vec![[hours.min(0), hours.max(0)]; wrong + 1]);
+        fleet.start(wrong + 1..size);
+        fleet.pass(1);
+        assert_eq!(fleet.times(), vec![RIGHT; size]);
+    }
+}
+
+#[test]
+fn after_a_suspend_no_node_takes_the_old_time_for_sure() {
+    for (size, dead) in [(1, 0), (3, 0), (3, 1), (12, 1)] {
+        let mut fleet = Fleet::running(size);
+        fleet.running[..dead].fill_with(|| None);
+        fleet.hours_ahead.fill(1);
+        fleet.none_rules_out(1);
+        fleet.pass_checking(1, |fleet| fleet.none_rules_out(1));
+        assert_eq!(fleet.times(), vec![[1, 1]; size - dead]);
+    }
+}
+
+#[test]
+fn clocks_that_are_set_one_by_one_are_followed_once_they_are_most() {
+    let mut fleet = Fleet::running(7);
+    for node in 0..7 {
+        fleet.hours_ahead[node] = 1;
+        fleet.pass(1);
+        assert_eq!(fleet.times(), [[i64::from(node >= 3); 2]; 7]);
+    }
+}
+
+#[test]
+fn a_node_with_no_other_machine_never_doubts() {
+    let mut fleet = Fleet::running(1);
+    fleet.hours_ahead[0] = -3;
+    assert_eq!(fleet.times(), [[-3, -3]]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: machines that hear only each other believe their clocks")]
+fn known_issue_machines_that_start_with_the_same_wrong_time_and_hear_no_other() {
+    let mut fleet = Fleet::new(5);
+    fleet.hours_ahead[..2].fill(2);
+    fleet.start(0..2);
+    fleet.pass(10);
+    let doubts = fleet.times().iter().all(|&[earliest, _]| earliest <= 0);
+    assert!(doubts, "known issue: machines that hear only each other believe their clocks");
+}
