@@ -91,7 +91,7 @@ fn put_list_and_delete() {
 
 #[test]
 fn an_export_imports_again_across_pages_and_batches() {
-    let shell = Shell::new();
+    let shell = Shell::alone();
     let lines: String =
         (0..12_000).map(|number| format!("{{\"id\":\"d/{number:05}\",\"value\":[{number}]}}\n")).collect();
     shell.write("saved.jsonl", format!("\u{feff}{}", lines.replace('\n', "\r\n\r\n")));
@@ -101,7 +101,7 @@ fn an_export_imports_again_across_pages_and_batches() {
 
 #[test]
 fn an_export_of_a_changing_space_is_one_of_its_states() {
-    let shell = Shell::new();
+    let shell = Shell::alone();
     let lines: String =
         (0..12_000).map(|number| format!("{{\"id\":\"{number:05}\",\"value\":0}}\n")).collect();
     shell.write("saved.jsonl", lines);
