@@ -32,7 +32,7 @@ describe("slowness", { concurrency: true }, () => {
         if (request.url?.includes("/docs")) response.write(" ");
         await sleep(1000);
       }
-      response.end('{"seq":1,"docs":[]}');
+      response.end('{"seq":1,"docs":[],"next":null}');
     });
     const client = new Client({ url, space: "s", token: "t", timeoutMs: PATIENCE_MS });
     await Promise.all([client.list("").next(), client.put("large", "x".repeat(900_000))]);
