@@ -74,6 +74,8 @@ async fn the_admins_watched_query_does_not_go_on_into_the_next_tenant() {
         let watch = json!({ "space": space.name, "program": "p", "query": "tenant" });
         socket.send(&json!({ "id": id, "watch": watch })).await.unwrap();
         assert_eq!(socket.receive().await.unwrap().docs[0].value, id - 1);
+        // Time for the next poll to reach the executor, which holds it.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
         let key = format!("deletion-{id}");
         let delete = || space.send_with("DELETE ", &[("idempotency-key", &key)], "");
         eventually("the deletion", || (delete().status == 200).then_some(()));
