@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tidewell_model::NodeId;
 use tidewell_model::storage::{HashRange, Scan, Table, Txn, View};
-use tidewell_replica::disk::{Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wiper};
+use tidewell_replica::disk::{
+    Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wipe, Wiper,
+};
 use tidewell_replica::{
     Config, Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Replicas, Role, WriteError,
 };
@@ -319,11 +321,11 @@ fn a_wipe_waits_for_unwanted_rows_to_go_and_then_leaves_no_trace_of_them() {
     let old = Entry { index: 1, term: 1, data: "hunter2".into() };
     let writes = vec![(2, LogWrite::Append(vec![old])), (2, LogWrite::CutBefore(2))];
     disk.log.write(&[LogBatch { token: ENTRIES + 1, writes }]).unwrap();
-    assert!(!wiper.try_to_wipe().unwrap() && is_readable());
+    assert_eq!((wiper.step(|| u64::MAX).unwrap(), is_readable()), (Wipe::AwaitsFlush, true));
 
     write(EngineWrite::Put { table: Table::Data, key: b"secret", value: b"other" });
     let deadline = Instant::now() + Duration::from_secs(90);
-    while !wiper.try_to_wipe().unwrap() {
+    while wiper.step(|| u64::MAX).unwrap() != Wipe::Done {
         assert!(Instant::now() < deadline, "the wipe does not end");
     }
     assert!(!is_readable());

@@ -1,9 +1,9 @@
 //! The thread that wipes a data folder of an earlier release.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewell_replica::WriteError;
-use tidewell_replica::disk::Wiper;
+use tidewell_replica::disk::{Copies, Wipe, Wiper};
 
 use super::inbox::{Input, StoreInbox};
 
@@ -12,14 +12,34 @@ const FIRST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 pub fn wipe(mut wiper: Wiper, inbox: &StoreInbox) -> Result<(), WriteError> {
-    let mut wait = FIRST_WAIT;
+    // It is unknown until the store has a map.
+    let room = || inbox.room().unwrap_or(0);
+    let (mut wait, mut awaited_room) = (FIRST_WAIT, None);
     loop {
-        std::thread::sleep(wait);
-        if wiper.try_to_wipe()? {
-            tracing::info!("the files of the earlier release have been written anew");
-            return Ok(());
+        let until = Instant::now() + wait;
+        std::thread::sleep(FIRST_WAIT);
+        while Instant::now() < until && awaited_room.is_none_or(|bytes| room() < bytes) {
+            std::thread::sleep(FIRST_WAIT / 4);
         }
-        inbox.mailbox.put(Input::FlushEngine);
+        awaited_room = None;
+        match wiper.step(room)? {
+            Wipe::Done => {
+                tracing::info!("the files of the earlier release have been written anew");
+                return Ok(());
+            }
+            Wipe::AwaitsRoom(needed) => {
+                if let Some(room) = inbox.room() {
+                    tracing::warn!(
+                        needed,
+                        room,
+                        "writing the earlier release's files anew waits for room on the disk"
+                    );
+                }
+                awaited_room = Some(needed);
+            }
+            Wipe::AwaitsFlush => inbox.mailbox.put(Input::FlushEngine),
+            Wipe::GoesOn => {}
+        }
         wait = LONGEST_WAIT.min(wait + wait / 2);
     }
 }

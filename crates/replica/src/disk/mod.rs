@@ -35,7 +35,7 @@ pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
-pub use wipe::Wiper;
+pub use wipe::{Wipe, Wiper};
 
 /// The folder stays locked for as long as either part lives.
 pub struct Disk {

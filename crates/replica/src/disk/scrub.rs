@@ -4,6 +4,7 @@
 //! the damaged file, which RocksDB can neither drop nor compact. So the state is given up next, but only once the
 //! replacement has shown that the other copies are there and can be read. The log stays, so the store forgets nothing.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -118,11 +119,26 @@ impl Scrubber {
                 }
             }
         }
-        if can_rewrite && !damaged_files.is_empty() {
+        if can_rewrite && !damaged_files.is_empty() && self.has_room_for_log(copies) {
             self.log.rewrite_without(&damaged_files)?;
             tracing::info!("the log has been written anew, without its damaged files");
         }
         Ok(())
+    }
+
+    /// A rewrite that fills the disk stops the store, whose next start would then refuse the damaged files.
+    fn has_room_for_log(&self, copies: &impl Copies) -> bool {
+        let bytes = Cell::new(0);
+        for copy in copies.list() {
+            self.log.reread_entries(copy.group, &|read| bytes.set(bytes.get() + read)).ok();
+        }
+        let needed = DiskLog::room_to_rewrite(bytes.get());
+        // A short one may take from the reserve.
+        let fits = bytes.get() <= DiskLog::SHORT_BYTES || copies.room().is_none_or(|room| needed <= room);
+        if !fits {
+            tracing::error!(needed, "the log cannot be written anew until the disk has room");
+        }
+        fits
     }
 
     fn scrub_state(&self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {

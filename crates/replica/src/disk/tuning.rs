@@ -4,6 +4,7 @@ use rocksdb::DBCompressionType::{Lz4, None as Uncompressed};
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, Cache, LogLevel, Options};
 
 const MIB: usize = 1 << 20;
+pub const LARGEST_BUFFER_BYTES: usize = 256 * MIB;
 
 /// How the engine's memory is shared out.
 pub struct Budget {
@@ -20,7 +21,7 @@ impl Budget {
     pub const SMALL_BUFFER_SHARE: f64 = 0.375;
 
     pub fn of(memory_bytes: usize) -> Budget {
-        let buffer_bytes = (memory_bytes * 3 / 10).min(256 * MIB);
+        let buffer_bytes = (memory_bytes * 3 / 10).min(LARGEST_BUFFER_BYTES);
         let in_buffers = buffer_bytes as f64 * (Budget::WHOLE_BUFFERS as f64 + Budget::SMALL_BUFFER_SHARE);
         Budget { buffer_bytes, cache_bytes: (memory_bytes - in_buffers as usize).max(4 * MIB) }
     }

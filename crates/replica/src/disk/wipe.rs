@@ -1,7 +1,7 @@
 //! Writes an earlier release's files anew, so that nothing which has been replaced or deleted stays readable in them.
 //!
 //! Release 0.1.0 stored secrets as plain text. Leaders replace those rows, and a wipe waits until this store holds
-//! none of them, in its log or in its state.
+//! none of them, in its log or in its state. Each step that writes begins only if the disk has room for it.
 
 use std::fs;
 use std::sync::Arc;
@@ -9,11 +9,25 @@ use std::sync::Arc;
 use tidewell_model::storage::{ReadError, Scan, Table, View};
 
 use super::rocks::Rocks;
+use super::tuning::LARGEST_BUFFER_BYTES;
 use super::{Disk, DiskLog};
 use crate::command::Rows;
 use crate::{Log, WriteError};
 
 const STEP_BYTES: usize = 1 << 20;
+/// The first round ends in a file that is used again, and whose old bytes go only when it is closed.
+const LOG_ROUNDS: u8 = 2;
+
+/// Where a wipe stands after a step.
+#[derive(Debug, PartialEq)]
+pub enum Wipe {
+    GoesOn,
+    /// Of the engine.
+    AwaitsFlush,
+    /// For so many free bytes beyond the reserve.
+    AwaitsRoom(u64),
+    Done,
+}
 
 pub struct Wiper {
     log: Arc<DiskLog>,
@@ -21,43 +35,71 @@ pub struct Wiper {
     is_unwanted: fn(Table, &[u8], &[u8]) -> bool,
     /// The first state that was seen without such rows.
     clean_from: Option<u64>,
+    log_rounds: u8,
 }
 
 impl Wiper {
     /// `None` if the folder needs none. `is_unwanted` judges a row by its table, key and value.
     pub fn of(disk: &Disk, is_unwanted: fn(Table, &[u8], &[u8]) -> bool) -> std::io::Result<Option<Self>> {
         let (log, rocks) = (disk.log.clone(), disk.engine.rocks.clone());
-        Ok(log.folder().is_unwiped()?.then_some(Self { log, rocks, is_unwanted, clean_from: None }))
+        Ok(log.folder().is_unwiped()?.then_some(Self {
+            log,
+            rocks,
+            is_unwanted,
+            clean_from: None,
+            log_rounds: 0,
+        }))
     }
 
-    /// Returns whether it is done. If not, flushes of the engine bring that nearer. After an error the store must stop.
-    pub fn try_to_wipe(&mut self) -> Result<bool, WriteError> {
+    /// Takes at most one step. `room` tells the free bytes beyond the disk's reserve. After an error the store must stop.
+    pub fn step(&mut self, room: impl Fn() -> u64) -> Result<Wipe, WriteError> {
         // Damage is the scrub's to deal with.
-        if !self.is_log_clean().unwrap_or(false) {
-            return Ok(false);
+        let Ok((is_log_clean, log_bytes)) = self.weigh_log() else { return Ok(Wipe::GoesOn) };
+        let lacks = |bytes: u64| (room() < bytes).then_some(Wipe::AwaitsRoom(bytes));
+        let flush = || lacks(log_bytes.min(LARGEST_BUFFER_BYTES as u64)).unwrap_or(Wipe::AwaitsFlush);
+        if !is_log_clean {
+            (self.clean_from, self.log_rounds) = (None, 0);
+            return Ok(flush());
         }
         if self.clean_from.is_none() {
             let is_clean = self.is_state_clean().unwrap_or(false);
             self.clean_from = is_clean.then(|| self.rocks.sequence());
         }
-        if !self.clean_from.is_some_and(|sequence| self.rocks.rewrite_without_history_before(sequence)) {
-            return Ok(false);
+        if self.clean_from.is_none_or(|sequence| self.rocks.has_snapshot_before(sequence)) {
+            return Ok(flush());
         }
-        let failed = |error| WriteError(format!("wiping: {error}"));
-        let folder = self.log.folder();
-        // The first round ends in a file that is used again, and whose old bytes go only when it is closed.
-        for _ in 0..2 {
-            let files = fs::read_dir(folder.log_path()).map_err(failed)?;
-            let files: Result<Vec<_>, _> = files.map(|file| file.map(|file| file.path())).collect();
-            let mut files = files.map_err(failed)?;
-            files.retain(|file| file.extension().is_some());
-            self.log.rewrite_without(&files)?;
+        // The log goes first, since that frees the files of its cut entries.
+        if self.log_rounds < LOG_ROUNDS {
+            return match lacks(DiskLog::room_to_rewrite(log_bytes)) {
+                // Flushes shorten it. But each brings a compaction nearer, which needs room too.
+                Some(_) if log_bytes > DiskLog::SHORT_BYTES => Ok(flush()),
+                Some(wait) => Ok(wait),
+                None => self.rewrite_log().map(|()| Wipe::GoesOn),
+            };
         }
-        folder.note_wiped().map_err(failed)?;
-        Ok(true)
+        let Some(bytes) = self.rocks.room_to_rewrite() else { return Ok(Wipe::GoesOn) };
+        match lacks(bytes) {
+            Some(wait) => Ok(wait),
+            None if self.rocks.rewrite() => {
+                self.log.folder().note_wiped().map(|()| Wipe::Done).map_err(failed)
+            }
+            None => Ok(Wipe::GoesOn),
+        }
     }
 
-    fn is_log_clean(&self) -> Result<bool, ReadError> {
+    fn rewrite_log(&mut self) -> Result<(), WriteError> {
+        let files = fs::read_dir(self.log.folder().log_path()).map_err(failed)?;
+        let files: Result<Vec<_>, _> = files.map(|file| file.map(|file| file.path())).collect();
+        let mut files = files.map_err(failed)?;
+        files.retain(|file| file.extension().is_some());
+        self.log.rewrite_without(&files)?;
+        self.log_rounds += 1;
+        Ok(())
+    }
+
+    /// Whether its entries are without such rows, and their bytes.
+    fn weigh_log(&self) -> Result<(bool, u64), ReadError> {
+        let (mut is_clean, mut bytes) = (true, 0);
         for stored in self.log.groups()? {
             let Some((mut next, last)) = self.log.span(stored.group) else { continue };
             // What has been cut meanwhile is no longer there.
@@ -66,15 +108,13 @@ impl Wiper {
             {
                 let entries = self.log.entries(stored.group, first, last + 1, STEP_BYTES)?;
                 let mut rows = entries.iter().filter_map(|entry| Rows::of(&entry.data)).flatten();
-                if rows
-                    .any(|row| row.value.is_some_and(|value| (self.is_unwanted)(row.table, row.key, value)))
-                {
-                    return Ok(false);
-                }
+                is_clean &= !rows
+                    .any(|row| row.value.is_some_and(|value| (self.is_unwanted)(row.table, row.key, value)));
+                bytes += DiskLog::stored_bytes(&entries);
                 next = first + entries.len() as u64;
             }
         }
-        Ok(true)
+        Ok((is_clean, bytes))
     }
 
     fn is_state_clean(&self) -> Result<bool, ReadError> {
@@ -87,4 +127,8 @@ impl Wiper {
         }
         Ok(is_clean)
     }
+}
+
+fn failed(error: std::io::Error) -> WriteError {
+    WriteError(format!("wiping: {error}"))
 }

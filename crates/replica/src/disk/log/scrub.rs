@@ -14,13 +14,20 @@ use tidewell_model::storage::ReadError;
 
 use super::DiskLog;
 use crate::disk::panics;
-use crate::{Log, WriteError};
+use crate::{Entry, Log, WriteError};
 
 const STEP_BYTES: usize = 1 << 20;
+/// At most what a file holds for an entry beside its data.
+const ENTRY_BYTES: u64 = 32;
+/// For the groups' states, and what raft-engine allocates ahead.
+const SLACK_BYTES: u64 = 8 << 20;
 /// What raft-engine makes of the zeros that it allocates ahead of the last record.
 const ZEROS: &str = "offset is smaller than log batch header length";
 
 impl DiskLog {
+    /// Of entries, in a log that is cheap to write anew.
+    pub(in crate::disk) const SHORT_BYTES: u64 = 16 << 20;
+
     /// Each with what is wrong. `pace` is told of the bytes as they are read.
     pub(in crate::disk) fn damaged_files(
         &self,
@@ -80,7 +87,7 @@ impl DiskLog {
             match self.entries(group, next.max(first), last.min(now_last) + 1, STEP_BYTES) {
                 Ok(entries) => {
                     (next, has_failed) = (next.max(first) + entries.len() as u64, false);
-                    pace(entries.iter().map(|entry| entry.data.len() as u64).sum());
+                    pace(Self::stored_bytes(&entries));
                 }
                 // They may have been cut or moved during the read.
                 Err(error) if has_failed && span().is_some_and(|(now_first, _)| now_first == first) => {
@@ -90,6 +97,15 @@ impl DiskLog {
             }
         }
         Ok(())
+    }
+
+    pub(in crate::disk) fn stored_bytes(entries: &[Entry]) -> u64 {
+        entries.iter().map(|entry| ENTRY_BYTES + entry.data.len() as u64).sum()
+    }
+
+    /// The most that [`DiskLog::rewrite_without`] adds to the disk. It copies each entry twice.
+    pub(in crate::disk) fn room_to_rewrite(stored_bytes: u64) -> u64 {
+        2 * stored_bytes + SLACK_BYTES
     }
 
     /// All entries must be readable. Writes wait meanwhile, since this purge does not spare the file of one under way.

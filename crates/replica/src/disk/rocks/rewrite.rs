@@ -4,20 +4,44 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use super::Rocks;
 
+/// RocksDB's default limit for a compaction below the first level.
+const COMPACTION_BYTES: u64 = 1600 << 20;
+
 impl Rocks {
     /// Names the present state.
     pub fn sequence(&self) -> u64 {
         self.db.latest_sequence_number()
     }
 
-    /// Returns whether it did. A snapshot of an earlier state would keep its rows.
-    pub fn rewrite_without_history_before(&self, sequence: u64) -> bool {
-        let oldest = self.db.property_int_value("rocksdb.oldest-snapshot-sequence");
+    /// A snapshot of an earlier state would keep its rows.
+    pub fn has_snapshot_before(&self, sequence: u64) -> bool {
+        !self.db.property_int_value("rocksdb.oldest-snapshot-sequence").is_ok_and(|it| it >= Some(sequence))
+    }
+
+    /// The most that [`Rocks::rewrite`] adds to the disk at one time.
+    pub fn room_to_rewrite(&self) -> Option<u64> {
+        let files = self.db.live_files().ok()?;
+        let base = self.db.property_int_value("rocksdb.base-level").ok()?? as i32;
+        let bytes_from = |level| files.iter().filter(|it| it.level >= level).map(|it| it.size as u64).sum();
+        let (all, deeper): (u64, u64) = (bytes_from(0), bytes_from(base + 1));
+        // The first two levels go in one compaction, which does not compress what may have been compressed.
+        let first = (all - deeper).max(self.raw_bytes(0)? + self.raw_bytes(base)?);
+        // While a later one writes, the files of the one before are still being given back.
+        Some(first + if deeper == 0 { 0 } else { all.min(2 * COMPACTION_BYTES) })
+    }
+
+    fn raw_bytes(&self, level: i32) -> Option<u64> {
+        let about = self.db.property_value(&format!("rocksdb.aggregated-table-properties-at-level{level}"));
+        let about = about.ok()??;
+        let number = |name| about.split("; ").find_map(|it| it.strip_prefix(name))?.parse::<u64>().ok();
+        Some(number("raw key size=")? + number("raw value size=")?)
+    }
+
+    /// Returns whether it did.
+    pub fn rewrite(&self) -> bool {
         let files =
             || self.db.live_files().map(|files| Vec::from_iter(files.into_iter().map(|file| file.name)));
-        let Some(before) = files().ok().filter(|_| oldest.is_ok_and(|it| it >= Some(sequence))) else {
-            return false;
-        };
+        let Ok(before) = files() else { return false };
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
