@@ -78,16 +78,20 @@ impl Starts {
         nodes.filter_map(|node| Some((node, *self.others.get(&node)?))).collect()
     }
 
+    /// What an envelope of this very start shows. Another node's word shows less: after a restore, the start that it
+    /// names may have ended before the one known here began.
+    pub fn heard_directly(&self, node: NodeId, start: Start) -> Latest {
+        let replaced = self.others.get(&node).map(|known| known.start.boot);
+        Latest { start, replaced: replaced.filter(|&boot| boot != start.boot) }
+    }
+
     /// True if it is news.
     pub fn note(&mut self, node: NodeId, heard: Latest) -> bool {
         let known = self.others.get(&node);
         if known.is_some_and(|known| known.start.number >= heard.start.number) {
             return false;
         }
-        let replaced = known.and_then(|known| match known.start.boot == heard.start.boot {
-            true => known.replaced,
-            false => Some(known.start.boot),
-        });
+        let replaced = known.filter(|known| known.start.boot == heard.start.boot).and_then(|it| it.replaced);
         self.others.insert(node, Latest { replaced: heard.replaced.or(replaced), ..heard });
         self.has_changed = true;
         true

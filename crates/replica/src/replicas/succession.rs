@@ -41,7 +41,7 @@ impl<E: Engine, T> Replicas<E, T> {
             self.context.peers.send(from, STARTS, &Message::Refusal(refusal));
             return false;
         }
-        self.note_starts(&[(from, Latest { start: header.start, replaced: None })]);
+        self.note_starts(&[(from, self.context.starts.heard_directly(from, header.start))]);
         self.ousted.is_none()
     }
 
