@@ -1,9 +1,11 @@
 //! All disks come back from snapshots of different moments.
 
 use tidewell_model::era::Era;
+use tidewell_model::storage::Table;
 use tidewell_replica::Role;
 
 use crate::cluster::{Cluster, Disk, id};
+use crate::history::key;
 use crate::revival::backup;
 use crate::serving::usual;
 
@@ -73,6 +75,38 @@ fn the_last_copies_outlast_the_proof_of_their_removal_and_go_on_at_the_operators
     cluster.core(0).force(1, &[id(1)]).unwrap();
     cluster.map_lags = false;
     cluster.check();
+}
+
+/// Node 0 hears node 3's restored start first, and then hears from the others of one that is over.
+#[test]
+fn a_store_that_joined_between_the_snapshots_does_not_give_way_to_its_own_past() {
+    let mut cluster = Cluster::new(1, 4, 1, usual);
+    cluster.has_power = true;
+    cluster.write(0);
+    let mut snapshots = vec![backup(&cluster, 0)];
+    cluster.run(100);
+    cluster.restart(3);
+    let leader = cluster.leader(1).unwrap();
+    cluster.core(leader).add_copy(1, id(3)).unwrap();
+    cluster.await_that("the new voter", |cluster| cluster.role(3, 1) == Some(Role::Follower));
+    snapshots.extend((1..4).map(|node| backup(&cluster, node)));
+    cluster.write(0);
+    let between = |ones: [usize; 2], others: [usize; 2]| {
+        ones.into_iter()
+            .flat_map(move |one| others.into_iter().flat_map(move |other| [(one, other), (other, one)]))
+    };
+    cluster.cuts.extend(between([0, 3], [1, 2]));
+    restore(&mut cluster, snapshots);
+    cluster.run(1_000);
+    cluster.cuts.clear();
+    cluster.isolate(3);
+    cluster.run(1_000);
+    cluster.cuts = between([3, 3], [1, 2]).collect();
+    cluster.run(1_000);
+    cluster.cuts.clear();
+    cluster.map_lags = false;
+    cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+    assert_eq!(cluster.ousted, []);
 }
 
 #[test]
@@ -169,6 +203,38 @@ fn the_loss_of_the_newest_copy_before_the_others_have_it_waits_for_the_operator(
     cluster.core(0).force(1, &[id(1)]).unwrap();
     cluster.map_lags = false;
     cluster.await_that("a leader", |cluster| cluster.leader(1).is_some());
+}
+
+/// A second fault too. To go on by themselves, the others would have to give up writes that a mended disk still has.
+#[test]
+fn damage_to_the_newest_copy_before_the_others_have_it_waits_until_its_disk_is_mended_or_emptied() {
+    for is_mended in [true, false] {
+        let mut cluster = Cluster::new(1, 3, 1, usual);
+        cluster.write(0);
+        cluster.run(400_000);
+        let mut snapshots = Vec::from_iter((0..2).map(|node| backup(&cluster, node)));
+        let old = cluster.rows(0, 0);
+        for _ in 0..10 {
+            cluster.write(0);
+            cluster.run(400_000);
+        }
+        let newest = cluster.rows(2, 0);
+        snapshots.push(backup(&cluster, 2));
+        snapshots[2].engine.fail_reads(Table::History, key(0, 5));
+        restore(&mut cluster, snapshots);
+        cluster.run(30_000);
+        assert_eq!(cluster.leader(1), None);
+        assert!(!old.is_empty() && (0..2).all(|node| cluster.rows(node, 0) == old));
+
+        if is_mended {
+            cluster.nodes[2].disk.engine.mend();
+        } else {
+            cluster.restart_with(2, Disk::default());
+        }
+        cluster.map_lags = false;
+        cluster.await_that("three copies", Cluster::is_whole);
+        assert!((0..3).all(|node| cluster.rows(node, 0) == *if is_mended { &newest } else { &old }));
+    }
 }
 
 #[test]

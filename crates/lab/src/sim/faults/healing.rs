@@ -4,10 +4,12 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{Millis, NodeId};
+use tidewell_replica::{GroupStatus, Role};
 use tokio::time::sleep_until;
 
 use super::Injector;
 use super::links::MAX_LATENESS;
+use super::restore::OPERATORS_PATIENCE;
 use crate::chaos::until;
 use crate::check::history::Micros;
 use crate::sim::machine::Machine;
@@ -84,11 +86,15 @@ impl Injector {
     /// stay as they are, since it is for the cluster to replace them.
     pub async fn heal(&mut self) -> Result<()> {
         self.end_faults().await;
-        let mut whole_since = self.world.elapsed();
+        let began = self.world.elapsed();
+        let mut whole_since = began;
         let whole = until("three caught-up copies of every group", async || {
             if self.are_all_old {
                 for machine in &mut self.machines {
                     machine.empty_if_asked().await;
+                }
+                if self.world.elapsed() > began + OPERATORS_PATIENCE {
+                    self.mend_only_copies();
                 }
             }
             if !self.is_whole() {
@@ -99,6 +105,22 @@ impl Injector {
         whole.await.with_context(|| self.describe_copies())?;
         self.are_all_old = false;
         Ok(())
+    }
+
+    /// Plays the operator. After a restore a damaged copy may be the only one that has its rows, and then its group waits.
+    fn mend_only_copies(&self) {
+        let stores = self.copies();
+        for store in &stores {
+            let is_only_one = |copy: &GroupStatus| {
+                let others = stores.iter().filter(|other| other.node != store.node).flat_map(|it| &it.groups);
+                others
+                    .filter(|other| other.group == copy.group)
+                    .all(|other| other.role == Role::Recovering && other.applied_index < copy.applied_index)
+            };
+            if store.groups.iter().any(|copy| copy.damaged && is_only_one(copy)) {
+                self.machines[self.index_of(store.node)].disk.engine.mend();
+            }
+        }
     }
 
     pub(super) fn stores(&self) -> impl Iterator<Item = &Machine> {

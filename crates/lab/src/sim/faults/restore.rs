@@ -16,7 +16,7 @@ use crate::sim::machine::Machine;
 
 /// Longer than the stores' readings lag.
 const READINGS_LAG: Millis = 700;
-const OPERATORS_PATIENCE: Millis = 15_000;
+pub(super) const OPERATORS_PATIENCE: Millis = 15_000;
 /// The control group's own map may be further ahead, and comes out only once that group has been recovered.
 const OPERATORS_VISITS: usize = 3;
 
