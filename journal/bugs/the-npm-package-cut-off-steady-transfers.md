@@ -4,8 +4,10 @@
 
 **Cause.** An attempt's 7 s bounded the whole exchange, as [the command's had](the-command-cut-off-steady-transfers.md).
 
-**Fix.** The time starts again with each piece of the answer. `fetch` does not report an upload's progress, so a body gets a second for each 20 kB. `timeoutMs` still bounds the call.
+**Fix.** The time starts again with each piece of the answer. `fetch` does not report an upload's progress, so the node's `/healthz` is asked every 3 s meanwhile, and its answer counts too. `timeoutMs` still bounds the call.
 
-**Cost.** A large write leaves a silent node later.
+**What failed.** At first a body got a second for each 20 kB. A tester of that fix showed that a write of 600 kB then never left a paused node.
 
-**Test.** "an answer that keeps coming is waited for, and an upload is given time" in `sdk/test/slow.test.ts`.
+**Cost.** Behind a load balancer another node may answer the probe, so a large write leaves a silent one later.
+
+**Test.** "an answer that keeps coming is waited for, and an upload is given time" and "a large write leaves a silent node" in `sdk/test/slow.test.ts`.

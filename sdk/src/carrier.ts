@@ -2,7 +2,7 @@
 //
 // A link costs a handshake and outlives its last request by a moment, so a client that makes a few
 // requests is better off without. Reads always use HTTP, where a large answer holds up no other.
-import { textOf } from "./body.js";
+import { probeDuringUpload, textOf } from "./body.js";
 import { parse } from "./json.js";
 import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
 import { openSocket, type WebSocketClass } from "./socket.js";
@@ -32,8 +32,6 @@ const LINKS_TO_A_NODE = 4;
 const LONGEST_SHARED_BODY = 32 * 1024;
 /** Where HTTP gets through and a WebSocket does not, as behind some proxies, the next is tried after this long. */
 const RETRY_SHARING_MS = 30_000;
-/** `fetch` does not tell how far a body has got, so this much time is allowed for it. */
-const SLOWEST_BYTES_PER_MS = 20;
 
 export class Carrier {
   readonly #links = new Set<Link>();
@@ -99,7 +97,12 @@ export class Carrier {
       const controller = new AbortController();
       stop.listener = (reason) => controller.abort(reason);
       attempt.onSent();
-      const response = await send(attempt.url + target, { method, headers, body, signal: controller.signal });
+      const { signal } = controller;
+      const probe = () => send(`${attempt.url}/healthz`, { signal });
+      const stopProbing = probeDuringUpload(body, probe, renew);
+      const response = await send(attempt.url + target, { method, headers, body, signal }).finally(
+        stopProbing,
+      );
       const text = await textOf(response, renew);
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       return {
@@ -112,11 +115,7 @@ export class Carrier {
     this.#fetches++;
     let isUp = false;
     try {
-      const answer = await within(
-        attempt.patienceMs + (body ?? "").length / SLOWEST_BYTES_PER_MS,
-        stop,
-        exchange,
-      );
+      const answer = await within(attempt.patienceMs, stop, exchange);
       isUp = answer.status < 500;
       return answer;
     } finally {

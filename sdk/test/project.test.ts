@@ -5,7 +5,6 @@ import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { dirname, join } from "node:path";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "tidewell";
 import { BINARY, eventually, ROOT, reservePorts, run, Service, scratchFolder } from "./support.js";
 
@@ -112,17 +111,20 @@ test("several files and a package are bundled, and errors name their own file an
 });
 
 test("saving an imported text deploys it, and a deleted space is deployed again", async () => {
-  write("lib/mail.txt", "first");
   write("mail.ts", 'import mail from "./lib/mail.txt";\nexport default { on: { read: () => mail } };');
   write("tidewell.json", '{ "space": "team", "programs": { "post/mail": { "source": "mail.ts" } } }');
+  await dev.prints(/Could not resolve ".\/lib\/mail.txt"/);
+  write("lib/mail.txt", "first");
   await dev.prints(/Deployed post\/mail/);
   write("lib/mail.txt", "second");
   await dev.prints(/Deployed post\/mail/);
   assert.equal(await tidewell("post", "post/mail/read"), '"second"');
 
   await tidewell("spaces", "delete", "post", "--yes");
-  await sleep(1000);
-  write("lib/mail.txt", "third");
+  write("unrelated.ts", "");
+  await dev.prints(/Deployed post\/mail/);
+  await tidewell("programs", "--space", "post", "remove", "mail");
+  write("unrelated.ts", " ");
   await dev.prints(/Deployed post\/mail/);
 });
 

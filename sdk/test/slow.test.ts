@@ -25,6 +25,7 @@ describe("slowness", { concurrency: true }, () => {
   test("an answer that keeps coming is waited for, and an upload is given time", async (t) => {
     const asked: unknown[] = [];
     const { url } = await pretendNode(t, async (request, response) => {
+      if (request.url === "/healthz") return void response.end();
       asked.push(request.method);
       await request.toArray();
       response.setHeader("content-type", "application/json");
@@ -37,6 +38,22 @@ describe("slowness", { concurrency: true }, () => {
     const client = new Client({ url, space: "s", token: "t", timeoutMs: PATIENCE_MS });
     await Promise.all([client.list("").next(), client.put("large", "x".repeat(900_000))]);
     assert.deepEqual(asked.sort(), ["GET", "POST"]);
+  });
+
+  test("a large write leaves a silent node", async (t) => {
+    const asked: string[] = [];
+    const answer: RequestListener = async (request, response) => {
+      asked.push(`${request.headers.host}`);
+      await request.toArray();
+      if (request.headers.host === asked[0]) return;
+      response.setHeader("content-type", "application/json").end('{"seq":1}');
+    };
+    const url = [(await pretendNode(t, answer)).url, (await pretendNode(t, answer)).url];
+    await new Client({ url, space: "s", token: "t", timeoutMs: PATIENCE_MS }).put(
+      "large",
+      "x".repeat(3_000_000),
+    );
+    assert.equal(new Set(asked).size, 2);
   });
 
   test("a token function that takes long to fail ends the watches", async (t) => {

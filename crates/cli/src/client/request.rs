@@ -67,8 +67,10 @@ impl Request {
 
     /// Whether an answer with this status also holds for an earlier attempt that arrives late.
     pub(super) fn is_settled_by(&self, status: u16) -> bool {
-        let is_kept = matches!(status, ..300 | 412 | 422) || (status == 404 && self.method == Method::DELETE);
-        self.key.is_none() || is_kept
+        // `/v1/spaces/SPACE/KIND/…`
+        let kind = self.path.split(['/', '?']).nth(4);
+        let keeps_404 = self.method == Method::DELETE && matches!(kind, Some("doc" | "docs" | "programs"));
+        self.key.is_none() || matches!(status, ..300 | 412 | 422) || (status == 404 && keeps_404)
     }
 
     pub(super) fn may_repeat(&self) -> bool {

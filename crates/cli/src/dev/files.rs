@@ -22,20 +22,29 @@ pub struct Files {
     cluster_folder: PathBuf,
     reported: Listing,
     last_seen: Listing,
+    /// Of all files, since an import that is missing may have any name.
+    paths: Vec<PathBuf>,
 }
 
 impl Files {
     pub fn scan(cluster_folder: &Path) -> Result<Self> {
         let (root, cluster_folder) = (Path::new(".").canonicalize()?, cluster_folder.canonicalize()?);
-        let mut files = Self { root, cluster_folder, reported: Vec::new(), last_seen: Vec::new() };
-        files.have_changed();
+        let mut files =
+            Self { root, cluster_folder, reported: Vec::new(), last_seen: Vec::new(), paths: Vec::new() };
+        files.have_changed(false);
         files.reported = files.last_seen.clone();
         Ok(files)
     }
 
     /// A change counts once two looks in a row agree, so that half a file is not deployed.
-    pub fn have_changed(&mut self) -> bool {
-        let now = self.list();
+    pub fn have_changed(&mut self, counts_any_new_file: bool) -> bool {
+        let paths = self.paths();
+        let now = self.list(&paths);
+        if paths != std::mem::replace(&mut self.paths, paths.clone()) && counts_any_new_file {
+            self.reported.clear();
+            self.last_seen = now;
+            return false;
+        }
         let has_settled = now == self.last_seen && now != self.reported;
         if has_settled {
             self.reported = now.clone();
@@ -44,22 +53,31 @@ impl Files {
         has_settled
     }
 
-    fn list(&self) -> Listing {
+    fn paths(&self) -> Vec<PathBuf> {
         let is_own = |entry: &DirEntry| {
             let name = entry.file_name().to_string_lossy();
             !name.starts_with('.') && name != "node_modules" && entry.path() != self.cluster_folder
         };
-        let is_source = |path: &PathBuf| {
+        let entries =
+            WalkDir::new(&self.root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_own);
+        entries.flatten().map(DirEntry::into_path).collect()
+    }
+
+    fn list(&self, paths: &[PathBuf]) -> Listing {
+        let is_source = |path: &&PathBuf| {
             path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e))
                 || Bundler::has_imported(path)
         };
-        let entries =
-            WalkDir::new(&self.root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_own);
-        let paths = entries.flatten().map(DirEntry::into_path).filter(is_source);
         let stamp = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((path, metadata.len(), metadata.modified().ok()?))
         };
-        paths.chain([self.root.join(PACKAGES_MARK)]).filter_map(stamp).collect()
+        paths
+            .iter()
+            .filter(is_source)
+            .cloned()
+            .chain([self.root.join(PACKAGES_MARK)])
+            .filter_map(stamp)
+            .collect()
     }
 }

@@ -81,7 +81,7 @@ impl Dev {
         self.announce(&origins[0], &access.urls())?;
         while !stopped() {
             cluster.check()?;
-            if files.have_changed() {
+            if files.have_changed(session.had_problems) {
                 session.deploy(&page)?;
             }
             session.print_news()?;

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use serde_json::json;
 use tidewell_model::{Json, Name};
+use ureq::http::Method;
 
 use super::page::Page;
-use crate::client::{Client, is_refusal};
+use crate::client::{Client, Request, is_refusal};
 use crate::commands::{failures, logs};
 use crate::output;
 use crate::project::{Program, Project};
@@ -18,7 +19,7 @@ pub struct Session {
     /// What each program was last deployed with, by space and name.
     deployed: BTreeMap<(Name, Name), Json>,
     seen: BTreeMap<Name, Seen>,
-    had_problems: bool,
+    pub had_problems: bool,
 }
 
 /// How far a space's logs and failures have been shown.
@@ -62,13 +63,19 @@ impl Session {
         let address = (program.space.clone(), program.name.clone());
         program.source.install(|source| {
             let body = program.body(&source);
-            if self.deployed.get(&address) != Some(&body) {
+            if self.deployed.get(&address) != Some(&body) || !self.exists(program)? {
                 let deployed = program.send(&self.client, &source)?;
                 self.deployed.insert(address.clone(), body);
                 program.report(&deployed, self.as_json)?;
             }
             Ok(())
         })
+    }
+
+    /// It may have been removed, or its space deleted.
+    fn exists(&self, Program { space, name, .. }: &Program) -> Result<bool> {
+        let request = Request::new(Method::GET, format!("/v1/spaces/{space}/programs/{name}"));
+        Ok(self.client.send(&request)?.status != 404)
     }
 
     /// Passes over what earlier runs have left.
@@ -85,11 +92,8 @@ impl Session {
     pub fn print_news(&mut self) -> Result<()> {
         for (space, seen) in &mut self.seen {
             match seen.print_news(&self.client, space, self.as_json) {
-                // The space has been deleted, so the next save deploys all of it again.
-                Err(error) if is_refusal(&error, "not_found") => {
-                    *seen = Seen::default();
-                    self.deployed.retain(|(of, _), _| of != space);
-                }
+                // The space is being deleted.
+                Err(error) if is_refusal(&error, "not_found") => *seen = Seen::default(),
                 printed => printed?,
             }
         }

@@ -33,7 +33,7 @@ fn get_from(urls: &str) -> Command {
 fn a_refusal_after_an_unanswered_attempt_is_not_called_final() {
     let node = address_of(|mut stream, number| {
         read_head(&stream);
-        if number > 0 {
+        if ![0, 3, 5].contains(&number) {
             let refusal = r#"{"error":{"code":"not_found","message":"no such program"}}"#;
             stream.write_all(&response("404 Not Found", refusal)).unwrap();
             stream.shutdown(Shutdown::Write).unwrap();
@@ -46,6 +46,11 @@ fn a_refusal_after_an_unanswered_attempt_is_not_called_final() {
         assert_contains(&after_silence, words);
     }
     assert!(at_once.contains("no such program") && !at_once.contains("may or may not"), "{at_once}");
+
+    // Of the 404s of deletions, a key keeps only some.
+    let run = |line: &[&str]| stderr(&command_at(&format!("http://{node}"), line).output().unwrap());
+    assert_contains(run(&["failures", "--space", "s", "dismiss", "s~1"]), "may or may not");
+    assert!(!run(&["programs", "--space", "s", "remove", "p"]).contains("may or may not"));
 }
 
 #[test]
