@@ -17,6 +17,6 @@
 
 A restore from disk snapshots and a takeover already begin an era, so spaces that they lack leap as well: `a_space_whose_first_write_is_lost_with_a_snapshot_or_a_majority_gives_out_no_version_again`.
 
-**Cost.** One log entry for each shard. All spaces of a restored cluster have versions above 2^32. A copy that is down at that moment counts as having missed several changes of members.
+**Cost.** One log entry for each shard. All spaces of a restored cluster have versions above 2^32.
 
 **Tests.** `no_version_of_a_space_that_the_backup_lacks_matches_in_the_restored_cluster_whoever_leads`, `a_space_that_the_backup_lacks_or_has_unwritten_gives_out_no_version_of_the_old_cluster`, and `an_era_that_was_asked_for_passes_to_both_halves_of_a_split_and_a_loss_of_power_begins_a_later_one`.

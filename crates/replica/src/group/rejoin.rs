@@ -3,12 +3,13 @@
 //! Either the marker proves that (`marker.rs`) and a quorum confirms the copy's ticket (`tickets.rs`). It then carries
 //! on as in plain Raft. Or, after a loss of power, the operator attests it and has the silent voter fenced.
 
+use tidewell_model::era::Era;
 use tidewell_model::{NodeId, mark};
 
 use super::recover::{Recovery, Step, Survey};
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::layout::Layout;
+use crate::layout::{Layout, Record};
 use crate::tickets::Recall;
 use crate::wire::Answer;
 
@@ -61,7 +62,7 @@ impl<T> Group<T> {
                 && answer.contender_since.is_some_and(|index| index <= self.record.applied.index)
         };
         let is_behind =
-            generation > self.record.layout.generation + 2 && !recovery.answers.values().any(spans_gap);
+            changes_between(&self.record, &survey.newest) > 2 && !recovery.answers.values().any(spans_gap);
         let lagged_in = match context.tickets.own(self.id) {
             Some(Recall::Lagging(_, term)) => Some(term),
             _ => None,
@@ -112,4 +113,12 @@ impl<T> Group<T> {
             && !recovery.answers.values().any(|answer| answer.leading);
         if is_waiting { self.unheard(context, recovery, &self.survey(context)).collect() } else { Vec::new() }
     }
+}
+
+/// At most this many. The leap of `leave_first_era` is none, and no other leaves the term in the first era.
+fn changes_between(own: &Record, newer: &Record) -> u64 {
+    let gap = newer.layout.generation.saturating_sub(own.layout.generation);
+    let are_of_first_era = [own.layout.generation, newer.applied.term].map(Era::of) == [Era::default(); 2];
+    let beyond_leap = gap.checked_sub(Era::after(own.layout.generation).start());
+    beyond_leap.filter(|_| are_of_first_era && newer.has_state()).unwrap_or(gap)
 }

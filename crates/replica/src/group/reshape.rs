@@ -56,7 +56,8 @@ impl<T> Group<T> {
         self.check_ready()?;
         let layout = &self.record.layout;
         if Era::of(layout.generation) == Era::default() {
-            let generation = Era::after(layout.generation).start();
+            // The count of changes goes on, so that a copy which misses the leap can tell how many it has missed.
+            let generation = Era::after(layout.generation).start() + layout.generation;
             self.propose_layout(context, Layout { generation, ..layout.clone() }, None);
         }
         Ok(())

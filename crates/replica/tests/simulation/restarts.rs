@@ -306,6 +306,22 @@ fn a_voter_that_was_a_learner_meanwhile_cannot_prove_a_disk_current() {
     demand_a_wait_at(first_home, &mut cluster);
 }
 
+#[test]
+fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
+    let mut cluster = with_power(1);
+    cluster.crash(1);
+    cluster.core(0).leave_first_era(1).unwrap();
+    cluster.write(0);
+    cluster.crash(2);
+    cluster.core(0).want_engine_flush();
+    cluster.run(100);
+    cluster.restart(0);
+    cluster.start(1);
+    cluster.write(0);
+    cluster.start(2);
+    cluster.check();
+}
+
 /// Node 0 no longer knows that it was a voter throughout.
 #[test]
 #[should_panic(expected = "known issue: two sound copies wait")]
