@@ -35,6 +35,7 @@ impl<T> Group<T> {
             repair_at: 0,
             is_spared: false,
             drop_at: 0,
+            alarm_at: 0,
             is_reading_entries: false,
             dirty: false,
         }

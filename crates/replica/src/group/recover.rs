@@ -444,6 +444,16 @@ impl<T> Group<T> {
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");
         }
+        if source.is_some_and(|(_, it)| it.record.contents == Contents::Damaged)
+            && context.now >= self.alarm_at
+        {
+            self.alarm_at = context.now + context.config.quiet_ms;
+            tracing::error!(
+                group = self.id,
+                "only a damaged copy is new enough to catch up from; \
+                 if that lasts, see \"A stuck space\" in docs/operations.md"
+            );
+        }
         let install =
             source.map(|(&node, answer)| Install::new(node, recovery.nonce, &self.record, &answer.record));
         if wants_repair {
