@@ -64,7 +64,9 @@ impl DiskEngine {
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
         let base = Arc::new(rocks.snapshot());
         Ok(DiskEngine {
-            bases: VecDeque::from([(Arc::downgrade(&base), Shrinkage::default())]),
+            // The first stands for those of earlier processes.
+            bases: [(Weak::new(), Shrinkage::default()), (Arc::downgrade(&base), Shrinkage::unknown())]
+                .into(),
             top: Layer::new(buffers[0].clone(), Below::Rocks(base)),
             buffers,
             spares,
@@ -216,6 +218,33 @@ mod tests {
 
     fn put(engine: &mut DiskEngine, key: &[u8], value: &[u8]) {
         engine.write(&[EngineWrite::Put { table: Table::Data, key, value }]).unwrap();
+    }
+
+    #[test]
+    fn a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk() {
+        let (table, key) = (Table::Data, |space: u64, row: u64| [space, row].map(u64::to_be_bytes).concat());
+        let keys = Vec::from_iter((0..100).map(|row| key(7, row)));
+        let each_row = Vec::from_iter(keys.iter().map(|key| EngineWrite::Delete { table, key }));
+        let end = key(8, 0);
+        for deletion in [each_row, vec![EngineWrite::DeleteRange { table, start: &keys[0], end: Some(&end) }]]
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+            let rocks = Rocks::open(&folder, true, &Budget::of(64 << 20)).unwrap();
+            let value = &Vec::from_iter(rand::random_iter::<u8>().take(60_000));
+            let rows = Vec::from_iter(keys.iter().cloned().chain((0..50).map(|row| key(8, row))));
+            rocks.write(rows.iter().map(|key| EngineWrite::Put { table, key, value })).unwrap();
+            rocks.write(deletion.into_iter()).unwrap();
+            drop(rocks);
+
+            let mut engine = DiskEngine::open(&folder, false, 64 << 20).unwrap();
+            let rocks = engine.rocks.clone();
+            assert!(rocks.size(HashRange::ALL) > 8 << 20);
+            engine.compact_unread();
+            // That waits for its threads.
+            drop(engine);
+            assert!((2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)));
+        }
     }
 
     #[test]

@@ -1,0 +1,15 @@
+# A restart lost a deletion's compaction
+
+**Found by** a reading of [the fix that delays it](a-deleted-space-kept-its-disk.md).
+
+**How it showed.** A store that stopped after it had written a deletion out, and before the compaction had ended, kept the rows for as long as it was quiet.
+
+**Cause.** What was to be compacted was known only in memory.
+
+**Fix.** A start cuts the documents' key space into pieces of at most a 32nd of the store, or one space, and compacts those that are large on disk and nearly empty when read. It does so only if the result fits on the disk, or a compaction that stops the store would do so at every start.
+
+**What it cost.** Each start reads up to 1 MiB of each piece in the background, which is some tens of MiB.
+
+**What is left.** Deleted rows that share their piece with live ones wait for an ordinary compaction. The check for room has no test.
+
+**Test.** `a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk`.
