@@ -8,4 +8,6 @@ Found by the simulator, with `--strained --seed 7200259` at 86ba9a5. A shard nev
 
 **Fix.** The simulator injects the same faults as before. After a restore and 15 s of waiting, it mends a disk with a damaged copy, but only if all other copies of that group are recovering and behind it. All checks must then pass.
 
+Seed 7400007 at c9ea3b9 showed the same. The older copies now also log that their only source is damaged, which no test checks.
+
 **Test.** `replica/tests/simulation/restores.rs`: `damage_to_the_newest_copy_…`.

@@ -7,7 +7,6 @@ use tidewell_replica::{Entry, LogBatch, LogWrite, Role};
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, STEP_MS, id};
 use crate::history::{SPACES, hash, key};
-use crate::revival::backup;
 use crate::serving::usual;
 
 /// Node 1 forgets a write that only it and node 0 had, and node 0 is away.
@@ -276,28 +275,6 @@ fn a_damaged_copy_is_kept_while_no_other_is_readable() {
     }
     cluster.write_everywhere();
     assert_eq!(voters(&mut cluster), 3);
-}
-
-/// Two old disks and a damaged one are beyond the fault model, and only the operator can give up the newest rows.
-#[test]
-fn old_copies_wait_for_a_damaged_newer_one_until_its_folder_is_emptied() {
-    let mut cluster = Cluster::new(1, 3, 1, tiny);
-    cluster.write_everywhere();
-    cluster.run(1_000);
-    let old = [0, 1].map(|node| backup(&cluster, node));
-    let rows = cluster.rows(0, 9);
-    (0..20).for_each(|_| cluster.write_everywhere());
-    cluster.run(1_000);
-    cluster.nodes[2].disk.engine.fail_reads(Table::History, key(9, 1));
-    (0..2).for_each(|node| cluster.crash(node));
-    assert!(cluster.scrub(2));
-    old.into_iter().enumerate().for_each(|(node, disk)| cluster.restart_with(node, disk));
-    cluster.run(30_000);
-    assert_eq!([0, 1].map(|node| cluster.role(node, 1)), [Some(Role::Recovering); 2]);
-
-    cluster.restart_with(2, Disk::default());
-    cluster.await_that("three whole copies", Cluster::is_whole);
-    assert!(!rows.is_empty() && (0..3).all(|node| cluster.rows(node, 9) == rows));
 }
 
 /// Neither a corrupt snapshot nor a map that leaves a copy out may make a node delete data.
