@@ -413,6 +413,7 @@ impl Copies for Refetched {
             seems_sound: false,
             sound_sources: self.sound_sources,
             voters: Vec::new(),
+            has_silent_voter: false,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),

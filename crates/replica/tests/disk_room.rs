@@ -78,6 +78,7 @@ impl Copies for Store {
             seems_sound: true,
             sound_sources: 0,
             voters: Vec::new(),
+            has_silent_voter: false,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),

@@ -170,7 +170,9 @@ impl Scrubber {
 /// A replacement that does not fit beside the old rows never ends. It has dropped them only after reading the new ones.
 fn may_give_up_state(copies: &impl Copies) -> bool {
     let is_full = copies.room() == Some(0);
-    copies.list().iter().all(|copy| if is_full { is_sound_elsewhere(copy) } else { is_one_of_three(copy) })
+    let is_spare = if is_full { is_sound_elsewhere } else { is_one_of_three };
+    // Without its state, each copy waits for all voters.
+    copies.list().iter().all(|copy| is_spare(copy) && !copy.has_silent_voter)
 }
 
 fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
@@ -214,6 +216,7 @@ mod tests {
             seems_sound: true,
             sound_sources: 0,
             voters: (0..3).map(NodeId).collect(),
+            has_silent_voter: false,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),
@@ -226,7 +229,9 @@ mod tests {
             ..sound.clone()
         };
         let one_of_two = GroupStatus { voters: sound.voters[..2].to_vec(), ..sound.clone() };
+        let beside_a_dead_voter = GroupStatus { has_silent_voter: true, ..sound.clone() };
         for (room, copies, is_given_up) in [
+            (Some(1), [sound.clone(), beside_a_dead_voter], false),
             (Some(1), [sound.clone(), sound.clone()], true),
             (Some(0), [sound.clone(), replacing(false, 2)], true),
             (Some(1), [sound.clone(), replacing(false, 2)], false),

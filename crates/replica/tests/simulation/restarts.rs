@@ -322,6 +322,19 @@ fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
     cluster.check();
 }
 
+/// Its log is current, but only a copy with a state takes the proof of that.
+#[test]
+#[should_panic(expected = "known issue: the copy waits for the dead voter")]
+fn known_issue_a_store_without_its_state_waits_for_a_dead_voter() {
+    let mut cluster = with_power(1);
+    cluster.crash(1);
+    cluster.crash(2);
+    cluster.nodes[2].disk.engine = Disk::default().engine;
+    cluster.start(2);
+    cluster.run(60_000);
+    assert!(cluster.leader(1).is_some(), "known issue: the copy waits for the dead voter");
+}
+
 /// Node 0 no longer knows that it was a voter throughout.
 #[test]
 #[should_panic(expected = "known issue: two sound copies wait")]

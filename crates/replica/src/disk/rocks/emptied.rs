@@ -3,6 +3,7 @@
 //! Tombstones are small, so deleting a large space brings no compaction nearer, and a quiet store would keep its rows for ever.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rocksdb::{CompactOptions, ReadOptions};
 use tidewell_model::SpaceHash;
@@ -75,6 +76,9 @@ fn span(spaces: HashRange) -> (Vec<u8>, Vec<u8>) {
 impl Rocks {
     /// Compacts the deleted ranges, and the spaces that have next to nothing left if that is worth it. Older snapshots keep their rows.
     pub fn compact_emptied(&self, shrinkage: Shrinkage) {
+        if self.is_suspect.load(Relaxed) {
+            return;
+        }
         let shrunk = shrinkage.shrunk_spaces().map(|hash| HashRange { first: hash, last: hash });
         let pieces = if shrinkage.is_unknown { self.pieces() } else { Vec::new() };
         let sized = shrunk.map(|space| (space, self.measure(space))).chain(pieces);

@@ -32,6 +32,7 @@ use super::folder::Damage;
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
+use crate::layout::{Contents, Record, decode_stored};
 use crate::{EngineWrite, WriteError};
 
 const NEW_FILE: &str = "incoming";
@@ -56,6 +57,8 @@ pub struct Rocks {
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
     periods: Mutex<BTreeSet<Period>>,
+    /// A read has failed, so a compaction might meet the damage, which costs the whole state.
+    is_suspect: AtomicBool,
 }
 
 impl Rocks {
@@ -77,10 +80,14 @@ impl Rocks {
             file_bytes: 0.into(),
             errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
+            is_suspect: false.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
-        let unreadable = rocks.record_rows().find_map(Result::err);
-        unreadable.map_or(Ok(rocks), |error| Err(open_error(error)))
+        for row in rocks.record_rows() {
+            let record = decode_stored::<Record>(0, &row.map_err(open_error)?.1);
+            rocks.is_suspect.fetch_or(record.is_ok_and(|it| it.contents == Contents::Damaged), Relaxed);
+        }
+        Ok(rocks)
     }
 
     /// Applies one batch, durably. Its rows must be in order, and its range deletions spare them.
@@ -194,7 +201,7 @@ impl Rocks {
     pub fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
         self.record_rows()
             .map(|row| {
-                let (key, record) = row.map_err(read_error)?;
+                let (key, record) = row.map_err(|error| self.read_error(error))?;
                 let group =
                     key[1..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
                 Ok((ShardId::from_be_bytes(group), record.into()))
@@ -230,6 +237,11 @@ impl Rocks {
         RocksSnapshot::new(self.clone(), |rocks| rocks.db.snapshot())
     }
 
+    fn read_error(&self, error: rocksdb::Error) -> ReadError {
+        self.is_suspect.fetch_or(scrub::is_damage(&error), Relaxed);
+        ReadError(error.into_string())
+    }
+
     /// A compaction that meets a damaged block makes all later writes fail.
     fn write_error(&self, error: rocksdb::Error) -> WriteError {
         if error.kind() == ErrorKind::Corruption {
@@ -258,7 +270,8 @@ impl RocksSnapshot {
 impl View for RocksSnapshot {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         let value = self.borrow_owner().db.get_pinned_opt(row_key(table, key), &self.options());
-        Ok(value.map_err(read_error)?.map(|value| Bytes::copy_from_slice(&value)))
+        let value = value.map_err(|error| self.borrow_owner().read_error(error))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn scan(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), ReadError> {
@@ -277,12 +290,8 @@ impl View for RocksSnapshot {
             if scan.reverse { rows.prev() } else { rows.next() }
         }
         // An iterator that fails just looks exhausted.
-        rows.status().map_err(read_error)
+        rows.status().map_err(|error| self.borrow_owner().read_error(error))
     }
-}
-
-fn read_error(error: rocksdb::Error) -> ReadError {
-    ReadError(error.into_string())
 }
 
 /// RocksDB reports a missing file as a bad argument or an I/O error.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rocksdb::{DB, ErrorKind, ReadOptions};
 use tidewell_model::storage::ReadError;
 
+use super::Rocks;
 use super::keys::{bounded, end_key, row_key};
-use super::{Rocks, read_error};
 use crate::WriteError;
 use crate::command::Territory;
 use crate::disk::folder::Damage;
@@ -62,7 +62,7 @@ impl Rereader {
                 };
                 // A file that compaction has just deleted fails too, but not after the next opening.
                 if errors.last() == Some(&error) && is_damage(&error) {
-                    return Err(read_error(error));
+                    return Err(self.rocks.read_error(error));
                 }
                 if errors.len() == ATTEMPTS {
                     tracing::warn!(%error, ?table, "the scrub skips some rows");
@@ -116,7 +116,7 @@ impl Rereader {
 }
 
 /// As against a lack of memory or of file descriptors.
-fn is_damage(error: &rocksdb::Error) -> bool {
+pub(super) fn is_damage(error: &rocksdb::Error) -> bool {
     error.kind() == ErrorKind::Corruption
         || ["Input/output error", "No such file"].iter().any(|words| error.as_ref().contains(words))
 }

@@ -1,3 +1,4 @@
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
 
@@ -136,4 +137,79 @@ fn an_expired_period_loses_its_files_without_a_compaction_and_later_rows_stay() 
     write(new, &[EngineWrite::Expire { period: old, start: &[0; 8], end: None }]);
     write(new, &[put(new, &keys[0])]);
     assert_eq!(periods::read_list(&rocks.db).unwrap(), [new].into());
+}
+
+/// Returns the size of the file.
+fn write_noise(rocks: &Rocks, rows: impl Iterator<Item = u64>) -> u64 {
+    let keys = Vec::from_iter(rows.map(|row| [7, row].map(u64::to_be_bytes).concat()));
+    let (value, before) = (&Vec::from_iter(rand::random_iter::<u8>().take(60_000)), bytes_in_files(rocks));
+    rocks.write(keys.iter().map(|key| EngineWrite::Put { table: Table::Data, key, value })).unwrap();
+    bytes_in_files(rocks) - before
+}
+
+fn write_a_bad_block(rocks: &Rocks) {
+    let middle = write_noise(rocks, 0..100) / 2;
+    let path = rocks.folder.state_path().join(&rocks.db.live_files().unwrap()[0].name[1..]);
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", middle).unwrap();
+}
+
+fn bytes_in_files(rocks: &Rocks) -> u64 {
+    rocks.db.live_files().unwrap().iter().map(|file| file.size as u64).sum()
+}
+
+#[test]
+fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
+    for restarts in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let rocks = open(dir.path());
+        write_a_bad_block(&rocks);
+        let mut rocks = Arc::new(rocks);
+        let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+        assert!(rocks.snapshot().scan(all, &mut |_, _| true).is_err());
+        if restarts {
+            let record =
+                &crate::layout::encode_stored(&Record { contents: Contents::Damaged, ..Record::BLANK });
+            rocks.write([EngineWrite::Record { group: 1, record }].into_iter()).unwrap();
+            drop(rocks);
+            rocks = Arc::new(open(dir.path()));
+        }
+
+        let drop_rows = EngineWrite::DeleteRange { table: Table::Data, start: &[], end: None };
+        let mut shrinkage = Shrinkage::default();
+        shrinkage.count(&rocks, &drop_rows);
+        assert!(!shrinkage.is_empty());
+        rocks.write([drop_rows, EngineWrite::Record { group: 1, record: b"partial" }].into_iter()).unwrap();
+        rocks.compact_emptied(shrinkage);
+        write_files(&rocks, 1);
+    }
+}
+
+/// Two stores may do that, but a third leaves no copy of any shard.
+#[test]
+#[should_panic(expected = "known issue: one bad block costs the whole state")]
+fn known_issue_an_ordinary_compaction_that_meets_a_bad_block_gives_up_every_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = open(dir.path());
+    write_a_bad_block(&rocks);
+    let (key, value) = (&[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
+    let write = || rocks.write([EngineWrite::Put { table: Table::Data, key, value }].into_iter());
+    // The first level cannot hold this many files, so the writes wait for its compaction.
+    let goes_on = (0..2 * tuning::MAX_FIRST_LEVEL_FILES).all(|_| write().is_ok());
+    assert!(goes_on != DataFolder::is_noted_as_damaged(dir.path()));
+    assert!(goes_on, "known issue: one bad block costs the whole state");
+}
+
+/// A compaction deletes its files only when it has written all the new ones, so the disk holds both.
+#[test]
+#[should_panic(expected = "known issue: the disk is overfilled")]
+fn known_issue_a_compaction_takes_more_than_the_reserve() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rocks, files) = (open(dir.path()), tuning::FULL_FIRST_LEVEL_FILES + 1);
+    let_compact(&rocks, false);
+    let old: u64 = (0..files).map(|file| write_noise(&rocks, (0..5).map(|row| row * files + file))).sum();
+    // The default reserve is just free on a disk of this size.
+    let disk = old * 10 / 9;
+    let_compact(&rocks, true);
+    wait_until("the first level is compacted", || rocks.first_level_files() == 0);
+    assert!(old + bytes_in_files(&rocks) <= disk, "known issue: the disk is overfilled");
 }
