@@ -234,7 +234,9 @@ mod tests {
             let value = &Vec::from_iter(rand::random_iter::<u8>().take(60_000));
             let rows = Vec::from_iter(keys.iter().cloned().chain((0..50).map(|row| key(8, row))));
             rocks.write(rows.iter().map(|key| EngineWrite::Put { table, key, value })).unwrap();
-            rocks.write(deletion.into_iter()).unwrap();
+            // Every real batch has one. RocksDB compacts a file with nothing but a deleted range by itself.
+            let record = EngineWrite::Record { group: 1, record: b"record" };
+            rocks.write(deletion.into_iter().chain([record])).unwrap();
             drop(rocks);
 
             let mut engine = DiskEngine::open(&folder, false, 64 << 20).unwrap();
