@@ -216,7 +216,8 @@ pub enum TimeMessage {
     /// `asked_at` is by the asker's monotonic clock.
     Question { asked_at: crate::Millis },
     /// What the machine's clock shows, and the time that other machines have confirmed to the node.
-    Answer { asked_at: crate::Millis, own: crate::UnixMs, trusted: Option<crate::UnixMs> },
-    /// The receiver does not go by the majority's time, of which its machine's clock is this far ahead.
-    Objection { ahead_ms: i64 },
+    /// `has_jumped` holds from a jump of that clock until a time is confirmed again.
+    Answer { asked_at: crate::Millis, own: crate::UnixMs, trusted: Option<crate::UnixMs>, has_jumped: bool },
+    /// The receiver may go by a wrong time, and should ask again. It names no time, since clocks may be set meanwhile.
+    Objection,
 }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewell_model::cluster::{MapChange, NodeInfo, Role};
-use tidewell_model::{Millis, Name};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidewell_model::cluster::{MapChange, NodeInfo, Role, TimeMessage};
+use tidewell_model::{Millis, Name, NodeId};
 
 use super::comparison::Comparison;
 use crate::clock::Reading;
@@ -20,6 +21,10 @@ struct Fleet {
     hours_ahead: Vec<i64>,
     mono: Millis,
     sent: usize,
+    /// How long a message takes to each node.
+    delays: Vec<Millis>,
+    /// With the time of its arrival, and its receiver.
+    in_flight: Vec<(Millis, usize, (NodeId, TimeMessage))>,
 }
 
 impl Fleet {
@@ -35,12 +40,25 @@ impl Fleet {
         let mut infos = Vec::from_iter((0..size).map(info));
         infos.sort_by_key(NodeInfo::id);
         let running = Vec::from_iter(infos.iter().map(|_| None));
-        Self { infos, running, hours_ahead: vec![0; size], mono: 0, sent: 0 }
+        Self {
+            infos,
+            running,
+            hours_ahead: vec![0; size],
+            mono: 0,
+            sent: 0,
+            delays: vec![0; size],
+            in_flight: Vec::new(),
+        }
     }
 
     fn running(size: usize) -> Self {
-        let mut fleet = Self::new(size);
-        fleet.start(0..size);
+        Self::with_executors(size, 0)
+    }
+
+    fn with_executors(stores: usize, executors: usize) -> Self {
+        let mut fleet = Self::new(stores + executors);
+        fleet.infos[stores..].iter_mut().for_each(|info| info.role = Role::Executor);
+        fleet.start(0..stores + executors);
         fleet.pass(10);
         fleet
     }
@@ -62,7 +80,8 @@ impl Fleet {
     fn times(&self) -> Vec<[i64; 2]> {
         let time = |(node, comparison): (usize, &Option<Comparison>)| {
             let now = self.reading(node).judged_by(comparison.as_ref()?.verdict());
-            Some([now.earliest(), now.latest()].map(|wall| (wall as i64 - now.mono as i64 - EPOCH) / HOUR))
+            let hours = |wall| (wall as i64 - now.mono as i64 - EPOCH + HOUR / 2).div_euclid(HOUR);
+            Some([now.earliest(), now.latest()].map(hours))
         };
         self.running.iter().enumerate().filter_map(time).collect()
     }
@@ -74,16 +93,23 @@ impl Fleet {
     /// `check` is called after every message.
     fn pass_checking(&mut self, seconds: u64, check: impl Fn(&Self)) {
         let ids = Vec::from_iter(self.infos.iter().map(NodeInfo::id));
-        for _ in 0..seconds {
-            self.mono += 1_000;
-            let mut queue = VecDeque::from_iter((0..ids.len()).map(|node| (node, None)));
+        for _ in 0..seconds * 10 {
+            self.mono += 100;
+            let ticking = (0..ids.len()).filter(|_| self.mono.is_multiple_of(1_000));
+            let mut queue = VecDeque::from_iter(ticking.map(|node| (node, None)));
+            let arrived = self.in_flight.extract_if(.., |(at, ..)| *at <= self.mono);
+            queue.extend(arrived.map(|(_, node, mail)| (node, Some(mail))));
             while let Some((node, mail)) = queue.pop_front() {
                 let reading = self.reading(node);
                 let Some(comparison) = &mut self.running[node] else { continue };
                 mail.into_iter().for_each(|(from, message)| comparison.receive(reading, from, message));
                 for (to, message) in comparison.advance(reading) {
                     self.sent += 1;
-                    queue.push_back((ids.binary_search(&to).unwrap(), Some((ids[node], message))));
+                    let (to, mail) = (ids.binary_search(&to).unwrap(), (ids[node], message));
+                    match self.delays[to] {
+                        0 => queue.push_back((to, Some(mail))),
+                        delay => self.in_flight.push((self.mono + delay, to, mail)),
+                    }
                 }
                 check(self);
             }
@@ -138,7 +164,7 @@ fn one_wrong_clock_raises_no_doubt_in_others_and_the_questions_end_with_it() {
 
 #[test]
 fn beside_a_dead_machine_a_wrong_clock_yields_to_the_time_that_was_trusted() {
-    for (hours, restarts) in [(25, true), (-1, true), (25, false), (-1, false)] {
+    for (hours, restarts) in [(25, true), (-1, true), (-1, false)] {
         let mut fleet = Fleet::running(3);
         fleet.running[2] = None;
         fleet.pass(600);
@@ -184,6 +210,110 @@ fn clocks_that_are_set_one_by_one_are_followed_once_they_are_most() {
         fleet.hours_ahead[node] = 1;
         fleet.pass(1);
         assert_eq!(fleet.times(), [[i64::from(node >= 3); 2]; 7]);
+    }
+}
+
+#[test]
+fn stopped_executors_keep_no_clocks_from_being_followed() {
+    for (stores, pause) in [(3, 0), (3, 3), (1, 0)] {
+        let mut fleet = Fleet::with_executors(stores, 3);
+        fleet.running[stores..].fill_with(|| None);
+        for node in 0..stores {
+            fleet.hours_ahead[node] = 1;
+            fleet.pass(pause);
+        }
+        fleet.pass(1);
+        assert_eq!(fleet.times(), vec![[1, 1]; stores]);
+    }
+}
+
+#[test]
+fn a_late_objection_moves_no_clock_that_has_been_set() {
+    let mut fleet = Fleet::running(3);
+    fleet.hours_ahead[..2].fill(1);
+    fleet.delays[2] = 600;
+    fleet.pass(2);
+    assert!(fleet.in_flight.iter().any(|(.., (_, message))| matches!(message, TimeMessage::Objection)));
+    fleet.hours_ahead[2] = 1;
+    fleet.pass_checking(5, |fleet| fleet.none_rules_out(1));
+    assert_eq!(fleet.times(), [[1, 1]; 3]);
+}
+
+#[test]
+fn beside_a_dead_machine_a_clock_that_missed_a_suspend_is_not_believed() {
+    for (dead_for, noticed_in) in [(200, 1), (0, 5)] {
+        let mut fleet = Fleet::running(3);
+        fleet.running[2] = None;
+        fleet.pass(dead_for);
+        fleet.hours_ahead[0] = 1;
+        fleet.pass_checking(noticed_in, |fleet| assert_eq!(fleet.times()[0], [0, 1]));
+        fleet.pass_checking(200, |fleet| assert_eq!(fleet.times(), [[0, 1]; 2]));
+        fleet.hours_ahead[1] = 1;
+        fleet.pass(1);
+        assert_eq!(fleet.times(), [[1, 1]; 2]);
+    }
+}
+
+#[test]
+fn a_time_that_no_clock_shows_is_not_handed_round() {
+    let mut fleet = Fleet::running(5);
+    fleet.running[2..].fill_with(|| None);
+    for node in 0..2 {
+        fleet.hours_ahead[node] = -25;
+        fleet.pass(3);
+    }
+    fleet.pass(200);
+    assert_eq!(fleet.times(), [[-25, 0]; 2]);
+}
+
+#[test]
+fn a_doubt_ends_when_half_of_the_machines_agree_and_the_rest_are_silent() {
+    for size in [2, 4] {
+        let mut fleet = Fleet::running(size);
+        fleet.running[size / 2..].fill_with(|| None);
+        fleet.hours_ahead.fill(1);
+        fleet.pass(5);
+        assert_eq!(fleet.times(), vec![[1, 1]; size / 2]);
+    }
+}
+
+/// In even runs only a minority of the stores' clocks ever goes wrong. In odd ones all do, and nodes restart.
+#[test]
+fn random_steps_delays_and_deaths_invent_no_time_and_leave_no_doubt() {
+    for seed in 0..400 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (stores, executors, is_wild) =
+            (random.random_range(1..10), random.random_range(0..4), seed % 2 == 1);
+        let (mut fleet, size) = (Fleet::with_executors(stores, executors), stores + executors);
+        let check = |fleet: &Fleet| {
+            let allowed = if is_wild { [-1..=1, -1..=1] } else { [-1..=0, 0..=1] };
+            let is_allowed = |time: &[i64; 2]| allowed[0].contains(&time[0]) && allowed[1].contains(&time[1]);
+            assert!(fleet.times().iter().all(is_allowed), "seed {seed}: {:?}", fleet.times());
+        };
+        for _ in 0..40 {
+            let node = random.random_range(0..size);
+            match random.random_range(0..8) {
+                0 => fleet.running[node] = None,
+                1 if is_wild => fleet.start(node..node + 1),
+                2 | 3 => fleet.delays[node] = 100 * random.random_range(0..15),
+                _ if is_wild || node < (stores - 1) / 2 || node >= stores => {
+                    fleet.hours_ahead[node] = random.random_range(-1..=1);
+                }
+                _ => {}
+            }
+            fleet.pass_checking(random.random_range(0..3), check);
+        }
+        fleet.delays.fill_with(|| 100 * random.random_range(0..4));
+        while 2 * fleet.running[..stores].iter().flatten().count() <= stores {
+            let node = random.random_range(0..stores);
+            fleet.start(node..node + 1);
+        }
+        for node in 0..size {
+            fleet.hours_ahead[node] = 0;
+            fleet.pass(random.random_range(0..3));
+        }
+        fleet.pass(12);
+        assert!(fleet.times().iter().all(|&time| time == RIGHT), "seed {seed}: {:?}", fleet.times());
     }
 }
 
