@@ -334,3 +334,13 @@ fn known_issue_machines_that_start_with_the_same_wrong_time_and_hear_no_other() 
     let doubts = fleet.times().iter().all(|&[earliest, _]| earliest <= 0);
     assert!(doubts, "known issue: machines that hear only each other believe their clocks");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a clock that missed a suspend is believed for a moment")]
+fn known_issue_a_clock_that_missed_a_suspend_is_believed_until_it_hears_of_it() {
+    let mut fleet = Fleet::running(3);
+    fleet.running[2] = None;
+    fleet.hours_ahead[0] = 1;
+    fleet.pass(1);
+    assert!(fleet.times()[1][1] >= 1, "known issue: a clock that missed a suspend is believed for a moment");
+}
