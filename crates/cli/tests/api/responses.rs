@@ -134,6 +134,7 @@ fn a_compressed_body_is_empty_only_if_the_head_says_so() {
         closed("200 OK\r\ncontent-encoding: gzip"),
         closed("200 OK\r\ncontent-encoding: gzip\r\ncontent-length: 0"),
         closed("204 Nothing\r\ncontent-encoding: gzip"),
+        closed("205 Reset\r\ncontent-encoding: gzip"),
         closed("304 Same\r\ncontent-encoding: br"),
         closed("200 OK\r\ncontent-encoding: identity"),
     ]);

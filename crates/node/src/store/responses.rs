@@ -4,10 +4,10 @@ use std::io;
 
 use data_url::mime::Mime;
 use encoding_rs::{Encoding, UTF_8};
-use reqwest::Response;
 use reqwest::header::{
     CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue, TRANSFER_ENCODING,
 };
+use reqwest::{Response, StatusCode};
 use tidewell_model::limits;
 use tidewell_store::{HttpBody, HttpResult};
 
@@ -26,7 +26,9 @@ pub(super) async fn read(mut response: Response) -> HttpResult {
     // The client knows the length also where there can be no body, as after `HEAD`.
     let is_framed = is_chunked || headers.contains_key(CONTENT_LENGTH) || response.content_length().is_some();
     let bytes = bytes(&mut response, is_framed).await;
-    if is_framed && bytes.as_ref().is_ok_and(Vec::is_empty) {
+    // A 205 can have none either, which the client does not know.
+    let may_be_empty = is_framed || response.status() == StatusCode::RESET_CONTENT;
+    if may_be_empty && bytes.as_ref().is_ok_and(Vec::is_empty) {
         codings.clear();
     }
     let charset = charset(&headers).unwrap_or(UTF_8);
