@@ -27,10 +27,10 @@ pub const SCOPES: &[(&str, &str)] = &[
         "pos_next = s->cur_func->byte_code.size;\n    emit_label(s, label_next);",
         "$0 emit_op(s, OP_enter_scope); emit_u16(s, fd->scope_level);",
     ),
-    // An `eval` in a parameter's default sees `arguments`. In strict code no variable can have that name.
+    // An `eval` in a parameter's default sees `arguments`, also from an arrow. Sloppy code has its own for a direct one.
     (
         "is_var_in_arg_scope(vd)) {\n                    capture_var(",
-        "(is_var_in_arg_scope(vd) || (fd->is_strict_mode && vd->var_name == JS_ATOM_arguments))) { capture_var(",
+        "(is_var_in_arg_scope(vd) || (fd->has_arguments_binding && i == fd->arguments_var_idx))) { capture_var(",
     ),
     (
         "is_var_in_arg_scope(vd)) {\n                JSClosureVar",

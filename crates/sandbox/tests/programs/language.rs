@@ -81,7 +81,20 @@ fn the_defaults_of_parameters_see_their_functions_arguments() {
         "(function (a = () => eval('arguments[1]')) { return a() })(undefined, 7)",
         "(function () { return (function (a = eval('arguments[1]')) { return a })(undefined, 7) })(5, 6)",
         &format!("new Function('{sloppy}')()"),
+        "new Function('a', 'b = (() => eval(`arguments[0]`))()', 'return b')(7)",
+        "new Function('a', 'b = () => eval(`arguments[0]`)', 'var arguments = 3; return b()')(7)",
+        "new Function('return ((b = () => eval(`arguments[0]`)) => { var arguments = 3; return b() })()')(7)",
     ] {
         assert_eq!(Space::new().result(&format!("return {call}")), "7", "{call}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it is left as it was")]
+fn known_issue_sloppy_code_can_declare_arguments_anew() {
+    let kinds = ["eval(`var arguments = 4`)", "{ function arguments() {} }"].map(|body| {
+        Space::new().result(&format!("return new Function('{body}; return typeof arguments')()"))
+    });
+    assert!(kinds != [r#""object""#; 2], "known issue: it is left as it was");
+    assert_eq!(kinds, [r#""number""#, r#""function""#]);
 }
