@@ -61,7 +61,7 @@ pub struct Change {
     pub docs: Vec<(DocId, Option<Json>)>,
     pub programs: Vec<(Name, Option<Program>)>,
     pub skips_triggers: bool,
-    /// The programs keep their configs, which are left out here.
+    /// The programs keep their configs and `accept_from`, which are left out here.
     pub is_upgrade: bool,
 }
 

@@ -67,9 +67,13 @@ pub struct Program {
 }
 
 impl Program {
-    /// For a program of an upgrade, which comes without its config.
-    pub fn with_config_of(self, old: &Self) -> Self {
-        Self { config: old.config.clone(), ..self }
+    /// As an upgrade's change names it.
+    pub fn without_settings(self) -> Self {
+        Self { config: Json::from_compact("{}"), accept_from: Vec::new(), ..self }
+    }
+
+    pub fn with_settings_of(self, old: &Self) -> Self {
+        Self { config: old.config.clone(), accept_from: old.accept_from.clone(), ..self }
     }
 
     pub fn accepts_effects_from(&self, space: &Name, program: &Name) -> bool {

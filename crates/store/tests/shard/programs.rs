@@ -98,17 +98,26 @@ fn an_event_queued_before_an_upgrade_still_gets_an_outcome() {
 }
 
 fn upgrade_programs_with_config(count: usize, config_bytes: usize) -> Answer {
+    upgrade_programs(count, config_bytes, 0, 0)
+}
+
+/// Each of the `senders`, and of the new code's derived `values`, has a name of 60 bytes.
+fn upgrade_programs(count: usize, config_bytes: usize, senders: usize, values: usize) -> Answer {
     let world = &mut World::new(Mode::Warm);
     let (old, config) = (code("old", &[], &[]), json(&format!("\"{}\"", "x".repeat(config_bytes))));
+    let [senders, values] =
+        [senders, values].map(|count| Vec::from_iter((0..count).map(|n| format!("n{n:059}"))));
     for number in 0..count {
         let (program, code) = (name(&format!("p{number}")), Some(CodeRef::New(old.clone())));
-        let config = Some(config.clone());
-        world.ok("a", Request::Deploy { program, code, config, accept_from: None, annotation: None });
+        let (config, accept_from) =
+            (Some(config.clone()), Some(senders.iter().map(|it| it.as_str().into()).collect()));
+        world.ok("a", Request::Deploy { program, code, config, accept_from, annotation: None });
     }
     // With a holder, a change row names each program again.
     world.ok("a", deploy("p", old.clone()));
     world.post("a");
-    world.call("a", Request::Upgrade { from: old.hash, to: code("new", &[], &[]) })
+    let to = code("new", &Vec::from_iter(values.iter().map(String::as_str)), &[]);
+    world.call("a", Request::Upgrade { from: old.hash, to })
 }
 
 #[test]
@@ -122,10 +131,28 @@ fn an_upgrade_moves_programs_with_more_config_than_a_commit_can_hold() {
 }
 
 #[test]
+fn an_upgrade_moves_programs_with_more_senders_than_a_commit_can_hold() {
+    upgrade_programs(160, 0, 9_000, 0).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upgrade is refused for its size")]
+fn known_issue_an_upgrade_moves_thousands_of_programs_that_declare_hundreds_of_names() {
+    let answer = upgrade_programs(4_000, 0, 0, 200);
+    assert!(
+        answer.is_ok() || code_of(answer) != ErrorCode::LimitExceeded,
+        "known issue: an upgrade is refused for its size"
+    );
+}
+
+#[test]
 fn an_upgrade_keeps_the_config_and_lasts_until_the_next_deploy() {
     in_every_mode(|world| {
         let shown = |world: &mut World| match world.ok("a", Request::Program(name("p"))) {
-            Response::Program { program, source, version, .. } => (source, program.config, version),
+            Response::Program { program, source, version, .. } => {
+                assert_eq!(program.accept_from, ["a", "b"]);
+                (source, program.config, version)
+            }
             other => panic!("{other:?}"),
         };
         world.install("a");

@@ -135,7 +135,7 @@ impl Space {
             self.disturb(&id, Cause::Client);
         }
         for (name, new) in change.programs.iter_mut().filter(|_| change.is_upgrade) {
-            *new = new.take().zip(self.programs.get(name)).map(|(new, old)| new.with_config_of(old));
+            *new = new.take().zip(self.programs.get(name)).map(|(new, old)| new.with_settings_of(old));
         }
         self.note_deploys(&change.programs, change.seq);
         self.deploy(change.programs);

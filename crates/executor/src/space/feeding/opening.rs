@@ -146,7 +146,7 @@ impl Space {
         let mut opening = self.opening.take().expect("it was just looked at");
         for (name, (seq, new)) in std::mem::take(&mut opening.upgrades) {
             if let Some((_, Some(old))) = opening.programs.get_mut(&name).filter(|(known, _)| *known < seq) {
-                *old = new.with_config_of(old);
+                *old = new.with_settings_of(old);
             }
         }
         let oldest_page = opening.oldest_programs_seq.unwrap_or_default();

@@ -82,9 +82,7 @@ impl Edit<'_> {
         let mut moved = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
             let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
-            moved.extend(
-                found.map(|(name, old)| (name, Program { config: Json::from_compact("{}"), ..old.program })),
-            );
+            moved.extend(found.map(|(name, old)| (name, old.program.without_settings())));
             Ok(true)
         })?;
         if moved.is_empty() {
