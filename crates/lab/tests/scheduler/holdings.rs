@@ -284,3 +284,36 @@ fn a_followed_value_does_not_wait_for_a_large_run_that_waits_for_it_to_catch_up(
     assert!(world.now - began < 500 && !world.is_done(&large), "{} ms", world.now - began);
     world.finish();
 }
+
+/// How long a run with quick loads takes, while other spaces' runs each read as much by loads of 900 ms.
+fn wait_behind_slow_readers(budget: usize) -> u64 {
+    let (mut world, spaces, docs) = (with_budget(budget), 120, 15);
+    let mut reader = |space: &str, prefix: &str| {
+        let ids = Vec::from_iter((0..docs).map(|n| id(&format!("{prefix}/{n}"))));
+        let call = world.commit(space, ids.iter().map(|id| (id.clone(), Some(padded(1, MIB / 8)))).collect());
+        world.answer(call).unwrap();
+        world.deploy_plain(&[&format!("{space}:p")]);
+        (format!("{space}:p"), Vec::from_iter(ids.into_iter().map(Op::Get)))
+    };
+    let slow = Vec::from_iter((0..spaces).map(|n| reader(&format!("s{n}"), "slow")));
+    let (program, ops) = reader("other", "quick");
+    world.run_for(40_000);
+    world.filter =
+        Box::new(|message| Some(if loads_in(message).any(|doc| doc.starts_with("slow/")) { 900 } else { 0 }));
+    slow.into_iter().for_each(|(program, ops)| _ = world.post(&program, ops));
+    world.run_for(900 * (docs - 4));
+    let began = world.now;
+    assert_eq!(world.run(&program, ops), docs);
+    let waited = world.now - began;
+    world.filter = Box::new(|_| Some(0));
+    world.finish();
+    waited
+}
+
+#[test]
+#[should_panic(expected = "known issue: it waits for slow readers")]
+fn known_issue_a_run_with_quick_loads_does_not_wait_for_the_slow_ones_of_other_spaces() {
+    assert!(wait_behind_slow_readers(1_024 * MIB) < 500);
+    let waited = wait_behind_slow_readers(MIB);
+    assert!(waited < 2_000, "known issue: it waits for slow readers, for {waited} ms");
+}

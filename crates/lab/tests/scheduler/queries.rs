@@ -39,6 +39,36 @@ fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_re
     world.finish();
 }
 
+/// Whether any of 16 tries is answered. Each write names another cold document.
+fn gets_an_answer_under_writes(load: Millis) -> bool {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.fault("far/", LoadFault::Delay(load));
+    let chase = query(&world, vec![get("pointer"), Op::Follow("far/")], None);
+    let is_answered = (0..16).any(|_| {
+        let call = world.start_read_within(SPACE, chase.clone(), PATIENCE);
+        world.run_until("the try ends", |world| {
+            world.put("pointer", world.now);
+            world.run_for(100);
+            world.answers.contains_key(&call)
+        });
+        world.answers[&call].is_ok()
+    });
+    world.finish();
+    is_answered
+}
+
+#[test]
+fn a_query_that_a_client_keeps_redirecting_is_answered() {
+    assert!(gets_an_answer_under_writes(200));
+}
+
+#[test]
+#[should_panic(expected = "known issue: it starves")]
+fn known_issue_a_query_with_a_slow_load_that_a_client_keeps_redirecting_is_answered() {
+    assert!(gets_an_answer_under_writes(2_500), "known issue: it starves");
+}
+
 #[test]
 fn reads_that_wait_for_one_value_leave_room_for_a_read_of_another() {
     let mut world = World::default();
