@@ -163,3 +163,63 @@ fn files_that_come_and_go_under_load_are_not_taken_for_damage() {
     assert_eq!(metric(&space, 0, FINDINGS), 0, "{}", log_of(&space, 0));
     assert!(!log_of(&space, 0).contains("the scrub skips"), "{}", log_of(&space, 0));
 }
+
+fn whole(cluster: LocalCluster) -> Space {
+    let space = Space::once_ready(cluster, "cold");
+    eventually("all copies", || (space.get("/v1/cluster").is(200)["underReplicated"] == 0).then_some(()));
+    space
+}
+
+/// With the scrub at its default, which finds nothing during a test.
+fn filled_and_unscrubbed() -> Space {
+    let space = whole(LocalCluster::start(options("--memory 128MiB")).unwrap());
+    (0..DOCS).for_each(|number| _ = space.put(&format!("docs/{number:03}"), value(number)));
+    space
+}
+
+fn assert_has_all_documents(space: &Space) {
+    assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
+}
+
+#[test]
+fn a_bad_block_that_a_read_has_found_does_not_stay_for_a_compaction_to_meet() {
+    let mut cluster = filled_and_unscrubbed().into_cluster();
+    // The restart empties the caches.
+    cluster.kill_all().unwrap();
+    cluster.restart_killed().unwrap();
+    let space = whole(cluster);
+    let mut numbers = 7..DOCS;
+    // Only the leader reads, and the lead may move.
+    let file = eventually("a read to meet a bad block", || {
+        let leader = space.get("/v1/spaces/cold").is(200)["leader"].clone();
+        let node = space.cluster.nodes.iter().position(|node| leader == node.name.as_str())?;
+        let (number, state) = (numbers.next().unwrap(), space.cluster.nodes[node].data.join("state"));
+        let file = damage(&state, "sst", &format!("<{number:03}>").repeat(2), 50_000);
+        space.get(&format!("docs/docs/{number:03}"));
+        log_of(&space, node).contains("this copy is damaged").then_some(file)
+    });
+    eventually("the bad file to go", || (!file.exists()).then_some(()));
+    assert_has_all_documents(&whole(space.into_cluster()));
+}
+
+/// The steps of docs/data-folder.md.
+#[test]
+fn states_that_all_stores_have_set_aside_can_be_moved_back() {
+    let mut cluster = filled_and_unscrubbed().into_cluster();
+    let folders = Vec::from_iter(cluster.nodes.iter().map(|node| node.data.clone()));
+    cluster.kill_all().unwrap();
+    folders.iter().for_each(|it| fs::write(it.join("DAMAGED"), "state: a block is bad").unwrap());
+    cluster.restart_killed().unwrap();
+    eventually("all states to go", || folders.iter().all(|it| !it.join("DAMAGED").exists()).then_some(()));
+    // They look for each other's rows meanwhile.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster.kill_all().unwrap();
+    for folder in &folders {
+        fs::rename(folder.join("state"), folder.join("state-unused")).unwrap();
+        fs::rename(folder.join("corrupt-1/state"), folder.join("state")).unwrap();
+    }
+    cluster.restart_killed().unwrap();
+    let space = whole(cluster);
+    assert_has_all_documents(&space);
+    space.put("after", 1);
+}

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_replica::disk::{Disk, DiskEngine, DiskLog, Scrubber, Wiper};
+use tidewell_replica::disk::{BadFiles, Disk, DiskEngine, DiskLog, Scrubber, Wiper};
 use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 
 use self::inbox::{Input, StoreInbox};
@@ -25,6 +25,7 @@ pub(crate) use self::reserve::Reserve;
 use crate::Options;
 use crate::clock::Clock;
 use crate::cores::store_host::{Config, StoreHost};
+use crate::cores::store_work::StoreReadings;
 use crate::mailbox::{Mailbox, Room, Urgency};
 use crate::stop::Stop;
 use crate::switchboard::Switchboard;
@@ -45,6 +46,7 @@ pub(crate) fn start(
     let node = config.replica.node;
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
+    let bad_files = BadFiles::of(&disk);
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
@@ -65,6 +67,7 @@ pub(crate) fn start(
         snapshot_queue: snapshot_queue.clone(),
         requester: Requester::new(options.allowed_hosts.clone()),
         reserve,
+        bad_files: bad_files.clone(),
         has_map: false,
     };
     let (log_inbox, snapshot_inbox) = (inbox.clone(), inbox.clone());
@@ -74,6 +77,8 @@ pub(crate) fn start(
     })?;
     let scrub_inbox = inbox.clone();
     stop.spawn("scrub", move || scrub::keep_scrubbing(scrubber, period, &scrub_inbox))?;
+    let watch_inbox = inbox.clone();
+    stop.spawn("bad files", move || bad_files.watch(&*watch_inbox))?;
     if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
         stop.spawn("wipe", move || wipe::wipe(wiper, &inbox))?;
     }
@@ -116,6 +121,7 @@ struct Driver {
     snapshot_queue: Arc<Mailbox<SnapshotJob>>,
     requester: Arc<Requester>,
     reserve: Reserve,
+    bad_files: BadFiles,
     has_map: bool,
 }
 
@@ -147,10 +153,19 @@ impl Driver {
                 if room == Some(0) {
                     patience = Duration::ZERO;
                 }
-                let readings = self.host.readings();
+                let readings = self.readings();
                 *self.inbox.readings.lock() = Some((now, readings));
             }
         }
+    }
+
+    /// A repaired copy counts as damaged for as long as its bad file is there.
+    fn readings(&mut self) -> StoreReadings {
+        let mut readings = self.host.readings();
+        if self.bad_files.await_removal(|| self.host.replicas().status()) {
+            readings.damaged = readings.damaged.max(1);
+        }
+        readings
     }
 
     fn take_in(&mut self, input: Input) -> Result<(), WriteError> {
@@ -182,7 +197,7 @@ impl Driver {
     fn carry_out_work(&mut self) -> Result<(), WriteError> {
         let work = self.host.flush()?;
         if work.has_alarm {
-            *self.inbox.readings.lock() = Some((self.clock.now().mono, self.host.readings()));
+            *self.inbox.readings.lock() = Some((self.clock.now().mono, self.readings()));
         }
         if !work.log.is_empty() {
             self.log_queue.put_all(work.log, Urgency::Now);

@@ -254,6 +254,10 @@ impl DataFolder {
         .map_err(|error| io::Error::new(error.kind(), format!("{part}: {error}")))
     }
 
+    pub(super) fn write_into_state(&self, name: &str, text: &str) -> io::Result<()> {
+        self.write_durably(&format!("{STATE}/{name}"), text)
+    }
+
     fn write_durably(&self, name: &str, text: &str) -> io::Result<()> {
         let mut file = AtomicWriteFile::open(self.path.join(name))?;
         file.write_all(text.as_bytes())?;

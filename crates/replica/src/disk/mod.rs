@@ -34,7 +34,7 @@ pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use salvage::SalvageError;
-pub use scrub::{Copies, ScrubCounts, Scrubber};
+pub use scrub::{BadFiles, Copies, ScrubCounts, Scrubber};
 pub use wipe::{Wipe, Wiper};
 
 /// The folder stays locked for as long as either part lives.

@@ -7,10 +7,11 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use tidewell_model::ShardId;
@@ -25,6 +26,9 @@ use crate::{GroupStatus, Role, WriteError};
 /// In bytes a second. A store that is too large for it goes as fast as its period needs.
 const LEAST_RATE: f64 = (8 << 20) as f64;
 const REPAIR_POLL: Duration = Duration::from_millis(250);
+/// How long all must look well before a failed read costs the state. By then its copy has been named as damaged.
+/// It varies, so that stores which wait for the same thing do not go together.
+const CALM_SECONDS: Range<f64> = 2.0..8.0;
 
 #[derive(Debug, Default)]
 pub struct ScrubCounts {
@@ -167,26 +171,67 @@ impl Scrubber {
     }
 }
 
+/// Does for the damage that any read finds what the scrub does for its own. Otherwise bad files would gather on all
+/// stores, whose compactions run together.
+#[derive(Clone)]
+pub struct BadFiles(Arc<Rocks>);
+
+impl BadFiles {
+    pub fn of(disk: &Disk) -> Self {
+        Self(disk.engine.rocks.clone())
+    }
+
+    /// Whether there is one, and enough voters for the store to be rid of it some time.
+    pub fn await_removal(&self, copies: impl FnOnce() -> Vec<GroupStatus>) -> bool {
+        self.0.bad_file().is_some() && copies().iter().all(|copy| copy.voters.len() >= 3)
+    }
+
+    /// Returns only when the store must stop, to start again without its state.
+    pub fn watch(&self, copies: &impl Copies) -> Result<(), WriteError> {
+        let mut due = None;
+        loop {
+            std::thread::sleep(REPAIR_POLL);
+            let Some(file) = self.0.bad_file().filter(|_| may_give_up_state(copies)) else {
+                due = None;
+                continue;
+            };
+            let calm = || Duration::from_secs_f64(rand::random_range(CALM_SECONDS));
+            if *due.get_or_insert_with(|| Instant::now() + calm()) <= Instant::now() {
+                self.0.give_up_if_still_there(&ReadError(format!("a read has met a bad block in {file}")))?;
+            }
+        }
+    }
+}
+
 /// A replacement that does not fit beside the old rows never ends. It has dropped them only after reading the new ones.
 fn may_give_up_state(copies: &impl Copies) -> bool {
     let is_full = copies.room() == Some(0);
-    let is_spare = if is_full { is_sound_elsewhere } else { is_one_of_three };
+    let is_spare = if is_full { is_sound_elsewhere } else { is_one_of_three_sound };
     // Without its state, each copy waits for all voters.
-    copies.list().iter().all(|copy| is_spare(copy) && !copy.has_silent_voter)
+    let listed = copies.list();
+    !listed.is_empty() && listed.iter().all(|copy| is_spare(copy) && !copy.has_silent_voter)
 }
 
 fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
     is_one_of_three(copy) || (!copy.has_state && copy.sound_sources >= 2)
 }
 
+/// As far as it knows, which is only as the leader. So stores mostly take turns.
+fn is_one_of_three_sound(copy: &GroupStatus) -> bool {
+    is_one_of_three(copy) && copy.copies.iter().all(|other| other.caught_up || !other.voter)
+}
+
 fn is_one_of_three(copy: &GroupStatus) -> bool {
     let takes_part = matches!(copy.role, Role::Follower | Role::Leader);
-    takes_part && !copy.damaged && copy.voters.len() >= 3
+    // Two voters without a state are not silent, but they elect nobody.
+    let is_led = copy.route.as_ref().is_some_and(|route| route.leader.is_some());
+    takes_part && is_led && !copy.damaged && copy.voters.len() >= 3
 }
 
 #[cfg(test)]
 mod tests {
     use tidewell_model::NodeId;
+    use tidewell_model::routing::Route;
 
     use super::*;
 
@@ -206,10 +251,20 @@ mod tests {
 
     #[test]
     fn a_state_is_given_up_before_its_replacement_ends_only_on_a_full_disk_and_beside_two_sound_copies() {
+        let route = |leader| {
+            Some(Route {
+                shard: 1,
+                range: HashRange::ALL,
+                generation: 1,
+                replicas: (0..3).map(NodeId).collect(),
+                term: 1,
+                leader,
+            })
+        };
         let sound = GroupStatus {
             group: 1,
             role: Role::Follower,
-            route: None,
+            route: route(Some(NodeId(1))),
             applied_index: 1,
             has_state: true,
             damaged: false,
@@ -230,7 +285,12 @@ mod tests {
         };
         let one_of_two = GroupStatus { voters: sound.voters[..2].to_vec(), ..sound.clone() };
         let beside_a_dead_voter = GroupStatus { has_silent_voter: true, ..sound.clone() };
+        let leaderless = GroupStatus { route: route(None), ..sound.clone() };
+        let behind = crate::CopyStatus { node: NodeId(2), voter: true, caught_up: false, silent_ms: 0 };
+        let leading_a_repair = GroupStatus { copies: vec![behind], ..sound.clone() };
         for (room, copies, is_given_up) in [
+            (Some(1), [sound.clone(), leading_a_repair], false),
+            (Some(1), [sound.clone(), leaderless], false),
             (Some(1), [sound.clone(), beside_a_dead_voter], false),
             (Some(1), [sound.clone(), sound.clone()], true),
             (Some(0), [sound.clone(), replacing(false, 2)], true),

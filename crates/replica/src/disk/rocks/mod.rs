@@ -1,5 +1,6 @@
 //! RocksDB, as a keeper of sorted files. Nothing goes through its write-ahead log or its memtables.
 
+mod bad_files;
 mod emptied;
 mod keys;
 mod new_file;
@@ -59,6 +60,7 @@ pub struct Rocks {
     periods: Mutex<BTreeSet<Period>>,
     /// A read has failed, so a compaction might meet the damage, which costs the whole state.
     is_suspect: AtomicBool,
+    bad_files: Mutex<BTreeSet<String>>,
 }
 
 impl Rocks {
@@ -70,6 +72,7 @@ impl Rocks {
         let compaction = Leisure::default();
         options.set_compaction_filter_factory(compaction.clone());
         let db = DB::open(&options, folder.state_path()).map_err(open_error)?;
+        let bad_files = bad_files::read_list(&folder.state_path())?;
         let rocks = Rocks {
             periods: periods::read_list(&db).map_err(open_error)?.into(),
             db,
@@ -80,7 +83,8 @@ impl Rocks {
             file_bytes: 0.into(),
             errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
-            is_suspect: false.into(),
+            is_suspect: (!bad_files.is_empty()).into(),
+            bad_files: bad_files.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
         for row in rocks.record_rows() {
@@ -239,6 +243,9 @@ impl Rocks {
 
     fn read_error(&self, error: rocksdb::Error) -> ReadError {
         self.is_suspect.fetch_or(scrub::is_damage(&error), Relaxed);
+        if error.kind() == ErrorKind::Corruption {
+            self.note_bad_file(error.as_ref());
+        }
         ReadError(error.into_string())
     }
 

@@ -184,6 +184,18 @@ fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
     }
 }
 
+#[test]
+fn a_file_in_which_a_read_has_failed_is_known_as_bad_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = Arc::new(open(dir.path()));
+    write_a_bad_block(&rocks);
+    assert_eq!(rocks.bad_file(), None);
+    let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+    let ReadError(error) = rocks.snapshot().scan(all, &mut |_, _| true).unwrap_err();
+    drop(rocks);
+    assert!(error.contains(&open(dir.path()).bad_file().unwrap()));
+}
+
 /// Two stores may do that, but a third leaves no copy of any shard.
 #[test]
 #[should_panic(expected = "known issue: one bad block costs the whole state")]
