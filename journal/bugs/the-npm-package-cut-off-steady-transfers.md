@@ -10,4 +10,6 @@
 
 **Cost.** Behind a load balancer another node may answer the probe, so a large write leaves a silent one later.
 
+**Still open.** Chromium has six connections to a node. A later tester filled them with uploads, so the probes waited and all six were cut off, as in 0.2.0. A cap on uploads would help, if those that wait could still change their node. `known_issue_six_uploads_…` shows it.
+
 **Test.** "an answer that keeps coming is waited for, and an upload is given time" and "a large write leaves a silent node" in `sdk/test/slow.test.ts`.

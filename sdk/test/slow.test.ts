@@ -1,7 +1,7 @@
 // Links, nodes and token functions that are slow.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
+import { Agent, createServer, type RequestListener, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -64,6 +64,29 @@ describe("slowness", { concurrency: true }, () => {
     client.watch({ ids: ["a"] }, () => {}, { onError: (error) => errors.push(error) });
     await eventually("the error", () => errors.length > 0);
     assert.deepEqual(errors, [failure]);
+  });
+
+  test("known_issue_six_uploads_leave_no_connection_for_a_probe", async (t) => {
+    const agent = new Agent({ maxSockets: 6 });
+    t.after(() => agent.destroy());
+    let cut = 0;
+    const { url } = await pretendNode(t, (request, response) => {
+      if (request.url === "/healthz") response.end();
+      else request.resume().socket.on("close", () => cut++);
+    });
+    const fetch = async (url: string | URL | Request, { method, body, signal }: RequestInit = {}) => {
+      const options = { agent, method, signal: signal ?? undefined };
+      const sent = request(`${url}`, options).on("error", () => {});
+      const [response] = await once(sent.end(body), "response");
+      return new Response(Buffer.concat(await response.toArray()));
+    };
+    const client = new Client({ url, space: "s", token: "t", fetch, timeoutMs: 2 * PATIENCE_MS });
+    const controller = new AbortController();
+    t.after(() => controller.abort());
+    // With probes, each would be waited for until the test gives up.
+    const put = (n: number) => client.put(`${n}`, "x".repeat(1_000_000), { signal: controller.signal });
+    for (let n = 0; n < 6; n++) put(n).catch(() => {});
+    await eventually("an upload to a live node to be cut off, which is this issue", () => cut > 0);
   });
 
   test("known_issue_the_built_in_websocket_keeps_a_script_alive_beside_a_silent_node", async (t) => {
