@@ -23,6 +23,8 @@ struct Fleet {
     sent: usize,
     /// How long a message takes to each node.
     delays: Vec<Millis>,
+    /// Two nodes that do not reach each other.
+    cut: Vec<usize>,
     /// With the time of its arrival, and its receiver.
     in_flight: Vec<(Millis, usize, (NodeId, TimeMessage))>,
 }
@@ -47,6 +49,7 @@ impl Fleet {
             mono: 0,
             sent: 0,
             delays: vec![0; size],
+            cut: Vec::new(),
             in_flight: Vec::new(),
         }
     }
@@ -107,6 +110,7 @@ impl Fleet {
                     self.sent += 1;
                     let (to, mail) = (ids.binary_search(&to).unwrap(), (ids[node], message));
                     match self.delays[to] {
+                        _ if self.cut.contains(&node) && self.cut.contains(&to) => {}
                         0 => queue.push_back((to, Some(mail))),
                         delay => self.in_flight.push((self.mono + delay, to, mail)),
                     }
@@ -343,4 +347,38 @@ fn known_issue_a_clock_that_missed_a_suspend_is_believed_until_it_hears_of_it() 
     fleet.hours_ahead[0] = 1;
     fleet.pass(1);
     assert!(fleet.times()[1][1] >= 1, "known issue: a clock that missed a suspend is believed for a moment");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart ends the doubt on the wrong time")]
+fn known_issue_a_restart_after_a_suspend_ends_the_doubt_on_the_wrong_time() {
+    let mut fleet = Fleet::running(3);
+    fleet.running[2] = None;
+    fleet.hours_ahead[0] = 1;
+    fleet.pass(30);
+    fleet.none_rules_out(1);
+    fleet.start(0..1);
+    fleet.pass(30);
+    assert!(fleet.times()[0][1] >= 1, "known issue: a restart ends the doubt on the wrong time");
+}
+
+#[test]
+#[should_panic(expected = "known issue: another's jump is ignored without a majority")]
+fn known_issue_with_half_of_the_stores_down_a_missed_suspend_is_never_doubted() {
+    let mut fleet = Fleet::running(4);
+    fleet.running[2..].fill_with(|| None);
+    fleet.hours_ahead[0] = 1;
+    fleet.pass(30);
+    assert!(fleet.times()[1][1] >= 1, "known issue: another's jump is ignored without a majority");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node doubts although its peer has heard a majority")]
+fn known_issue_a_clock_that_jumps_beside_a_cut_link_stays_in_doubt() {
+    let mut fleet = Fleet::running(3);
+    fleet.cut = vec![0, 2];
+    fleet.hours_ahead[0] = 25;
+    fleet.pass(30);
+    fleet.none_rules_out(0);
+    assert!(fleet.times()[0] == RIGHT, "known issue: a node doubts although its peer has heard a majority");
 }
