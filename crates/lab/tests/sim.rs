@@ -65,6 +65,17 @@ fn known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies(
     }
 }
 
+/// It only reports, since any change to a core changes what a seed does.
+#[test]
+fn known_issue_three_recovering_copies_may_wait_for_each_other() {
+    match run_seed(9_101_762) {
+        Err(error) if format!("{error:#}").contains("1 of this node's copies are recovering") => {
+            println!("known issue: a shard's copies are all recovering, and elect nobody")
+        }
+        result => drop(result.unwrap()),
+    }
+}
+
 #[test]
 fn the_seeds_that_once_failed_pass() {
     run_all(ONCE_FAILED.iter().copied(), run_seed);

@@ -225,3 +225,59 @@ fn known_issue_a_compaction_takes_more_than_the_reserve() {
     wait_until("the first level is compacted", || rocks.first_level_files() == 0);
     assert!(old + bytes_in_files(&rocks) <= disk, "known issue: the disk is overfilled");
 }
+
+/// A store whose second look at its sound group is followed by a stall.
+struct Stalling(std::cell::Cell<u32>);
+
+impl crate::disk::Copies for Stalling {
+    fn list(&self) -> Vec<crate::GroupStatus> {
+        match self.0.replace(self.0.get() + 1) {
+            0 => {}
+            1 => std::thread::sleep(std::time::Duration::from_secs(9)),
+            _ => panic!("it has looked again after the stall"),
+        }
+        let voters = Vec::from_iter((0..3).map(tidewell_model::NodeId));
+        let (range, replicas, leader) = (HashRange::ALL, voters.clone(), Some(voters[1]));
+        vec![crate::GroupStatus {
+            group: 1,
+            role: crate::Role::Follower,
+            route: Some(tidewell_model::routing::Route {
+                shard: 1,
+                range,
+                generation: 1,
+                replicas,
+                term: 1,
+                leader,
+            }),
+            applied_index: 1,
+            has_state: true,
+            damaged: false,
+            seems_sound: true,
+            sound_sources: 0,
+            voters,
+            has_silent_voter: false,
+            awaited: Vec::new(),
+            size_bytes: 0,
+            copies: Vec::new(),
+        }]
+    }
+
+    fn replace(&self, _: tidewell_model::ShardId) {}
+
+    fn room(&self) -> Option<u64> {
+        None
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the state is given up on a view from before a stall")]
+fn known_issue_a_stalled_store_gives_up_its_state_as_it_wakes() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let disk = crate::disk::Disk::open(&folder, 64 << 20).unwrap();
+    write_a_bad_block(&disk.engine.rocks);
+    let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+    disk.engine.rocks.snapshot().scan(all, &mut |_, _| true).unwrap_err();
+    let kept = crate::disk::BadFiles::of(&disk).watch(&Stalling(0.into()));
+    assert!(kept.is_ok(), "known issue: the state is given up on a view from before a stall");
+}
