@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use tidewell_lab::sim::{
     Batch, FleetShape, Passed, Summary, run_copies_behind_the_map, run_fleet, run_lost_majority,
-    run_lost_splits, run_missed_roll_call, run_restore_of_strangers, run_restoring_seed, run_seed,
-    run_store_stays_away, run_straddled_restore, run_strained_seed,
+    run_lost_splits, run_missed_roll_call, run_newest_state_lost, run_restore_of_strangers,
+    run_restoring_seed, run_seed, run_store_stays_away, run_straddled_restore, run_strained_seed,
 };
 
 #[global_allocator]
@@ -15,7 +15,7 @@ const ONCE_FAILED: &[u64] = &[
     76, 370, 560, 600, 719, 885, 1003, 1421, 1461, 1602, 1668, 1739, 1999, 2052, 1215, 1220, 1394, 2075,
     2298, 2454, 102_678, 104_496, 105_212, 112_401, 113_775, 115_937, 117_504, 121_192, 123_824, 200_906,
     1_077_427, 1_089_938, 204_834, 10_004_224, 10_086_810, 10_052_776, 10_092_444, 5_002_171, 5_004_144,
-    5_005_030, 20_032_185, 30_088_567, 30_057_466,
+    5_005_030, 20_032_185, 30_088_567, 30_057_466, 9_101_762,
 ];
 const ONCE_FAILED_STRAINED: &[u64] = &[2, 22, 30, 31, 54, 69, 74, 79, 82, 113];
 
@@ -65,17 +65,6 @@ fn known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies(
     }
 }
 
-/// It only reports, since any change to a core changes what a seed does.
-#[test]
-fn known_issue_three_recovering_copies_may_wait_for_each_other() {
-    match run_seed(9_101_762) {
-        Err(error) if format!("{error:#}").contains("1 of this node's copies are recovering") => {
-            println!("known issue: a shard's copies are all recovering, and elect nobody")
-        }
-        result => drop(result.unwrap()),
-    }
-}
-
 #[test]
 fn the_seeds_that_once_failed_pass() {
     run_all(ONCE_FAILED.iter().copied(), run_seed);
@@ -94,6 +83,11 @@ fn a_recovered_cluster_seeks_out_and_fences_the_stores_that_were_only_stalled() 
 #[test]
 fn groups_whose_copies_are_all_older_than_the_map_go_on_at_the_operators_word() {
     run_all(0..20, run_copies_behind_the_map);
+}
+
+#[test]
+fn groups_whose_newest_log_has_lost_its_state_go_on_at_the_operators_word() {
+    run_all(0..3, run_newest_state_lost);
 }
 
 #[test]

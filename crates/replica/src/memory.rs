@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tidewell_model::storage::{HashRange, MemoryTables, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
+use crate::command::Territory;
 use crate::{Engine, EngineWrite, Entry, Log, LogBatch, LogWrite, StoredGroup, WriteError};
 
 #[derive(Clone, Default)]
@@ -235,6 +236,14 @@ impl MemoryEngine {
         let disk = &mut *self.0.lock();
         disk.flushed.unreadable.clear();
         disk.current.unreadable.clear();
+    }
+
+    /// The same for one group's rows alone.
+    pub fn mend_copy(&self, group: ShardId, range: HashRange) {
+        let (disk, territory) = (&mut *self.0.lock(), Territory::of(group, range));
+        for state in [&mut disk.flushed, &mut disk.current] {
+            state.unreadable.retain(|(table, key)| !territory.contains(*table, key));
+        }
     }
 
     /// Makes writes fail, or work again.

@@ -23,6 +23,7 @@ const SPACES: usize = 6;
 /// A few attempts of the recovered cluster to reach them.
 pub(super) const TIME_TO_FENCE: Duration = Duration::from_secs(2);
 const TIME_TO_SAVE_THE_MAP: Duration = Duration::from_secs(2);
+const TIME_TO_FLUSH: Duration = Duration::from_secs(310);
 const LONGEST_STALL: Millis = 20_000;
 
 /// Every copy comes back from before a change of members that the map remembers.
@@ -33,6 +34,22 @@ pub fn run_copies_behind_the_map(seed: u64) -> Result<Passed> {
         let snapshots = take_snapshots(&world, &machines);
         machines[0].kill().await;
         sleep(Duration::from_millis(2 * world.knobs.demote_after)).await;
+        restore_and_recover(&mut machines, snapshots, &client).await?;
+        Ok(Passed::of(&world, Default::default()))
+    })
+}
+
+/// The store with the newest snapshot has lost its state, and its log begins after the others' end.
+pub fn run_newest_state_lost(seed: u64) -> Result<Passed> {
+    run_alone(async move {
+        let world = World::new(seed, |rng| Knobs { stores: 3, ..Knobs::of_a_fleet(rng) });
+        let (mut machines, client) = found_with_data(&world).await?;
+        let mut snapshots = take_snapshots(&world, &machines);
+        for _ in 0..3 {
+            write_everywhere(&client, "between").await?;
+            sleep(TIME_TO_FLUSH).await;
+        }
+        snapshots[0] = Disk { engine: Default::default(), ..machines[0].disk.copy(&mut *world.rng()) };
         restore_and_recover(&mut machines, snapshots, &client).await?;
         Ok(Passed::of(&world, Default::default()))
     })

@@ -28,7 +28,9 @@ use tracing_subscriber::EnvFilter;
 pub use self::batch::Batch;
 pub use self::fleet::{FleetShape, run_fleet};
 pub use self::last_word::{run_power_loss_at_a_retirement, run_restore_of_a_retired_store};
-pub use self::lost_majority::{run_copies_behind_the_map, run_lost_majority, run_lost_splits};
+pub use self::lost_majority::{
+    run_copies_behind_the_map, run_lost_majority, run_lost_splits, run_newest_state_lost,
+};
 pub use self::stays_away::{run_missed_roll_call, run_store_stays_away};
 pub use self::straddled::{run_restore_of_strangers, run_straddled_restore};
 pub use self::summary::Summary;

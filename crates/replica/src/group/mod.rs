@@ -76,7 +76,7 @@ pub(crate) struct Group<T> {
     is_spared: bool,
     /// A copy that lacks the room for a snapshot does not drop its rows again before then.
     drop_at: Millis,
-    /// A copy that has only a damaged source does not say so again before then.
+    /// A copy that has no sound source does not say so again before then.
     alarm_at: Millis,
     /// Another thread reads entries for one copy at a time.
     is_reading_entries: bool,

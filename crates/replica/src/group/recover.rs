@@ -444,14 +444,18 @@ impl<T> Group<T> {
         if source.is_some_and(|(_, it)| self.may_hold_orphans(context, &it.record.layout)) {
             return mark!("a copy keeps the rows of a shard that has no other");
         }
-        if source.is_some_and(|(_, it)| it.record.contents == Contents::Damaged)
-            && context.now >= self.alarm_at
-        {
+        let trouble = match source {
+            Some((_, it)) if it.record.contents == Contents::Damaged => {
+                Some("only a damaged copy is new enough to catch up from")
+            }
+            None if needs_snapshot => Some("no copy has a state that leads up to the newest log"),
+            _ => None,
+        };
+        if let Some(trouble) = trouble.filter(|_| context.now >= self.alarm_at) {
             self.alarm_at = context.now + context.config.quiet_ms;
             tracing::error!(
                 group = self.id,
-                "only a damaged copy is new enough to catch up from; \
-                 if that lasts, see \"A stuck space\" in docs/operations.md"
+                "{trouble}; if that lasts, see \"A stuck space\" in docs/operations.md"
             );
         }
         let install =

@@ -94,7 +94,7 @@ impl Injector {
                     machine.empty_if_asked().await;
                 }
                 if self.world.elapsed() > began + OPERATORS_PATIENCE {
-                    self.mend_only_copies();
+                    self.help_only_copies().await;
                 }
             }
             if !self.is_whole() {
@@ -107,19 +107,19 @@ impl Injector {
         Ok(())
     }
 
-    /// Plays the operator. After a restore a damaged copy may be the only one that has its rows, and then its group waits.
-    fn mend_only_copies(&self) {
+    /// Plays the operator. After a restore one copy may be the only one that has its group's last entries. If it is
+    /// damaged or has lost its state, the group waits.
+    async fn help_only_copies(&mut self) {
         let stores = self.copies();
-        for store in &stores {
-            let is_only_one = |copy: &GroupStatus| {
-                let others = stores.iter().filter(|other| other.node != store.node).flat_map(|it| &it.groups);
-                others
-                    .filter(|other| other.group == copy.group)
-                    .all(|other| other.role == Role::Recovering && other.applied_index < copy.applied_index)
-            };
-            if store.groups.iter().any(|copy| copy.damaged && is_only_one(copy)) {
-                self.machines[self.index_of(store.node)].disk.engine.mend();
+        let mut is_any_stateless = false;
+        for (node, copy) in only_newest_copies(&stores) {
+            is_any_stateless |= !copy.has_state;
+            if let Some(route) = copy.route.as_ref().filter(|_| copy.damaged) {
+                self.machines[self.index_of(node)].disk.engine.mend_copy(route.shard, route.range);
             }
+        }
+        if is_any_stateless {
+            self.run_cluster_recover().await;
         }
     }
 
@@ -171,4 +171,13 @@ impl Injector {
         });
         lines.chain(unready).collect()
     }
+}
+
+/// Those whose groups' other copies are all behind them, and recovering.
+fn only_newest_copies(stores: &[Copies]) -> impl Iterator<Item = (NodeId, &GroupStatus)> {
+    let all = || stores.iter().flat_map(|store| store.groups.iter().map(|copy| (store.node, copy)));
+    all().filter(move |&(node, copy)| {
+        let mut others = all().filter(|&(store, other)| store != node && other.group == copy.group);
+        others.all(|(_, other)| other.role == Role::Recovering && other.applied_index < copy.applied_index)
+    })
 }

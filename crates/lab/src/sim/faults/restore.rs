@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use tidewell_model::{Millis, ShardId};
 
 use super::{Cure, Injector};
-use crate::chaos::Clients;
 use crate::client::{Method, Request};
 use crate::sim::machine::Machine;
 
@@ -57,7 +56,7 @@ impl Injector {
             clients.note_restore(since);
             self.world.network().audit.forget_seqs();
             if may_need_operator {
-                self.recover_what_is_behind_the_map(&clients).await?;
+                self.recover_what_is_behind_the_map().await?;
             }
             if self.rng.random_ratio(3, 4) {
                 break;
@@ -87,20 +86,26 @@ impl Injector {
         self.pass(span).await;
     }
 
-    /// Plays the operator. With no store named as lost, the command takes over only groups that are behind the map.
-    async fn recover_what_is_behind_the_map(&mut self, clients: &Clients) -> Result<()> {
-        self.end_faults().await;
+    /// With no store named as lost, the command takes over only groups that are behind the map or lack a member's rows.
+    pub(super) async fn run_cluster_recover(&mut self) {
+        let Some(clients) = self.clients.clone() else { return };
         let recover = Request::new(Method::POST, "/v1/cluster/recover")
             .json(&json!({ "lost": [], "acceptDataLoss": true }));
+        self.count("Restore, recovered by the operator".into());
+        let answer = clients.client.call::<Value>(&recover).await;
+        tracing::info!(?answer, "cluster recover");
+    }
+
+    /// Plays the operator.
+    async fn recover_what_is_behind_the_map(&mut self) -> Result<()> {
+        self.end_faults().await;
         for _ in 0..OPERATORS_VISITS {
             let deadline = self.world.elapsed() + OPERATORS_PATIENCE;
             while !self.is_whole() && self.world.elapsed() < deadline {
                 self.pass(READINGS_LAG).await;
             }
             if !self.is_whole() {
-                self.count("Restore, recovered by the operator".into());
-                let answer = clients.client.call::<Value>(&recover).await;
-                tracing::info!(?answer, "cluster recover");
+                self.run_cluster_recover().await;
             }
         }
         self.heal().await
