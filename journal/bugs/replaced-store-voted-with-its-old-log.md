@@ -26,6 +26,9 @@ Three more ways in were found by reasoning, and two by storms with two processes
 
 **What it cost.** An envelope has 32 more bytes, and a start one more sync and one handshake with itself. If a node cannot reach its own advertised address, that delays its start by up to 2 s.
 
+**A peer that never knew the earlier process** cannot tell it that it was replaced, so that process takes a higher number. This was suspected of losing writes, and does not: the process then recovers from all other voters, as
+from an old disk. `a_replaced_process_that_wakes_beside_a_peer_which_never_knew_it_recovers_as_from_an_old_disk` shows it.
+
 **What is left.** The woken process is an old disk until it has exited. If the only other voter of a group of two loses its disk meanwhile, nobody is left who knows better.
 
 **Tests.** `twins.rs` and `storms_with_two_processes_under_one_name_lose_nothing` in the replica's simulation, `repairs/doubles.rs` with real

@@ -104,6 +104,29 @@ fn a_learner_that_never_heard_the_later_process_refuses_the_earlier_once_it_vote
     cluster.check();
 }
 
+/// Node 2 was emptied, so it cannot tell the earlier process that it was replaced. That one takes a higher number.
+#[test]
+fn a_replaced_process_that_wakes_beside_a_peer_which_never_knew_it_recovers_as_from_an_old_disk() {
+    for seed in 0..12 {
+        let mut cluster = without_demotions(seed, 3);
+        let earlier = replace_node_0(&mut cluster);
+        cluster.restart_with(2, Disk::default());
+        cluster.await_that("the emptied node", |cluster| cluster.has_rejoined(2));
+        cluster.isolate(2);
+        cluster.write(0);
+        cluster.run(1_000);
+        let number = cluster.core(0).start_number();
+        let (_later, witness) = (cluster.stall(0), cluster.stall(1));
+        cluster.cuts.clear();
+        cluster.wake(0, earlier);
+        demand_no_answer(&mut cluster, 20_000);
+        assert!(cluster.ousted.is_empty() && cluster.core(0).start_number() > number);
+        assert_eq!(cluster.role(0, 1), Some(Role::Recovering));
+        cluster.wake(1, witness);
+        cluster.check();
+    }
+}
+
 #[test]
 fn a_start_on_an_old_disk_gives_way_to_one_that_is_running() {
     let mut cluster = without_demotions(1, 3);
