@@ -30,7 +30,11 @@ if damaged voters began by themselves, two of them would stop their group for th
 
 **Fix.** Each answer says since which entry its sender has been a voter, or about to stop being one, and has forgotten nothing. One that spans the whole gap was asked by any such start, so its word counts. It costs a few bytes in an answer.
 
+At first the span was kept in memory, so the shard still waited if that copy had flushed and restarted since. It is now kept with the copy's ticket. The engine may be flushed past a change before the log has the note of it,
+so the note names its generation, and beside a later state the span begins anew. The tickets are written once more at each change of members.
+
 **Tests.** `a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter`, and `a_voter_that_was_a_learner_meanwhile_cannot_prove_a_disk_current`, which fails if the span is not checked.
+With restarts, they are `a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter_and_one_that_has_restarted` and `a_former_learner_proves_no_disk_current_after_a_restart_either`.
 
 ## What is left
 
@@ -38,8 +42,6 @@ if damaged voters began by themselves, two of them would stop their group for th
 |---|---|
 | A reboot within 8 s of another store's death | No fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait. `cluster resume` is the operator's word for the difference. |
 | A voter fails during a repair, after a handover | The next leader has not heard of the damage, and demotes the copy after 8 s, as it does one whose disk was emptied. Sparing every voter that fetches rows would have all of those fetch at full speed beside the load, and was not built. |
-| A copy that missed three changes of members restarts beside a dead voter, and the third has flushed and restarted since | The span is kept in memory, and begins anew at the flushed state. Keeping it with the tickets is unsafe, since the engine may be flushed past a demotion before the log has the note of it. It needs a field in the stored record, which was not built. |
 
 The first has the test `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group`.
 The second has `known_issue_a_voter_that_fails_after_a_handover_during_a_repair_stops_the_group`.
-The third has `known_issue_a_copy_that_missed_three_changes_of_members_waits_if_the_other_has_restarted_too`.

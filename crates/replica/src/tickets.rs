@@ -35,8 +35,18 @@ pub(crate) enum Recall {
     Lagging(BootId, u64),
     /// It is known to have forgotten something, and has not recovered since.
     Faulty,
-    /// As `Whole`, and it has forgotten nothing since its log ended at this index.
-    WholeSince(BootId, u64),
+    /// As `Whole`, with what it can vouch for.
+    WholeSince(BootId, Since),
+}
+
+/// Indexes in a copy's log, since which it has forgotten nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Since {
+    /// It vouches for the children of later splits.
+    pub recovered: Option<u64>,
+    /// From here on it was a contender in each layout before that of `generation`.
+    pub contender: u64,
+    pub generation: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -88,8 +98,8 @@ impl Tickets {
         self.own.remove(&group);
         // Its parent must no longer vouch for it, should an older engine have the split applied again.
         for recall in self.own.values_mut() {
-            if let Recall::WholeSince(boot, _) = *recall {
-                *recall = Recall::Whole(boot);
+            if let Recall::WholeSince(_, since) = recall {
+                since.recovered = None;
             }
         }
         self.others.retain(|&(of, _), _| of != group);

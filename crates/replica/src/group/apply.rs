@@ -73,8 +73,9 @@ impl<T> Group<T> {
         mark!("a new layout is applied");
         let old = std::mem::replace(&mut self.record.layout, layout);
         if !old.is_contender(context.me()) {
-            self.contender_index = self.record.applied.index;
+            self.contender_index = self.contender_index.max(self.record.applied.index);
         }
+        self.note_generation(context);
         if let Some(child) = child {
             self.split_off(context, child, old.range);
         }

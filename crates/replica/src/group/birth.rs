@@ -90,7 +90,14 @@ impl<T> Group<T> {
                 group.restart_log(context);
             }
         }
-        group.contender_index = group.record.applied.index;
+        group.contender_index = match context.tickets.own(id) {
+            // The engine may have been flushed past a demotion that the log has no note of.
+            Some(Recall::WholeSince(_, since)) if since.generation < group.record.layout.generation => {
+                since.contender.max(group.record.applied.index)
+            }
+            Some(Recall::WholeSince(_, since)) => since.contender,
+            _ => group.record.applied.index,
+        };
         group.start_recovery(context);
         Ok(group)
     }

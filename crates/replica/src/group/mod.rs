@@ -65,7 +65,7 @@ pub(crate) struct Group<T> {
     ticket: Ticket,
     /// Where the log ended at the last recovery without proof. No start that this disk has forgotten applied beyond it.
     recovered_index: u64,
-    /// It has been a contender in each layout that it has left behind since this index.
+    /// Since this index it has forgotten nothing, and has been a contender in each layout that it has left behind.
     contender_index: u64,
 
     written: persist::Written,

@@ -492,14 +492,17 @@ impl<T> Group<T> {
 
     pub(super) fn activate(&mut self, context: &mut Context<T>) {
         (self.phase, self.is_spared) = (Phase::Active, false);
-        self.recovered_index = match context.tickets.own(self.id) {
-            Some(Recall::WholeSince(_, index)) if self.ticket.is_claim => index,
-            _ => self.log().last().index,
+        let last = self.log().last().index;
+        (self.recovered_index, self.contender_index) = match context.tickets.own(self.id) {
+            Some(Recall::WholeSince(_, since)) if self.ticket.is_claim => {
+                (since.recovered.unwrap_or(last), self.contender_index)
+            }
+            _ => (last, last),
         };
         let since = self.record.splits.iter().filter(|split| split.at.index > self.recovered_index);
         context.offspring.extend(since.map(|split| (split.child, Offspring::Proved)));
         self.ticket.is_claim = false;
-        context.tickets.set_own(self.id, Some(Recall::WholeSince(self.ticket.boot, self.recovered_index)));
+        self.note_whole(context, Some(self.recovered_index));
         self.election = Election::new(context);
         context.reshaped = true;
     }

@@ -10,7 +10,7 @@ use super::recover::{Recovery, Step, Survey};
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::layout::{Layout, Record};
-use crate::tickets::Recall;
+use crate::tickets::{Recall, Since};
 use crate::wire::Answer;
 
 /// After this many probes, a voter that has not answered is named to the operator.
@@ -22,6 +22,20 @@ impl<T> Group<T> {
         if self.ticket.is_claim {
             self.ticket = context.new_ticket;
             context.tickets.set_own(self.id, None);
+        }
+    }
+
+    pub(super) fn note_whole(&self, context: &mut Context<T>, recovered: Option<u64>) {
+        let since =
+            Since { recovered, contender: self.contender_index, generation: self.record.layout.generation };
+        context.tickets.set_own(self.id, Some(Recall::WholeSince(self.ticket.boot, since)));
+    }
+
+    /// So that its next start knows for how long it has been a contender.
+    pub(super) fn note_generation(&self, context: &mut Context<T>) {
+        if let Some(Recall::WholeSince(_, since)) = context.tickets.own(self.id).filter(|_| self.is_active())
+        {
+            self.note_whole(context, since.recovered);
         }
     }
 

@@ -51,7 +51,7 @@ impl<T> Group<T> {
             ticket: Some(self.ticket),
             askers_ticket: None,
             contender_since: (self.is_active() && self.record.layout.is_contender(context.me()))
-                .then_some(self.contender_index.max(self.recovered_index)),
+                .then_some(self.contender_index),
             starts: Vec::new(),
         }
     }

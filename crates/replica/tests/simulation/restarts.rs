@@ -260,6 +260,23 @@ fn a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter() {
     }
 }
 
+#[test]
+fn a_copy_that_missed_many_changes_of_members_restarts_beside_a_dead_voter_and_one_that_has_restarted() {
+    for seed in 0..20 {
+        let mut cluster = miss_changes_of_members(seed, |cluster| {
+            for _ in 0..=seed % 2 {
+                cluster.core(0).want_engine_flush();
+                cluster.run(100);
+                cluster.restart(0);
+                cluster.run(1_000);
+            }
+        });
+        cluster.write(0);
+        cluster.start(2);
+        cluster.check();
+    }
+}
+
 fn await_voters(cluster: &mut Cluster, voters: &[usize]) {
     cluster.await_that("the voters", |cluster| {
         let now = cluster.status(0, 1).unwrap().voters;
@@ -306,6 +323,40 @@ fn a_voter_that_was_a_learner_meanwhile_cannot_prove_a_disk_current() {
     demand_a_wait_at(first_home, &mut cluster);
 }
 
+/// The same, and node 2 restarts at its promotion. Its state or its log may then be the one that knows of that.
+#[test]
+fn a_former_learner_proves_no_disk_current_after_a_restart_either() {
+    for (is_flushed, is_synced) in [(true, true), (true, false), (false, true)] {
+        let mut cluster = Cluster::new(1, 4, 1, usual);
+        cluster.has_power = true;
+        cluster.crash(1);
+        let first_home = (cluster.nodes[1].disk.duplicate(), std::mem::take(&mut cluster.markers[1]));
+        cluster.core(0).add_copy(1, id(3)).unwrap();
+        await_voters(&mut cluster, &[0, 2, 3]);
+        cluster.isolate(2);
+        await_voters(&mut cluster, &[0, 3]);
+        cluster.start(1);
+        cluster.await_that("its recovery", |cluster| cluster.role(1, 1) == Some(Role::Learner));
+        cluster.cuts.clear();
+        cluster.isolate(1);
+        cluster.await_that("the news", |cluster| cluster.role(2, 1) == Some(Role::Learner));
+        cluster.await_that("the promotion", |cluster| cluster.role(2, 1) == Some(Role::Follower));
+        cluster.run(if is_synced { 100 } else { 0 });
+        let Disk { log, engine, .. } = &cluster.nodes[2].disk;
+        if is_flushed {
+            engine.flush();
+        }
+        log.crash();
+        engine.crash();
+        cluster.restart(2);
+        cluster.cuts = [(1, 2), (2, 1)].into();
+        await_voters(&mut cluster, &[0, 1, 2, 3]);
+        cluster.core(0).remove_copy(1, id(3)).unwrap();
+        await_voters(&mut cluster, &[0, 1, 2]);
+        demand_a_wait_at(first_home, &mut cluster);
+    }
+}
+
 #[test]
 fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
     let mut cluster = with_power(1);
@@ -333,18 +384,4 @@ fn known_issue_a_store_without_its_state_waits_for_a_dead_voter() {
     cluster.start(2);
     cluster.run(60_000);
     assert!(cluster.leader(1).is_some(), "known issue: the copy waits for the dead voter");
-}
-
-/// Node 0 no longer knows that it was a voter throughout.
-#[test]
-#[should_panic(expected = "known issue: two sound copies wait")]
-fn known_issue_a_copy_that_missed_three_changes_of_members_waits_if_the_other_has_restarted_too() {
-    let mut cluster = miss_changes_of_members(1, |cluster| {
-        cluster.core(0).want_engine_flush();
-        cluster.run(100);
-        cluster.restart(0);
-        cluster.run(1_000);
-    });
-    cluster.run(60_000);
-    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
 }
