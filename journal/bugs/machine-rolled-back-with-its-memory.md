@@ -14,5 +14,16 @@ state that they would be in had A died, and B stalled, at the moment of the snap
 
 What C has heard is only in its memory, so a restart of C has the same effect. So has a rolled-back process that syncs more batches alone than it had lost.
 
+Nor does a cleverer protocol help. Whatever A and B write down while they go on without C, the rollback erases B's part, and A's dies with it. So if each pair of three copies may go on alone, this loss is possible. These ways out give that up, or need help from outside:
+
+| Option | Verdict |
+|---|---|
+| All three copies acknowledge each write, and none is demoted unasked | It works. The death or stall of any one store then stops all its shards until the operator acts, so the shard no longer tolerates any fault. |
+| Four copies, with quorums of three | It works, since two quorums then share two copies, and one of those remembers. It needs a fourth machine and a third more disk, and is another design. |
+| B and C elect without A only if they have heard each other without a gap | It misses a rollback that is quicker than the gap. And a restart, stall or cut beside a dead store would stop the shard, which are ordinary faults that it now survives. |
+| B exits when its clock jumps | The clocks are part of the snapshot. One that is set right afterwards is set too late, and looks like a stall's. |
+| B reads the hypervisor's generation id | Only some hypervisors have one, and a rollback between the reading and the vote passes. It would narrow the case, and could not be tested without such a machine. |
+| A counter in hardware or in an outside service | A virtual machine's is rolled back with it. An outside one is a fourth voter in each write. |
+
 **Tests.** `a_machine_that_is_rolled_back_with_its_memory_is_found_out_by_a_peer_that_has_heard_it_since`, and for the rest
 `known_issue_a_machine_that_is_rolled_back_with_its_memory_votes_with_a_peer_that_has_not_heard_it_since`.

@@ -10,6 +10,8 @@
 |---|---|
 | The later side seeks out retired stores and fences them, as after `cluster recover` | The early side acknowledges writes until that contact, and the fence then loses them. Two clusters at least keep both sets. |
 | Ask for the operator's word after each loss of all power | The cluster would no longer come back unaided, and the early side could name no missing store in its question. |
+| One founder can never retire, so all snapshots have a store in common | Its machine dies one day too. Its empty successor must then be believed, and which side it joins depends on who calls first. |
+| A retired store erases or marks its folder | Its snapshot is from before that. |
 | Refuse disks whose last write is long ago | A long outage looks the same, and all stores can be replaced within a minute. |
 | Keep the membership outside the stores' folders | Whatever keeps it must not be restored, and must be up after each outage. That is another replicated service. |
 

@@ -1,7 +1,7 @@
 //! Restarts, and disks that come back empty, old or damaged.
 
 use bytes::Bytes;
-use tidewell_model::storage::{Table, View};
+use tidewell_model::storage::{HashRange, Table, View};
 use tidewell_replica::{Entry, LogBatch, LogWrite, Role};
 
 use crate::chaos::tiny;
@@ -433,4 +433,34 @@ fn known_issue_stores_that_were_only_cut_off_acknowledge_writes_until_they_hear_
     cluster.begin(0, 0, true);
     cluster.run(1_000);
     assert!(cluster.history.released == 0, "known issue: stores that were named as lost acknowledge a write");
+}
+
+/// Node 2 alone is left, from any moment of a split. The map has both halves, or has yet to hear of the upper.
+#[test]
+fn a_takeover_from_a_store_that_died_in_a_split_keeps_both_halves() {
+    let (lower, upper) =
+        (HashRange { first: 0, last: (1 << 63) - 1 }, HashRange { first: 1 << 63, last: u64::MAX });
+    let mut had_it_only_in_the_log = 0;
+    for (moment, is_mapped) in (0..12).flat_map(|moment| [(moment, false), (moment, true)]) {
+        let mut cluster = Cluster::new(moment, 3, 1, usual);
+        cluster.write_everywhere();
+        cluster.run(1_000);
+        cluster.core(0).split(1, upper.first, 2).unwrap();
+        cluster.run(moment * STEP_MS);
+        (0..3).for_each(|node| cluster.crash(node));
+        cluster.start(2);
+        cluster.run(1_000);
+        let is_split = cluster.status(2, 2).is_some();
+        let parts = if is_mapped && !is_split { vec![(1, lower), (2, upper)] } else { vec![] };
+        cluster.core(2).force_parts(1, &[], &parts).unwrap();
+        cluster.run(5_000);
+        // The operator's second run.
+        if cluster.role(2, 2) == Some(Role::Recovering) {
+            had_it_only_in_the_log += usize::from(!is_split);
+            cluster.core(2).force(2, &[]).unwrap();
+        }
+        (0..2).for_each(|node| cluster.nodes[node].disk = Disk::default());
+        cluster.check();
+    }
+    assert!(had_it_only_in_the_log >= 2);
 }
