@@ -1,6 +1,6 @@
 # A shard stopped although two sound copies ran
 
-**Found by** the simulator and a reading of the code. There are four ways; one is mended, and two in part.
+**Found by** the simulator and a reading of the code. There are four ways, and three are mended.
 
 ## A restart in the upper half of a split
 
@@ -17,12 +17,15 @@ any copy ends the vouching, since an older engine could have the split applied a
 
 **Cause.** The damaged copy had been demoted, and promoting it again takes a quorum.
 
-**Fix.** It stays a voter. Where the leader used to demote it, it now tells it to replace its rows, and does not demote it for its silence while its store is heard. It fetches at a learner's pace. Only one voter is told at a time:
+**Fix.** It stays a voter. Where the leader used to demote it, it now tells it to replace its rows, and does not demote it meanwhile. It fetches at a learner's pace. Only one voter is told at a time:
 if damaged voters began by themselves, two of them would stop their group for the whole repair.
 
-**What it cost.** One more message.
+At first only the leader that had ordered the repair spared it, and the next one demoted it after 8 s. Now a copy that has forgotten nothing answers any leader's heartbeats by saying that it is catching up. That keeps its vote, and counts for no quorum.
+It also holds for a voter that only lags, and after a restart in the repair. A copy whose disk was emptied is still demoted, and could not have recovered beside a dead voter anyway.
 
-**Tests.** `either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair` and `two_damaged_followers_are_repaired_in_turn_under_one_leader`.
+**What it cost.** Two more messages. A voter that lags beyond the log keeps fetching at a voter's full speed, where it used to slow down once it heard of its demotion.
+
+**Tests.** `either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair`, `either_sound_voter_may_fail_after_a_handover_during_a_repair` and `two_damaged_followers_are_repaired_in_turn_under_one_leader`.
 
 ## A copy that missed three changes of members
 
@@ -38,10 +41,7 @@ With restarts, they are `a_copy_that_missed_many_changes_of_members_restarts_bes
 
 ## What is left
 
-| Way | Why |
-|---|---|
-| A reboot within 8 s of another store's death | No fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait. `cluster resume` is the operator's word for the difference. |
-| A voter fails during a repair, after a handover | The next leader has not heard of the damage, and demotes the copy after 8 s, as it does one whose disk was emptied. Sparing every voter that fetches rows would have all of those fetch at full speed beside the load, and was not built. |
+A reboot within 8 s of another store's death still stops the shard, and no safe fix is possible. The rebooted store cannot tell its disk from one restored to before a write that only it and the dead store had, and that case must wait.
+The third copy cannot tell either, since the write would have passed it by. `cluster resume` is the operator's word for the difference.
 
-The first has the test `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group`.
-The second has `known_issue_a_voter_that_fails_after_a_handover_during_a_repair_stops_the_group`.
+The test is `known_issue_a_reboot_beside_a_store_that_has_just_died_stops_the_group`.

@@ -138,6 +138,11 @@ impl<T> Group<T> {
         }
     }
 
+    /// It has forgotten nothing, so any one voter can bring it back.
+    pub(super) fn is_catching_up(&self) -> bool {
+        matches!(&self.phase, Phase::Recovering(recovery) if recovery.lagged_in.is_some())
+    }
+
     /// Gives the attempt up, and begins the next after a pause.
     pub(super) fn retry_recovery(&mut self, context: &mut Context<T>) {
         mark!("a recovery starts over");

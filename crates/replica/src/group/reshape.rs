@@ -173,9 +173,9 @@ impl<T> Group<T> {
         let needs_repair = |follower: &Follower| follower.damaged && !is_damaged;
         let change = leadership.followers.iter().find_map(|follower| {
             let standing = if self.record.layout.is_voter(follower.node) {
-                let is_silent = context.now - follower.heard >= context.config.demote_ms;
-                let is_excused = follower.is_in_repair && !context.peers.is_silent(follower.node);
-                let must_go = is_silent && !is_excused && self.can_spare(context, follower.node);
+                let is_silent =
+                    context.now - follower.heard.max(follower.excused_at) >= context.config.demote_ms;
+                let must_go = is_silent && self.can_spare(context, follower.node);
                 must_go.then_some(Standing::Demoted)
             } else {
                 let is_briefed = follower.round >= leadership.briefing_round;
@@ -190,7 +190,14 @@ impl<T> Group<T> {
         }
     }
 
-    /// One voter at a time. It keeps its vote, since promoting it again would take a quorum that may be gone by then.
+    /// A voter that is catching up keeps its vote, since promoting it again would take a quorum that may be gone by then.
+    pub(super) fn excuse_follower(&mut self, context: &Context<T>, node: NodeId) {
+        if let Some(follower) = self.leadership.as_mut().and_then(|it| it.follower_mut(node)) {
+            follower.excused_at = context.now;
+        }
+    }
+
+    /// One voter at a time.
     fn order_repair(&mut self, context: &mut Context<T>) {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         let damaged = followers.filter(|it| it.damaged && self.record.layout.is_voter(it.node));

@@ -204,18 +204,36 @@ fn either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair() {
     }
 }
 
-/// The next leader takes the copy for a silent one, and demotes it.
+/// The next leader has not heard of the damage.
 #[test]
-#[should_panic(expected = "known issue: two sound copies wait")]
-fn known_issue_a_voter_that_fails_after_a_handover_during_a_repair_stops_the_group() {
+fn either_sound_voter_may_fail_after_a_handover_during_a_repair() {
+    for moment in (1_000..20_000).step_by(2_000) {
+        for (dead, has_restarted) in [(0, false), (1, false), (0, true), (1, true)] {
+            let mut cluster = with_slow_repairs(moment);
+            cluster.core(2).report_corrupt(1);
+            cluster.run(2_000);
+            cluster.core(0).transfer(1, id(1)).unwrap();
+            cluster.run(moment);
+            if has_restarted {
+                cluster.restart(2);
+                cluster.run(5_000);
+            }
+            cluster.crash(dead);
+            cluster.write(0);
+            cluster.start(dead);
+            cluster.await_that("the repair", |cluster| !cluster.status(2, 1).unwrap().damaged);
+            cluster.check();
+        }
+    }
+}
+
+#[test]
+fn a_voter_that_dies_during_its_repair_is_demoted() {
     let mut cluster = with_slow_repairs(1);
     cluster.core(2).report_corrupt(1);
-    cluster.run(2_000);
-    cluster.core(0).transfer(1, id(1)).unwrap();
     cluster.run(5_000);
-    cluster.crash(0);
-    cluster.run(60_000);
-    assert!(cluster.leader(1).is_some(), "known issue: two sound copies wait");
+    cluster.crash(2);
+    await_voters(&mut cluster, &[0, 1]);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub(super) struct Follower {
     pub node: NodeId,
     /// When it last answered, or became this leader's follower.
     pub heard: Millis,
+    /// When it last said that it is catching up. That counts for no quorum.
+    pub excused_at: Millis,
     /// The last round that it answered.
     pub round: u64,
     pub damaged: bool,
@@ -104,6 +106,7 @@ impl<T> Leadership<T> {
                 self.followers.push(Follower {
                     node,
                     heard: context.now,
+                    excused_at: 0,
                     round: 0,
                     damaged: false,
                     roll_call: None,
