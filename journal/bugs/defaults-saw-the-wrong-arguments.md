@@ -8,6 +8,6 @@
 
 **Twin.** A tester of programs found that in sloppy code an `eval` inside an arrow in a default still had no `arguments`. The correction for inner functions applied only to strict code. It now hands over the function's own variable in both.
 
-**Still open.** The tester also saw that in sloppy code `eval("var arguments = 4")`, and a block's `function arguments() {}`, often leave `arguments` as it was. Deployed source is strict and can do neither. No fix was tried. `known_issue_sloppy_code_can_declare_arguments_anew` shows it.
+The tester also saw that sloppy code could not declare `arguments` anew. That led to [a wider bug](defaults-had-their-own-parameters.md), whose fix has replaced two of these corrections.
 
 **Test.** `the_defaults_of_parameters_see_their_functions_arguments`.

@@ -44,6 +44,7 @@ pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
 pub fn apply(source: String) -> Result<String> {
     let mut source = [
         corrections::SCOPES,
+        corrections::PARAMETERS,
         corrections::ITERATORS,
         corrections::VALUES,
         corrections::STACK,

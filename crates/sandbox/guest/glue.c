@@ -35,6 +35,7 @@ static JSValue checked(JSValue value);
 static const uint8_t *next_part(void);
 
 #include "corrections.h"
+#include "parameters.h"
 #include "short_cuts.h"
 #include "clone.h"
 #include "tape_in.h"

@@ -89,12 +89,45 @@ fn the_defaults_of_parameters_see_their_functions_arguments() {
     }
 }
 
+/// These are compiled at the deploy, and come back from bytecode.
 #[test]
-#[should_panic(expected = "known issue: it is left as it was")]
-fn known_issue_sloppy_code_can_declare_arguments_anew() {
-    let kinds = ["eval(`var arguments = 4`)", "{ function arguments() {} }"].map(|body| {
-        Space::new().result(&format!("return new Function('{body}; return typeof arguments')()"))
-    });
-    assert!(kinds != [r#""object""#; 2], "known issue: it is left as it was");
-    assert_eq!(kinds, [r#""number""#, r#""function""#]);
+fn a_body_shares_its_parameters_with_their_defaults() {
+    for call in [
+        "((a, get = () => a) => { a = 7; return get() })(1)",
+        "((a, b = a++) => a)(6)",
+        "(({ a }, step = () => a++) => { step(); return a })({ a: 6 })",
+        "((a, step = () => a++) => { step(); return (() => a)() })(6)",
+        "((a, step = () => a++) => { step(); return eval('a') })(6)",
+        "((a, get = () => a) => { (() => eval('a = 7'))(); return get() })(1)",
+        "(function* (a, get = () => a) { a = 7; yield get() })(1).next().value",
+        // A `var` is another variable.
+        "((a, b = a++) => { var a; return a })(6)",
+        "((a, get = () => a) => { var a = 1; return get() })(7)",
+        // An `eval` changes the meaning of no name.
+        "(function a(a) { eval(''); return a })(7)",
+        "(function a() { var a = 7; eval(''); return a })()",
+        "(function a(b = a) { var a = 7; return a })()",
+        "(function a() { try { (() => eval('a = 1'))() } catch { return 7 } })()",
+        "(() => { try { ((a = b, b) => a)() } catch { return 7 } })()",
+    ] {
+        assert_eq!(Space::new().result(&format!("return {call}")), "7", "{call}");
+    }
+}
+
+#[test]
+fn sloppy_code_can_declare_arguments_anew() {
+    for parts in [
+        "'eval(`var arguments = 7`); return arguments'",
+        "'a = 1', 'eval(`var arguments = 7`); return (() => arguments)()'",
+        "'const first = arguments[0]; { function arguments() { return first } } return arguments()'",
+        "'arguments', 'eval(``); return arguments'",
+        "'arguments', 'b = eval(`1`)', 'return arguments'",
+        "'arguments', '{ function arguments() {} } return (() => eval(`arguments`))()'",
+        "'a', 'b = (() => eval(`arguments = a`))()', 'var arguments; return arguments'",
+        "'a', 'b = eval(`arguments = a`)', 'return arguments'",
+        "'{ a = 7 }', '{ function a() {} } return a'",
+        "'return (function a() { eval(`var a = 7`); return a })()'",
+    ] {
+        assert_eq!(Space::new().result(&format!("return new Function({parts})(7)")), "7", "{parts}");
+    }
 }
