@@ -8,8 +8,8 @@
 
 **Fix.** The paths of `file:` URLs are resolved in `calls/file_url.rs`, since the crate cannot even hold them. It still parses their hosts and escapes their parts. Setting `protocol` to `file` now works too. Of 30,000 random parses, resolutions and assignments around `file:`, 3 differed from the standard's own `whatwg-url` 14. Those were not `file:` URLs, but opaque paths that end in a space, which the standard has lately begun to escape.
 
-**Still open.** Under other schemes the crate keeps a segment such as `C:` before `..`, which pull request 1138 mends. To get round that here, we would have to find the path in every kind of URL ourselves.
+**Twins.** Under other schemes the crate kept a segment such as `C:` before `..`. `calls/web_url.rs` resolves the path a second time with such segments disguised, so it need not know where a path begins. 4,000 random resolutions and assignments against `whatwg-url` 14 showed three more faults, which it mends too: a reference with three slashes was refused, a first backslash counted as a slash under any scheme, and a `pathname` with two slashes became a host where there was none. Each URL is now parsed twice.
 
 `Intl`'s wording also differs from Node's in places. The standard leaves wording to each engine's data, and two releases of Node.js differ too, so that stays as [the manual](../../docs/globals.md#intl) describes it.
 
-**Tests.** `urls_are_as_in_node`, and `known_issue_web_urls_keep_a_segment_like_a_drive_before_two_dots`.
+**Tests.** `urls_are_as_in_node` and `two_dots_remove_a_segment_like_a_drive_from_a_web_url`.

@@ -3,7 +3,7 @@
 
 use url::{Host, Position, Url, quirks};
 
-const SLASHES: [char; 2] = ['/', '\\'];
+pub const SLASHES: [char; 2] = ['/', '\\'];
 
 #[derive(Clone, Default)]
 pub struct FileUrl {
@@ -14,7 +14,7 @@ pub struct FileUrl {
     fragment: Option<String>,
 }
 
-fn without_line_breaks(text: &str) -> String {
+pub fn without_line_breaks(text: &str) -> String {
     text.replace(['\t', '\n', '\r'], "")
 }
 
@@ -26,7 +26,7 @@ fn split_off(text: &str, mark: char) -> (&str, Option<String>) {
     text.split_once(mark).map_or((text, None), |(before, after)| (before, Some(after.into())))
 }
 
-fn is_drive(segment: &str) -> bool {
+pub fn is_drive(segment: &str) -> bool {
     matches!(segment.as_bytes(), [letter, b':' | b'|'] if letter.is_ascii_alphabetic())
 }
 
@@ -39,14 +39,22 @@ fn host_of(text: &str) -> Option<String> {
     Some(if host == "localhost" { String::new() } else { host })
 }
 
-/// What follows the scheme, if the text names a file: by its scheme, or for lack of one by its base.
-pub fn after_scheme(text: &str, base_is_file: bool) -> Option<String> {
-    let text = without_line_breaks(text.trim_matches(|it| it <= ' '));
+pub fn trimmed(text: &str) -> String {
+    without_line_breaks(text.trim_matches(|it| it <= ' '))
+}
+
+pub fn split_scheme(text: &str) -> Option<(&str, &str)> {
     let is_scheme = |name: &str| {
         name.starts_with(|it: char| it.is_ascii_alphabetic())
             && name.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
     };
-    match text.split_once(':').filter(|(name, _)| is_scheme(name)) {
+    text.split_once(':').filter(|(name, _)| is_scheme(name))
+}
+
+/// What follows the scheme, if the text names a file: by its scheme, or for lack of one by its base.
+pub fn after_scheme(text: &str, base_is_file: bool) -> Option<String> {
+    let text = trimmed(text);
+    match split_scheme(&text) {
         Some((scheme, rest)) => scheme.eq_ignore_ascii_case("file").then(|| rest.into()),
         None => base_is_file.then_some(text),
     }

@@ -12,6 +12,7 @@ mod job;
 mod refusal;
 mod text;
 mod url;
+mod web_url;
 
 use std::mem;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use url::{Url, form_urlencoded, quirks};
 
 use super::file_url::{FileUrl, after_scheme};
 use super::text::bounded;
-use super::{Refusal, within};
+use super::{Refusal, web_url, within};
 use crate::value::{Arguments, Reply};
 
 /// Punycode takes time as the square of a name's length. DNS allows 253 bytes.
@@ -32,8 +32,8 @@ fn resolve(text: &str, base: Option<Parsed>) -> Option<Parsed> {
     match (after_scheme(text, matches!(base, Some(Parsed::File(_)))), base) {
         (Some(rest), Some(Parsed::File(base))) => FileUrl::parse(&rest, Some(base)).map(Parsed::File),
         (Some(rest), _) => FileUrl::parse(&rest, None).map(Parsed::File),
-        (None, Some(Parsed::Other(base))) => base.join(text).ok().map(Parsed::Other),
-        (None, _) => Url::parse(text).ok().map(Parsed::Other),
+        (None, Some(Parsed::Other(base))) => web_url::resolve(text, Some(&base)).map(Parsed::Other),
+        (None, _) => web_url::resolve(text, None).map(Parsed::Other),
     }
 }
 
@@ -66,7 +66,7 @@ fn set(url: &mut Url, part: &str, value: &str) {
         "host" => _ = quirks::set_host(url, value),
         "hostname" => _ = quirks::set_hostname(url, value),
         "port" => _ = quirks::set_port(url, value),
-        "pathname" => quirks::set_pathname(url, value),
+        "pathname" => web_url::set_pathname(url, value),
         "search" => quirks::set_search(url, value),
         _ => quirks::set_hash(url, value),
     }

@@ -46,10 +46,8 @@ fn urls_are_as_in_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a segment like a drive outlasts its two dots")]
-fn known_issue_web_urls_keep_a_segment_like_a_drive_before_two_dots() {
-    let path = Space::new().result("return new URL('https://host/a/C:/..').pathname");
-    assert!(path == r#""/a/""#, "known issue: a segment like a drive outlasts its two dots: {path}");
+fn two_dots_remove_a_segment_like_a_drive_from_a_web_url() {
+    agrees_with_node("drives");
 }
 
 #[test]
