@@ -61,8 +61,18 @@ pub struct Change {
     pub docs: Vec<(DocId, Option<Json>)>,
     pub programs: Vec<(Name, Option<Program>)>,
     pub skips_triggers: bool,
-    /// The programs keep their configs and `accept_from`, which are left out here.
+    /// The programs keep their configs and `accept_from`, which are left out here. Only the first has their manifest.
     pub is_upgrade: bool,
+}
+
+impl Change {
+    /// Gives each program of an upgrade its manifest.
+    pub fn spread_manifest(&mut self) {
+        let mut moved = self.programs.iter_mut().filter(|_| self.is_upgrade).flat_map(|(_, new)| new);
+        if let Some(first) = moved.next() {
+            moved.for_each(|program| program.manifest = first.manifest.clone());
+        }
+    }
 }
 
 /// An executor's answer to a store's probe, given off the lanes.

@@ -68,8 +68,8 @@ pub struct Program {
 
 impl Program {
     /// As an upgrade's change names it.
-    pub fn without_settings(self) -> Self {
-        Self { config: Json::from_compact("{}"), accept_from: Vec::new(), ..self }
+    pub fn without_settings(code: CodeHash, manifest: Manifest) -> Self {
+        Self { code, manifest, config: Json::from_compact("{}"), accept_from: Vec::new() }
     }
 
     pub fn with_settings_of(self, old: &Self) -> Self {

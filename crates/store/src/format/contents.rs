@@ -100,8 +100,9 @@ impl Contents {
             }
         }
         for (name, installed) in programs {
-            let Installed { program, annotation, .. } = installed.after(upgrades.remove(&name));
-            let code = sources.get(&program.code).ok_or(CODE.malformed())?.clone();
+            let Installed { program, annotation, .. } = installed;
+            let hash = upgrades.get(&name).map_or(program.code, |upgrade| upgrade.code);
+            let code = sources.get(&hash).ok_or(CODE.malformed())?.clone();
             let (config, accept_from) = (program.config, program.accept_from);
             contents.programs.push(SavedProgram { name, code, config, accept_from, annotation });
         }

@@ -1,9 +1,10 @@
 //! Typed reads of one space's rows.
 
 use tidewell_model::Name;
+use tidewell_model::program::Manifest;
 use tidewell_model::storage::{Scan, Table, View};
 
-use super::rows::{Installed, PROGRAMS, UPGRADES};
+use super::rows::{CODE, CODE_USES, Installed, PROGRAMS, UPGRADES, Upgraded};
 use super::{Family, Header, KeyPart, Row, SpacePrefix, decode, name_in, successor};
 use crate::problem::{Problem, Result, absent_if_malformed};
 
@@ -73,13 +74,23 @@ impl Reader<'_> {
     }
 
     pub fn program(&self, name: &Name) -> Result<Option<Installed>> {
-        self.get(&PROGRAMS, name)?.map(|row| Ok(row.after(self.get(&UPGRADES, name)?))).transpose()
+        self.get(&PROGRAMS, name)?.map(|row| Ok(row.after(self.upgrade(name)?))).transpose()
+    }
+
+    fn upgrade(&self, name: &Name) -> Result<Option<(Upgraded, Manifest)>> {
+        let Some(upgrade) = self.get(&UPGRADES, name)? else { return Ok(None) };
+        // The code has the manifest too, but is much more to read.
+        let manifest = match absent_if_malformed(self.get(&CODE_USES, &upgrade.code))? {
+            Some(uses) => uses.manifest,
+            None => self.get(&CODE, &upgrade.code)?.ok_or(CODE.malformed())?.manifest.clone(),
+        };
+        Ok(Some((upgrade, manifest)))
     }
 
     /// For a row that a scan of [`PROGRAMS`] gave. `None` if it is malformed.
     pub fn scanned_program(&self, key: &[u8], row: &[u8]) -> Result<Option<(Name, Installed)>> {
         let Some((name, row)) = name_in(key).zip(decode::<Installed>(row)) else { return Ok(None) };
-        let upgrade = absent_if_malformed(self.get(&UPGRADES, &name).map(Some))?;
+        let upgrade = absent_if_malformed(self.upgrade(&name).map(Some))?;
         Ok(upgrade.map(|upgrade| (name, row.after(upgrade))))
     }
 

@@ -103,16 +103,16 @@ pub struct Installed {
 }
 
 /// What upgrades have changed of a program since its last deploy. It lies apart, so that they rewrite no config.
+/// The manifest is that of the code's [`CodeUse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upgraded {
     pub code: CodeHash,
-    pub manifest: Manifest,
     pub version: Seq,
 }
 
 impl Installed {
-    pub fn after(mut self, upgrade: Option<Upgraded>) -> Self {
-        if let Some(Upgraded { code, manifest, version }) = upgrade {
+    pub fn after(mut self, upgrade: Option<(Upgraded, Manifest)>) -> Self {
+        if let Some((Upgraded { code, version }, manifest)) = upgrade {
             (self.program.code, self.program.manifest, self.version) = (code, manifest, version);
         }
         self

@@ -136,13 +136,21 @@ fn an_upgrade_moves_programs_with_more_senders_than_a_commit_can_hold() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upgrade is refused for its size")]
-fn known_issue_an_upgrade_moves_thousands_of_programs_that_declare_hundreds_of_names() {
-    let answer = upgrade_programs(4_000, 0, 0, 200);
-    assert!(
-        answer.is_ok() || code_of(answer) != ErrorCode::LimitExceeded,
-        "known issue: an upgrade is refused for its size"
-    );
+fn an_upgrade_moves_thousands_of_programs_that_declare_hundreds_of_names() {
+    upgrade_programs(8_000, 0, 0, 200).unwrap();
+}
+
+#[test]
+fn lists_of_senders_count_towards_the_changes_that_an_executor_may_be_behind() {
+    let world = &mut World::new(Mode::Warm);
+    let senders = Vec::from_iter((0..9_000).map(|n| format!("n{n:059}").as_str().into()));
+    let code = Some(CodeRef::New(code("deriving", &["value"], &[])));
+    let refusal = (0..130).find_map(|number| {
+        let (program, accept_from) = (name(&format!("p{number}")), Some(senders.clone()));
+        let code = code.clone();
+        world.call("a", Request::Deploy { program, code, config: None, accept_from, annotation: None }).err()
+    });
+    assert_eq!(refusal.map(|refusal| code_of(Err(refusal))), Some(ErrorCode::Overloaded));
 }
 
 #[test]

@@ -115,6 +115,7 @@ impl Space {
     }
 
     fn apply_change(&mut self, cx: &mut Context, mut change: Change) {
+        change.spread_manifest();
         self.waves.note_change(&change, !self.followers.is_empty(), cx.now);
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);

@@ -101,7 +101,8 @@ impl Space {
         let after = page.items.last().filter(|_| page.more).map(|change| change.seq);
         opening.changes_through = after.is_none().then_some(seq);
         self.waves.continue_after(last);
-        for change in page.items {
+        for mut change in page.items {
+            change.spread_manifest();
             self.waves.note_change(&change, false, cx.now);
             self.muting.on_change(&change);
             change.docs.iter().for_each(|(id, _)| self.newborn.on_write(id, change.seq));

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use tidewell_model::feed::{Change, FeedItem};
+use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, ReadSet};
 use tidewell_model::{DocId, ErrorCode, HashSet, Json, Name, Seq};
 
@@ -30,11 +31,15 @@ struct Touched {
     weight: u64,
 }
 
+fn weight_of(Program { config, manifest, accept_from, .. }: &Program) -> usize {
+    let lists = postcard::experimental::serialized_size(&(manifest, accept_from));
+    config.byte_len() + lists.expect("programs encode")
+}
+
 impl Touched {
     fn of(change: &Change) -> Self {
         let docs = change.docs.iter().map(|(id, value)| id.len() + value.as_ref().map_or(0, Json::byte_len));
-        let programs =
-            change.programs.iter().map(|(_, new)| new.as_ref().map_or(0, |new| new.config.byte_len()));
+        let programs = change.programs.iter().map(|(_, new)| new.as_ref().map_or(0, weight_of));
         Self {
             seq: change.seq,
             docs: change.docs.iter().map(|(id, _)| id.clone()).collect(),

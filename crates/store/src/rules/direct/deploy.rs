@@ -82,7 +82,7 @@ impl Edit<'_> {
         let mut moved = Vec::new();
         self.stored.scan(&PROGRAMS, &Span::all(), |key, row| {
             let found = self.stored.scanned_program(key, row)?.filter(|(_, old)| old.program.code == from);
-            moved.extend(found.map(|(name, old)| (name, old.program.without_settings())));
+            moved.extend(found.map(|(name, old)| (name, old.program.manifest)));
             Ok(true)
         })?;
         if moved.is_empty() {
@@ -94,14 +94,18 @@ impl Edit<'_> {
         self.check_room()?;
         self.store_code(to)?;
         self.change_programs(true, |edit, version| {
-            let mut programs = Vec::with_capacity(moved.len());
-            let row = Upgraded { code: to.hash, manifest: to.manifest.clone(), version };
+            // Once for all, since each count is written with the manifest.
+            let count = moved.len() as i64;
+            edit.count_code_use(to.hash, &to.manifest, count)?;
+            edit.count_code_use(from, &moved[0].1, -count)?;
+            let (mut programs, row) = (Vec::with_capacity(moved.len()), Upgraded { code: to.hash, version });
             for (name, old) in moved {
-                let new = Program { code: to.hash, manifest: to.manifest.clone(), ..old.clone() };
-                edit.count_replacement(&name, Some(&old), Some(&new))?;
+                edit.count_manifest(&name, &old, -1);
+                edit.count_manifest(&name, &to.manifest, 1);
                 edit.put(&UPGRADES, &name, &row);
                 edit.cache.set_program(&name, None, edit.setting.cache_bytes);
-                programs.push((name, Some(new)));
+                let manifest = if programs.is_empty() { to.manifest.clone() } else { Manifest::default() };
+                programs.push((name, Some(Program::without_settings(to.hash, manifest))));
             }
             Ok(programs)
         })
@@ -161,10 +165,10 @@ impl Edit<'_> {
         }
         if let Some(new) = new {
             self.count_manifest(name, &new.manifest, 1);
-            self.count_code_use(new, 1)?;
+            self.count_code_use(new.code, &new.manifest, 1)?;
         }
         // Only now, so that code which the program keeps is never without a user.
-        old.map_or(Ok(()), |old| self.count_code_use(old, -1))
+        old.map_or(Ok(()), |old| self.count_code_use(old.code, &old.manifest, -1))
     }
 
     fn count_manifest(&mut self, name: &Name, manifest: &Manifest, step: i64) {
@@ -188,26 +192,27 @@ impl Edit<'_> {
     fn store_code(&mut self, code: &Arc<Code>) -> Result<()> {
         if absent_if_malformed(self.stored.get(&CODE, &code.hash))?.as_ref() != Some(code) {
             self.put(&CODE, &code.hash, code);
-            if let Some(uses) = absent_if_malformed(self.get(&CODE_USES, &code.hash))? {
-                self.put(&CODE_USES, &code.hash, &CodeUse { manifest: code.manifest.clone(), ..uses });
-            }
+        }
+        let uses = absent_if_malformed(self.get(&CODE_USES, &code.hash))?;
+        if let Some(uses) = uses.filter(|uses| uses.manifest != code.manifest) {
+            self.put(&CODE_USES, &code.hash, &CodeUse { manifest: code.manifest.clone(), ..uses });
         }
         Ok(())
     }
 
-    fn count_code_use(&mut self, program: &Program, step: i64) -> Result<()> {
-        let new = |programs| CodeUse { programs, manifest: program.manifest.clone() };
-        let mut uses = match self.get(&CODE_USES, &program.code) {
+    fn count_code_use(&mut self, code: CodeHash, manifest: &Manifest, step: i64) -> Result<()> {
+        let new = |programs| CodeUse { programs, manifest: manifest.clone() };
+        let mut uses = match self.get(&CODE_USES, &code) {
             // With the count lost, the code is kept for good.
             Err(Problem::Malformed(_)) => new(u64::MAX / 2),
             row => row?.unwrap_or_else(|| new(0)),
         };
         uses.programs = uses.programs.saturating_add_signed(step);
         if uses.programs == 0 {
-            self.delete(&CODE_USES, &program.code);
-            self.delete(&CODE, &program.code);
+            self.delete(&CODE_USES, &code);
+            self.delete(&CODE, &code);
         } else {
-            self.put(&CODE_USES, &program.code, &uses);
+            self.put(&CODE_USES, &code, &uses);
         }
         Ok(())
     }
