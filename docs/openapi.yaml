@@ -42,7 +42,9 @@ paths:
     delete:
       operationId: deleteSpace
       summary: Erase the space, for the admin. After a 202, repeat it under the same key
-      parameters: [$ref: "#/components/parameters/key"]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - { name: seen, in: query, description: A deletion since this seq counts as the one that is asked for, schema: *count }
       responses:
         "200":
           description: The deletion has completed

@@ -8,14 +8,16 @@
 
 **Fix.** Erasure leaves each key's digest in its period. A repeat under a random UUID, as the SDK and the command send, gets 404. Other keys stay free, since the next tenant may well choose "order-17" again, and nothing tells that from a repeat.
 
-**What stays open.** An attempt that the former tenant never took leaves no digest, so it can still arrive late, as a first attempt. That includes a deletion whose sender gave up and used another key. The request names no tenancy, so it is byte for byte one that is meant for the next tenant.
+**A late deletion.** An attempt that the former tenant never took leaves no digest, so it can still arrive late, as a first attempt. The worst case was a deletion whose sender gave up and used another key: it erased the next tenant. The command and the SDK now read the space's seq first and send it as `seen`, which the store already took from the node. That costs a deletion one more request.
+
+**What stays open, and why no fix is possible.** Take a request with the admin's token that was sent before the deletion and is held up, and the same bytes sent for the next tenant. The cluster sees the same in both histories, and must serve the second, as 0.2.0 documented. Only a sender that names the tenant parts them.
 
 | Option | Verdict |
 |---|---|
 | Refuse a UUIDv7 key that is older than the deletion | It is just what a client with a slow clock sends to the next tenant. That client, or every one after a deletion under a fast clock, would be refused, and other keys not be covered. |
 | The node reads the tenancy before it passes a request on | It adds a round trip to each write, and misses a request that is late on its way to the node. |
-| The request names its tenancy | Sound, and that is what a user's token does. For the admin it would be a new field that every client must send. |
+| The request names its tenancy | Sound, and that is what a user's token does. Writes can do so today, under such a token. To demand it of the admin would refuse every existing client. |
 
 **Cost.** A deleted space keeps a small row for each key until the retention ends.
 
-**Tests.** `a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant`; `known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant`.
+**Tests.** `a_deletion_of_the_command_that_first_arrives_late_…`, and the same in `sdk/test/admin.test.ts`; `a_write_that_is_repeated_under_a_random_key_does_not_run_again_for_the_next_tenant`; `known_issue_an_admins_request_that_first_arrives_after_a_deletion_reaches_the_next_tenant`.

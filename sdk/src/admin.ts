@@ -60,8 +60,15 @@ export class Admin {
 
   /** Erases it for good, and returns once that has completed. It goes on even if this call times out. */
   async deleteSpace(space: string, options: WriteOptions = {}): Promise<void> {
-    const request = { method: "DELETE", path: pathOf(space), key: options.key ?? v7() } as const;
     const deadline = Date.now() + (options.timeoutMs ?? this.#timeoutMs);
+    // It names the present tenant, so that an attempt which arrives late spares the next.
+    const { seq, deleting } = await this.#transport.request(
+      { path: pathOf(space) },
+      deadline,
+      options.signal,
+    );
+    const path = `${pathOf(space)}?seen=${deleting ? 0 : seq}`;
+    const request = { method: "DELETE", path, key: options.key ?? v7() } as const;
     let status: string;
     do ({ status } = await this.#transport.request(request, deadline, options.signal));
     while (status !== "deleted");

@@ -17,7 +17,8 @@ async function all<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
 test("an admin lists spaces, cancels a timer and deletes a space", async (t) => {
   const cluster = await Cluster.start(1, 1);
   t.after(() => cluster.stop());
-  const admin = new Admin({ url: cluster.nodes.map((node) => node.url), token: cluster.token });
+  const access = { url: cluster.nodes.map((node) => node.url), token: cluster.token };
+  const admin = new Admin(access);
   const source = join(scratchFolder(), "clock.ts");
   writeFileSync(source, CLOCK);
   await cluster.command("deploy", "--space", "a", source);
@@ -34,4 +35,20 @@ test("an admin lists spaces, cancels a timer and deletes a space", async (t) => 
 
   await admin.deleteSpace("b");
   assert.deepEqual([await names(), await cluster.client("b").get("doc")], [["a"], undefined]);
+
+  // A deletion is held up on its way, and given up. Another succeeds, and the name is used again.
+  await cluster.client("b").put("doc", 2);
+  const controller = new AbortController();
+  let arrive: (() => Promise<Response>) | undefined;
+  const holding: typeof fetch = (url, init) => {
+    if (init?.method !== "DELETE") return fetch(url, init);
+    arrive = () => fetch(url, { ...init, signal: null });
+    controller.abort();
+    return new Promise(() => {});
+  };
+  const unlucky = new Admin({ ...access, fetch: holding });
+  await assert.rejects(unlucky.deleteSpace("b", { signal: controller.signal }));
+  await admin.deleteSpace("b");
+  await cluster.client("b").put("doc", 3);
+  assert.deepEqual([(await arrive?.())?.status, await cluster.client("b").get("doc")], [200, 3]);
 });

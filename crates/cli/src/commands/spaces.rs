@@ -58,7 +58,10 @@ impl Spaces {
     }
 
     fn delete(&self, client: &Client, name: &Name) -> Result<()> {
-        let request = Request::new(Method::DELETE, format!("/v1/spaces/{name}")).key(fresh_key());
+        // It names the present tenant, so that an attempt which arrives late spares the next.
+        let status: Value = client.call(&Request::new(Method::GET, format!("/v1/spaces/{name}")))?.parse()?;
+        let seen = status["seq"].as_u64().filter(|_| status["deleting"] != true).unwrap_or(0);
+        let request = Request::new(Method::DELETE, format!("/v1/spaces/{name}?seen={seen}")).key(fresh_key());
         let mut has_told = false;
         loop {
             let reply = client.call(&request)?;

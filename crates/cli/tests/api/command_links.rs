@@ -19,7 +19,7 @@ pub fn address_of(serve: impl Fn(TcpStream, usize) + Send + 'static) -> String {
     address
 }
 
-fn command_at(urls: &str, arguments: &[&str]) -> Command {
+pub fn command_at(urls: &str, arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.env_clear().env("TIDEWELL_URL", urls).env("TIDEWELL_TOKEN", "any").args(arguments);
     command

@@ -1,12 +1,13 @@
 //! Deleting spaces.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tidewell_lab::local::LocalCluster;
 
-use crate::requests::{CALLER, Server, caller_on, cluster_that_may_reach};
+use crate::command_links::{address_of, command_at};
+use crate::requests::{CALLER, Server, caller_on, cluster_that_may_reach, response};
 use crate::shell::Shell;
 use crate::support::{COUNTER, Space, assert_contains, each, eventually, options, source, stderr};
 
@@ -92,6 +93,30 @@ fn a_deletion_that_is_repeated_under_its_key_spares_the_next_tenant() {
     eventually("the deletion", || (delete().status == 200).then_some(()));
     space.put("doc", 2);
     assert_eq!((delete().is(200), space.doc("doc")), (json!({ "status": "deleted" }), json!(2)));
+}
+
+#[test]
+fn a_deletion_of_the_command_that_first_arrives_late_spares_the_next_tenant() {
+    let space = Space::new();
+    space.put("doc", 1);
+    let (status, (held, heads)) = (space.get("").is(200).to_string(), std::sync::mpsc::channel());
+    let relay = address_of(move |mut stream, _| {
+        let mut head = BufReader::new(&stream).lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+        let line = head.next().unwrap();
+        head.for_each(drop);
+        let is_read = line.starts_with("GET");
+        let answer = if is_read { response("200 OK", &*status) } else { response("400 Bad Request", "") };
+        held.send(line).unwrap();
+        stream.write_all(&answer).unwrap();
+    });
+    let line = ["spaces", "delete", &space.name, "--yes"];
+    stderr(&command_at(&format!("http://{relay}"), &line).output().unwrap());
+    let late = heads.try_iter().last().unwrap();
+
+    delete(&space);
+    space.put("doc", 2);
+    space.send_with(late.trim_end_matches(" HTTP/1.1"), &[("idempotency-key", "late")], "").is(200);
+    assert_eq!(space.doc("doc"), 2);
 }
 
 #[test]

@@ -154,6 +154,7 @@ impl<'a> Route<'a> {
                 | Self::Space(
                     _,
                     Post { .. }
+                        | DeleteSpace
                         | Timers
                         | Requests
                         | Event(_)

@@ -105,11 +105,13 @@ async fn measure(calls: &Calls, space: Listed) -> Result<(Listed, Figures), ApiE
 pub async fn delete(scope: &Scope<'_>) -> Answer {
     scope.claims.require_admin()?;
     let key = scope.idempotency_key()?;
+    let [seen] = query_params(scope.query, ["seen"])?;
+    let seen_by_client = parse_param("seen", seen, "a seq")?;
     let now = || scope.gateway.backend.now().mono;
     let until = now() + DELETION_WAIT;
     let Response::Status(status) = scope.ask(Request::Status).await? else { return Err(wrong_response()) };
     // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
-    let seen = if status.is_being_deleted { 0 } else { status.seq };
+    let seen = if status.is_being_deleted { 0 } else { status.seq.min(seen_by_client.unwrap_or(u64::MAX)) };
     loop {
         match scope.ask(Request::Delete { seen, key: key.clone() }).await? {
             Response::Deleted(true) => return Ok(ok(&json!({ "status": "deleted" }))),
