@@ -24,7 +24,7 @@ const OVERDRAFTS: usize = 4;
 const FREE_BYTES: usize = 8 * 1024;
 /// Limits count compact JSON. White space and `\u` escapes may make a body this many times larger.
 const SLACK: usize = 3;
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct BodyMemory {
@@ -132,6 +132,10 @@ impl Tab {
             }
         }
         Ok(())
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.bytes <= FREE_BYTES
     }
 
     /// Takes off bytes that turned out to be no part of the body.

@@ -9,7 +9,7 @@ mod url;
 
 use tidewell_model::{ApiError, ErrorCode};
 
-pub use body::{BodyMemory, Charge, Source, Tab, Upload};
+pub use body::{BodyMemory, Charge, READ_TIMEOUT, Source, Tab, Upload};
 pub use fields::{Pairs, parse_object, present};
 pub use head::{Credentials, Head, Header, Headers};
 pub use origins::{AllowedOrigin, Origins, is_preflight};

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use tidewell_model::Name;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
-use crate::http::{BodyMemory, Charge, Tab};
+use crate::http::{BodyMemory, Charge, READ_TIMEOUT, Tab};
 
 const CONTROL_HEADER_BYTES: usize = 6;
 const ROOM_RETRY: Duration = Duration::from_millis(100);
@@ -26,11 +26,22 @@ pub struct Metered<'a, S> {
     unpaid: usize,
     overdraft: Option<Charge>,
     pause: Option<Pin<Box<Sleep>>>,
+    /// Since when the message has held memory that others may need.
+    charged_at: Option<Instant>,
 }
 
 impl<'a, S> Metered<'a, S> {
     pub fn new(stream: S, memory: &'a BodyMemory) -> Self {
-        Self { stream, memory, space: None, tab: Tab::default(), unpaid: 0, overdraft: None, pause: None }
+        Self {
+            stream,
+            memory,
+            space: None,
+            tab: Tab::default(),
+            unpaid: 0,
+            overdraft: None,
+            pause: None,
+            charged_at: None,
+        }
     }
 
     pub fn charge_to(&mut self, space: Option<&Name>) {
@@ -38,16 +49,29 @@ impl<'a, S> Metered<'a, S> {
     }
 
     pub fn end_message(&mut self) {
-        (self.tab, self.unpaid, self.overdraft, self.pause) = Default::default();
+        (self.tab, self.unpaid, self.overdraft, self.pause, self.charged_at) = Default::default();
+    }
+
+    /// When the message that is arriving must be whole, if it is a large one.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.charged_at.filter(|_| self.is_charged()).map(|at| at + READ_TIMEOUT)
+    }
+
+    fn is_charged(&self) -> bool {
+        !self.tab.is_free() || self.overdraft.is_some()
     }
 
     /// Whether all that has been read is paid for.
     fn pay(&mut self) -> bool {
         if self.unpaid > 0 && self.overdraft.is_none() {
+            let was_charged = self.is_charged();
             let account = self.memory.account(self.space.as_deref().unwrap_or_default());
             if self.tab.add(account, self.unpaid).is_err() {
                 let Some(overdraft) = account.overdraw() else { return false };
                 (self.tab, self.overdraft) = (Tab::default(), Some(overdraft));
+            }
+            if !was_charged || self.charged_at.is_none() {
+                self.charged_at = Some(Instant::now());
             }
         }
         self.unpaid = 0;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_websockets::{CloseCode, Config, Limits, Message, ServerBuilder, WebSocketStream};
 
 use crate::Gateway;
+use crate::http::READ_TIMEOUT;
 use crate::live::HEARTBEAT;
 use metered::Metered;
 use session::Session;
@@ -42,6 +43,7 @@ enum End {
     TooLarge,
     /// This says nothing against the token, so it has a code of its own.
     TokenLate,
+    MessageLate,
     Refused(ApiError),
 }
 
@@ -55,6 +57,10 @@ impl End {
             Self::TokenLate => Some(Message::close(
                 CloseCode::try_from(4408).ok(),
                 &format!("no token came within {TOKEN_TIMEOUT:?}"),
+            )),
+            Self::MessageLate => Some(Message::close(
+                CloseCode::try_from(4408).ok(),
+                &format!("a message did not arrive within {READ_TIMEOUT:?}"),
             )),
             Self::Refused(error) => {
                 let code = if error.code == ErrorCode::Unauthorized { 4401 } else { 4400 };
@@ -188,6 +194,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             let limit = self.opened_at + TOKEN_TIMEOUT;
             return if now < limit { Ok(limit) } else { Err(End::TokenLate) };
         };
+        if self.socket.get_ref().deadline().is_some_and(|deadline| now >= deadline) {
+            return Err(End::MessageLate);
+        }
         if now >= self.sent_at + HEARTBEAT {
             self.send(Bytes::from_static(b"{}"))?;
         }

@@ -258,6 +258,31 @@ async fn a_message_whose_pieces_are_too_large_together_closes_with_1009() {
     assert_eq!(short_frame(&mut client).await[..2], 1009_u16.to_be_bytes());
 }
 
+/// It holds memory for bodies, which the space's other clients need.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_large_message_that_stays_unfinished_closes_with_4408() {
+    let (mut client, mut bytes) = (Rig::new().socket().await, Vec::new());
+    send_frame(&mut client, TEXT, &[b' '; 60_000]).await;
+    let start = Instant::now();
+    timeout(100 * SECOND, client.read_to_end(&mut bytes)).await.unwrap().unwrap();
+    assert!(start.elapsed() >= 60 * SECOND);
+    assert!(bytes.ends_with(&[&4408_u16.to_be_bytes()[..], b"a message did not arrive within 60s"].concat()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn neither_a_finished_message_nor_pongs_leave_a_deadline() {
+    let mut client = Rig::new().socket().await;
+    let request = format!(r#"{{"id":1,"method":"GET","path":"/healthz"{:60000}}}"#, "");
+    send_frame(&mut client, LAST | TEXT, request.as_bytes()).await;
+    short_frame(&mut client).await;
+    for _ in 0..20 {
+        for _ in 0..100 {
+            send_frame(&mut client, LAST | PONG, &[0; 125]).await;
+        }
+        assert_eq!(short_frame(&mut client).await, b"{}");
+    }
+}
+
 /// A client that only watches sends no message for days, but many libraries ping.
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn pings_and_pongs_do_not_use_up_the_memory_for_bodies() {
