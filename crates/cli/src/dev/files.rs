@@ -15,6 +15,9 @@ const PACKAGES_MARK: &str = "node_modules/.package-lock.json";
 const EXTENSIONS: [&str; 12] =
     ["ts", "tsx", "mts", "cts", "js", "jsx", "mjs", "cjs", "json", "html", "css", "svg"];
 
+/// Where files never come to rest, a change counts after this many looks.
+const MOST_RESTLESS_LOOKS: u32 = 20;
+
 type Listing = Vec<(PathBuf, u64, SystemTime)>;
 
 pub struct Files {
@@ -24,13 +27,18 @@ pub struct Files {
     last_seen: Listing,
     /// Of all files, since an import that is missing may have any name.
     paths: Vec<PathBuf>,
+    restless_looks: u32,
 }
 
 impl Files {
     pub fn scan(cluster_folder: &Path) -> Result<Self> {
-        let (root, cluster_folder) = (Path::new(".").canonicalize()?, cluster_folder.canonicalize()?);
-        let mut files =
-            Self { root, cluster_folder, reported: Vec::new(), last_seen: Vec::new(), paths: Vec::new() };
+        Self::under(Path::new("."), cluster_folder)
+    }
+
+    fn under(root: &Path, cluster_folder: &Path) -> Result<Self> {
+        let (root, cluster_folder) = (root.canonicalize()?, cluster_folder.canonicalize()?);
+        let (reported, last_seen, paths) = Default::default();
+        let mut files = Self { root, cluster_folder, reported, last_seen, paths, restless_looks: 0 };
         files.have_changed(false);
         files.reported = files.last_seen.clone();
         Ok(files)
@@ -40,16 +48,17 @@ impl Files {
     pub fn have_changed(&mut self, counts_any_new_file: bool) -> bool {
         let paths = self.paths();
         let now = self.list(&paths);
-        if paths != std::mem::replace(&mut self.paths, paths.clone()) && counts_any_new_file {
+        let has_new_paths = paths != self.paths && counts_any_new_file;
+        if has_new_paths {
             self.reported.clear();
-            self.last_seen = now;
-            return false;
         }
-        let has_settled = now == self.last_seen && now != self.reported;
+        let is_restless = has_new_paths || now != self.last_seen;
+        self.restless_looks = if is_restless { (self.restless_looks + 1) % MOST_RESTLESS_LOOKS } else { 0 };
+        let has_settled = self.restless_looks == 0 && now != self.reported;
         if has_settled {
             self.reported = now.clone();
         }
-        self.last_seen = now;
+        (self.last_seen, self.paths) = (now, paths);
         has_settled
     }
 
@@ -79,5 +88,25 @@ impl Files {
             .chain([self.root.join(PACKAGES_MARK)])
             .filter_map(stamp)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_counts_although_other_files_keep_changing() {
+        for (extension, had_problems) in [("tmp", true), ("json", false)] {
+            let [project, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let save = |name: &str| std::fs::write(project.path().join(name), "1").unwrap();
+            let mut files = Files::under(project.path(), cluster.path()).unwrap();
+            save("program.ts");
+            let look = (0..100).position(|number| {
+                save(&format!("{number}.{extension}"));
+                files.have_changed(had_problems)
+            });
+            assert!(look.is_some_and(|look| look > 0), "{extension}: {look:?}");
+        }
     }
 }

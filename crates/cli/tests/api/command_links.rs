@@ -69,6 +69,21 @@ fn a_node_whose_certificate_is_not_trusted_is_passed_over() {
 }
 
 #[test]
+fn one_nodes_refusal_of_the_token_is_not_final() {
+    let node = |status, body| {
+        let address = address_of(move |mut stream, _| {
+            read_head(&stream);
+            stream.write_all(&response(status, body)).unwrap();
+        });
+        format!("http://{address}")
+    };
+    let refusing = || node("401 Unauthorized", r#"{"error":{"code":"unauthorized","message":"expired"}}"#);
+    let run = |urls: [String; 2]| get_from(&urls.join(",")).output().unwrap();
+    assert_eq!(stdout(&run([refusing(), node("200 OK", "2")])), "2\n");
+    assert_contains(stderr(&run([refusing(), refusing()])), "expired");
+}
+
+#[test]
 fn an_answer_that_keeps_coming_is_waited_for() {
     let node = address_of(|mut stream, number| {
         read_head(&stream);
