@@ -29,7 +29,7 @@ export class Api {
     return new Api(this.token, AbortSignal.any([this.signal, signal]));
   }
 
-  /** The body of the answer. */
+  /** The body of the answer. The time starts again with each piece of it. */
   async send(method: string, path: string, timeoutMs = ANSWER_MS): Promise<string> {
     // No header can carry it, which `fetch` would report as it does a node that is down.
     if (/[^ -~]/.test(this.token)) {
@@ -37,10 +37,24 @@ export class Api {
       throw new ApiError({ code: "unauthorized", message });
     }
     const headers = { authorization: `Bearer ${this.token}` };
-    const { signal } = this.until(AbortSignal.timeout(timeoutMs));
-    const response = await fetch(path, { method, headers, signal, cache: "no-store" });
-    if (!response.ok) throw new ApiError((await response.json()).error);
-    return response.text();
+    const silence = new AbortController();
+    const { signal } = this.until(silence.signal);
+    const wait = () => setTimeout(() => silence.abort(new DOMException("silent", "TimeoutError")), timeoutMs);
+    let timer = wait();
+    try {
+      const response = await fetch(path, { method, headers, signal, cache: "no-store" });
+      const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+      let text = "";
+      for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) {
+        text += piece.value;
+        clearTimeout(timer);
+        timer = wait();
+      }
+      if (!response.ok) throw new ApiError(JSON.parse(text).error);
+      return text;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 
   async get<Body>(path: string): Promise<Body> {

@@ -10,6 +10,8 @@
 
 **Cost.** Behind a load balancer another node may answer the probe, so a large write leaves a silent one later.
 
-**Still open.** Chromium has six connections to a node. A later tester filled them with uploads, so the probes waited and all six were cut off, as in 0.2.0. A cap on uploads would help, if those that wait could still change their node. `known_issue_six_uploads_…` shows it.
+**Twins.** Chromium has six connections to a node. A later tester filled them with uploads, so the probes waited and all six were cut off, as in 0.2.0. Outside Node.js, a page now sends four large bodies to a node at a time. The others wait before they choose their node, and before their attempt's time starts. A `fetch` of the user's own under Node.js gets no such cap, since its pool is unknown.
 
-**Test.** "an answer that keeps coming is waited for, and an upload is given time" and "a large write leaves a silent node" in `sdk/test/slow.test.ts`.
+One failed probe ended the probing, and a proxy's 502 counted as a sign of life. The console, too, gave a whole answer only 7 s. All three are mended.
+
+**Test.** "an answer that keeps coming is waited for, and an upload is given time" and "a large write leaves a silent node" in `sdk/test/slow.test.ts`, with "probes go on after one has failed…"; both tests of `console/test/slow.test.ts`.

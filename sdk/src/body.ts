@@ -16,12 +16,13 @@ export function probeDuringUpload(
   let left = (body ?? "").length / SLOWEST_CHARACTERS_PER_MS / PROBE_MS;
   let cancel: (() => void) | undefined;
   const ask = async () => {
-    await (await probe()).text();
-    if (left >= 0) onLife();
-    plan();
+    const response = await probe();
+    await response.text();
+    // A proxy answers for a node that is gone.
+    if (left >= 0 && response.status < 500) onLife();
   };
-  const plan = () => {
-    if (--left >= 0) cancel = after(PROBE_MS, () => void ask().catch(() => {}));
+  const plan = (): void => {
+    if (--left >= 0) cancel = after(PROBE_MS, () => void ask().then(plan, plan));
   };
   plan();
   return () => {

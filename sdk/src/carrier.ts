@@ -29,7 +29,7 @@ export interface Attempt {
 
 const FETCHES_BEFORE_SHARING = 4;
 const LINKS_TO_A_NODE = 4;
-const LONGEST_SHARED_BODY = 32 * 1024;
+export const LONGEST_SHARED_BODY = 32 * 1024;
 /** Where HTTP gets through and a WebSocket does not, as behind some proxies, the next is tried after this long. */
 const RETRY_SHARING_MS = 30_000;
 

@@ -22,6 +22,16 @@ const OVERLOAD_PAUSE_MS = 1000;
 /** A node ends a watch after this long out of touch. One that has begun another meanwhile is still of use. */
 const NODE_PATIENCE_MS = 10_000;
 
+/** A node closes a connection with a longer message. These leave room for the rest of it. */
+const TOKEN_BYTES = 32 * 1024 - 64;
+const SUBJECT_BYTES = 9 * 1024 * 1024 - 64;
+
+function excess(what: string, text: string, limit: number): Error | undefined {
+  const { length } = new TextEncoder().encode(text);
+  const message = `${what} has ${length} bytes; the limit is ${limit}`;
+  return length > limit ? refusal(413, { code: "limit_exceeded", message }) : undefined;
+}
+
 /** One attempt to be connected. */
 interface Link {
   url: string;
@@ -68,6 +78,8 @@ export class Live {
   }
 
   add(watch: Watch): void {
+    const error = excess("the watch", watch.subject, SUBJECT_BYTES);
+    if (error) throw error;
     this.#watches.set(watch, {});
     if (this.#link?.token) this.#subscribe(this.#link, watch);
     else if (!this.#link && !this.#stopPause) this.#connect();
@@ -109,7 +121,12 @@ export class Live {
     this.tokens
       .get()
       .then(
-        (token) => link === this.#link && use(token),
+        (token) => {
+          if (link !== this.#link) return;
+          const error = excess("the token", token.text, TOKEN_BYTES);
+          if (error) this.#failAll(error);
+          else use(token);
+        },
         (error) => {
           this.#tokenError = error;
           if (link === this.#link) this.#lacksToken(link, error);

@@ -1,3 +1,4 @@
+import { withTerminate } from "./built-in-socket.js";
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
 
@@ -18,10 +19,10 @@ export type WebSocketClass = new (
 export const BAD_TOKEN = 4401;
 
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {
-  return new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`);
+  return withTerminate(() => new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`));
 }
 
-/** `close` of the package `ws` keeps the process alive for 30 s if the node is silent. */
+/** `close` keeps the process alive while the node is silent. */
 export function hangUp(socket: InstanceType<WebSocketClass>): void {
   if (socket.terminate) socket.terminate();
   else socket.close();

@@ -25,7 +25,11 @@ export class Tokens {
     if (this.#current && Date.now() < this.#current.renewAt) return this.#current.token;
     const current = { token: obtain(source), renewAt: Date.now() + SOURCE_PATIENCE_MS };
     current.token.then(
-      (token) => Object.assign(current, token),
+      (token) => {
+        Object.assign(current, token);
+        // Later calls of a slow source take as long, so the first to end stands in for them.
+        if (this.#current?.text === undefined) this.#current = current;
+      },
       () => Object.assign(current, { renewAt: 0 }),
     );
     this.#current = current;

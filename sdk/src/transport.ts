@@ -4,7 +4,7 @@
 // `RequestError` promises that the call changed nothing, so once an attempt has gone unanswered, a
 // refusal that was made without looking at the key is reported as an unknown outcome instead. That
 // also holds for this client's other calls under the same key.
-import type { Carrier, Request } from "./carrier.js";
+import { type Carrier, LONGEST_SHARED_BODY, type Request } from "./carrier.js";
 import type { Untyped } from "./context.js";
 import { RequestError, UnavailableError } from "./errors.js";
 import type { Answer } from "./link.js";
@@ -14,6 +14,7 @@ import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
+import { hasFewConnections, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
   /** How long to keep trying. The default is the client's. */
@@ -95,10 +96,12 @@ export class Transport {
     const onSent = () => {
       trail.unanswered = true;
     };
+    const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
       const token = checkedToken((await this.tokens.get()).text);
       stop.throwIfStopped();
-      const url = this.nodes.current;
+      const place = needsPlace ? await placeForUpload(this.nodes, stop) : undefined;
+      const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
       const attempt = { url, token, patienceMs, onSent };
@@ -106,6 +109,7 @@ export class Transport {
         if (isTimeout(error)) attemptMs *= 2;
         trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });
       });
+      place?.leave();
       if (answer?.leader) this.nodes.follow(answer.leader);
       if (answer?.body && (answer.status < 300 || answer.body.status === "failed")) {
         this.#retries.onAnswer();

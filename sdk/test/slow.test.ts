@@ -1,25 +1,13 @@
 // Links, nodes and token functions that are slow.
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { Agent, createServer, type RequestListener, request } from "node:http";
-import type { AddressInfo } from "node:net";
-import { describe, type TestContext, test } from "node:test";
+import type { RequestListener } from "node:http";
+import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "tidewell";
-import WebSocket, { WebSocketServer } from "ws";
+import { Client, type RequestError } from "tidewell";
+import WebSocket from "ws";
+import { probeDuringUpload } from "../src/body.js";
+import { pretendNode } from "./pretend.js";
 import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
-
-/** Its sockets take anything, and say nothing. */
-async function pretendNode(t: TestContext, onRequest?: RequestListener) {
-  const server = createServer(onRequest).listen(0, "127.0.0.1");
-  const sockets = new WebSocketServer({ server });
-  t.after(() => {
-    for (const socket of sockets.clients) socket.terminate();
-    server.close().closeAllConnections();
-  });
-  await once(server, "listening");
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, sockets };
-}
 
 describe("slowness", { concurrency: true }, () => {
   test("an answer that keeps coming is waited for, and an upload is given time", async (t) => {
@@ -66,30 +54,49 @@ describe("slowness", { concurrency: true }, () => {
     assert.deepEqual(errors, [failure]);
   });
 
-  test("known_issue_six_uploads_leave_no_connection_for_a_probe", async (t) => {
-    const agent = new Agent({ maxSockets: 6 });
-    t.after(() => agent.destroy());
-    let cut = 0;
-    const { url } = await pretendNode(t, (request, response) => {
-      if (request.url === "/healthz") response.end();
-      else request.resume().socket.on("close", () => cut++);
-    });
-    const fetch = async (url: string | URL | Request, { method, body, signal }: RequestInit = {}) => {
-      const options = { agent, method, signal: signal ?? undefined };
-      const sent = request(`${url}`, options).on("error", () => {});
-      const [response] = await once(sent.end(body), "response");
-      return new Response(Buffer.concat(await response.toArray()));
-    };
-    const client = new Client({ url, space: "s", token: "t", fetch, timeoutMs: 2 * PATIENCE_MS });
-    const controller = new AbortController();
-    t.after(() => controller.abort());
-    // With probes, each would be waited for until the test gives up.
-    const put = (n: number) => client.put(`${n}`, "x".repeat(1_000_000), { signal: controller.signal });
-    for (let n = 0; n < 6; n++) put(n).catch(() => {});
-    await eventually("an upload to a live node to be cut off, which is this issue", () => cut > 0);
+  test("a token function that takes long to answer starts the watches", async (t) => {
+    const { url, sockets } = await pretendNode(t);
+    let isAsked = false;
+    sockets.on("connection", (socket) =>
+      socket.on("message", (text) => (isAsked ||= /watch/.test(`${text}`))),
+    );
+    // Each call ends only once a later one has taken its place.
+    let finishEarlier = () => {};
+    const token = () =>
+      new Promise<string>((resolve) => {
+        finishEarlier();
+        finishEarlier = () => resolve("e30.e30.x");
+      });
+    const client = new Client({ url, space: "s", token, WebSocket });
+    t.after(() => client.close());
+    client.watch({ ids: ["a"] }, () => {});
+    await eventually("the watch", () => isAsked);
   });
 
-  test("known_issue_the_built_in_websocket_keeps_a_script_alive_beside_a_silent_node", async (t) => {
+  test("a watch that no node would take fails, and is not tried for ever", async (t) => {
+    const [{ url }, errors] = [await pretendNode(t), [] as Error[]];
+    const client = new Client({ url, space: "s", token: "t".repeat(33_000), WebSocket });
+    t.after(() => client.close());
+    assert.throws(() => client.program("p").watchQuery("q", "x".repeat(10 << 20), () => {}), /limit/);
+    client.watch({ ids: ["a"] }, () => {}, { onError: (error) => errors.push(error) });
+    await eventually("the error", () => errors.length > 0);
+    assert.equal((errors[0] as RequestError).code, "limit_exceeded");
+  });
+
+  test("probes go on after one has failed, and a proxy's error is no sign of life", async () => {
+    const answers = [() => Promise.reject(new Error("reset")), 502, 200].values();
+    let [asked, lifeAt] = [0, 0];
+    const probe = async () => {
+      const { value } = answers.next();
+      asked++;
+      return typeof value === "function" ? value() : new Response("", { status: value });
+    };
+    const stop = probeDuringUpload("x".repeat(1_000_000), probe, () => (lifeAt ||= asked));
+    await eventually("a sign of life", () => lifeAt).finally(stop);
+    assert.equal(lifeAt, 3);
+  });
+
+  test("the WebSocket of Node.js keeps no script alive beside a silent node", async (t) => {
     const { url, sockets } = await pretendNode(t);
     sockets.on("connection", (socket) =>
       socket.on("message", (text) => {
@@ -109,9 +116,6 @@ describe("slowness", { concurrency: true }, () => {
     const script = new Service(process.execPath, [...flags, "--eval", code], ROOT);
     t.after(() => script.stop());
     await script.prints(/finished/);
-    await sleep(3000);
-    assert.ok(script.isRunning, "the script has ended, so this issue is gone");
-    for (const socket of sockets.clients) socket.terminate();
-    await eventually("the script to end with its socket", () => !script.isRunning);
+    await eventually("the script to end", () => !script.isRunning);
   });
 });
