@@ -3,7 +3,7 @@ use tidewell_model::message::CallId;
 use tidewell_model::request::{Refusal, Request, Response};
 use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
-use tidewell_model::{ErrorCode, Json, Message, Millis, NodeId};
+use tidewell_model::{ApiError, ErrorCode, Json, Message, Millis, NodeId};
 
 fn route(term: u64, leader: u64) -> Route {
     let replicas = [1, 2, 3].map(NodeId).into();
@@ -97,6 +97,61 @@ fn a_response_that_comes_after_its_timeout_still_counts() {
     caller.on_reply(3_000, first, Ok(Response::Done));
     assert_eq!(caller.finished, [((), Ok(Response::Done))]);
     assert_eq!(caller.in_flight(), 0);
+}
+
+fn refusal(code: ErrorCode) -> Result<Response, Refusal> {
+    Err(ApiError::new(code, "refused").into())
+}
+
+/// A keyed post whose first attempt `lose` gives up, and whose second is refused with `code`.
+fn refused_after(lose: fn(&mut Caller<()>), code: ErrorCode) -> (Caller<()>, CallId) {
+    let mut caller = posting(Some("k"), 5_000);
+    lose(&mut caller);
+    let [(_, first), (_, second)] = sent(&mut caller)[..] else { panic!("two attempts") };
+    caller.on_reply(800, second, refusal(code));
+    (caller, first)
+}
+
+fn ending(mut caller: Caller<()>) -> Result<Response, ErrorCode> {
+    tick_until(&mut caller, 2_000);
+    assert!(sent(&mut caller).is_empty());
+    caller.finished.remove(0).1.map_err(|error| error.code)
+}
+
+const WAYS_TO_LOSE: [fn(&mut Caller<()>); 3] = [
+    |caller| tick_until(caller, 750),
+    |caller| caller.on_unreachable(1, NodeId(1)),
+    |caller| {
+        caller.learn(&route(2, 2));
+        caller.tick(1);
+    },
+];
+
+#[test]
+fn a_refusal_is_not_final_while_an_earlier_attempt_may_arrive() {
+    use ErrorCode::{LimitExceeded, NotFound, Overloaded, Unavailable, VersionMismatch};
+    for lose in WAYS_TO_LOSE {
+        let told = |code| ending(refused_after(lose, code).0).unwrap_err();
+        assert_eq!([NotFound, LimitExceeded].map(told), [Unavailable; 2]);
+        assert_eq!([VersionMismatch, Overloaded].map(told), [VersionMismatch, Overloaded]);
+    }
+}
+
+#[test]
+fn a_late_answer_to_the_earlier_attempt_settles_a_refusal() {
+    let answers = [
+        (Ok(Response::Done), Ok(Response::Done)),
+        (refusal(ErrorCode::NotFound), Err(ErrorCode::NotFound)),
+        (Err(Refusal::Elsewhere(None)), Err(ErrorCode::NotFound)),
+        (Err(Refusal::Unsure), Err(ErrorCode::Unavailable)),
+    ];
+    for (lose, (answer, told)) in
+        WAYS_TO_LOSE.into_iter().flat_map(|lose| answers.clone().map(|it| (lose, it)))
+    {
+        let (mut caller, first) = refused_after(lose, ErrorCode::NotFound);
+        caller.on_reply(900, first, answer);
+        assert_eq!(ending(caller), told);
+    }
 }
 
 #[test]

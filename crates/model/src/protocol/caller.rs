@@ -3,18 +3,17 @@
 //! A request that is not repeatable is sent again only after a node has said that it did nothing.
 //! Each attempt has its own id, so such an answer cannot be taken for a later attempt's. A response
 //! counts whichever attempt it is for, so a leader that is slower than the timeout still gets through.
+//! A refusal of a client's write is final only if no earlier attempt can still arrive and take effect.
 //!
 //! Retries must not add to an overload. A link loses nothing without breaking, so a node that answers other calls is
 //! taken to be busy, and is waited for. What goes unanswered otherwise is sent again only within a budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use super::call::Call;
 use super::round_trip::RoundTrip;
-use crate::backup::{CutStep, PinnedRead};
-use crate::feed::Holder;
-use crate::message::{CallId, Issued};
-use crate::request::{Refusal, Request, Response, Selection};
-use crate::roster::Filter;
+use crate::message::CallId;
+use crate::request::{Refusal, Response};
 use crate::routing::{Route, Router};
 use crate::{ApiError, BootId, ErrorCode, HashMap, Message, Millis, Name, NodeId, SpaceHash};
 
@@ -45,83 +44,6 @@ const ATTEMPT_BITS: u32 = 16;
 pub const FOREVER: Millis = Millis::MAX;
 
 #[derive(Debug)]
-pub enum Call {
-    Space(Name, Request),
-    /// With when the right to ask was given: see [`Issued`].
-    Issued(Name, Request, Issued),
-    Survey(SpaceHash, Filter),
-    ClearFaults(SpaceHash),
-    Cut(SpaceHash, CutStep),
-    /// To the store that keeps a snapshot.
-    Pinned(NodeId, Option<Name>, PinnedRead),
-    /// It is sent once, and waits until its deadline unless the link breaks. Only the store can tell meanwhile whether the
-    /// holder still has the lease.
-    Query(Name, Holder, Selection),
-    /// Ends with `Unavailable` if the holder does not answer.
-    Inspect(Name, Holder),
-}
-
-impl Call {
-    pub fn to_space(space: &Name, request: Request, issued: Option<Issued>) -> Self {
-        match issued {
-            Some(at) => Self::Issued(space.clone(), request, at),
-            None => Self::Space(space.clone(), request),
-        }
-    }
-
-    fn hash(&self) -> Option<SpaceHash> {
-        match self {
-            Self::Space(space, _) | Self::Issued(space, ..) => Some(space.space_hash()),
-            Self::ClearFaults(hash) | Self::Cut(hash, _) | Self::Survey(hash, _) => Some(*hash),
-            Self::Query(..) | Self::Inspect(..) | Self::Pinned(..) => None,
-        }
-    }
-
-    /// How long its answer may be held on purpose.
-    fn wait(&self) -> Millis {
-        match self {
-            Self::Space(_, request) | Self::Issued(_, request, _) => request.wait(),
-            _ => 0,
-        }
-    }
-
-    fn may_resend(&self) -> bool {
-        match self {
-            Self::Space(_, request) | Self::Issued(_, request, _) => request.is_repeatable(),
-            Self::ClearFaults(_) | Self::Cut(..) | Self::Pinned(..) | Self::Survey(..) => true,
-            Self::Query(..) | Self::Inspect(..) => false,
-        }
-    }
-
-    fn message(&self, id: CallId, patience: Millis) -> Message {
-        match self {
-            Self::Space(space, request) => {
-                Message::Call { id, space: space.clone(), request: request.clone(), issued: None }
-            }
-            Self::Issued(space, request, at) => {
-                Message::Call { id, space: space.clone(), request: request.clone(), issued: Some(*at) }
-            }
-            Self::Survey(hash, filter) => {
-                Message::Survey { id, hash: *hash, filter: Box::new(filter.clone()) }
-            }
-            Self::ClearFaults(hash) => Message::ClearFaults { id, hash: *hash },
-            &Self::Cut(hash, step) => Message::Cut { id, hash, step },
-            Self::Pinned(_, space, read) => {
-                Message::Pinned { id, space: space.clone(), read: Box::new(read.clone()) }
-            }
-            Self::Inspect(space, _) => Message::Inspect { id, space: space.clone() },
-            Self::Query(space, holder, selection) => Message::Query {
-                id,
-                space: space.clone(),
-                holder: *holder,
-                selection: selection.clone(),
-                patience,
-            },
-        }
-    }
-}
-
-#[derive(Debug)]
 struct Pending<T> {
     number: u64,
     call: Call,
@@ -140,9 +62,25 @@ struct Pending<T> {
     has_news: bool,
     /// The last such node that it has tried.
     scouted: Option<NodeId>,
+    /// The attempts at a client's write that it has stopped waiting for, and that nobody has refused.
+    open: Vec<u64>,
+    /// It ends with this when it wakes. Until then the open attempts may still be answered.
+    refusal: Option<ApiError>,
 }
 
 impl<T> Pending<T> {
+    fn leave_open(&mut self) {
+        if self.sent_to.is_some() && self.call.is_clients_write() {
+            self.open.push(self.attempt_number());
+        }
+    }
+
+    /// An open attempt meets the same refusal only if the key keeps it. A retryable one promises nothing.
+    fn may_belie(&self, refusal: &ApiError) -> bool {
+        let is_kept = matches!(refusal.code, ErrorCode::VersionMismatch | ErrorCode::KeyReused);
+        !self.open.is_empty() && !is_kept && !refusal.code.is_retryable()
+    }
+
     fn attempt_number(&self) -> u64 {
         (self.number << ATTEMPT_BITS) | (u64::from(self.attempts) % (1 << ATTEMPT_BITS))
     }
@@ -231,7 +169,8 @@ impl<T> Caller<T> {
                 && (pending.sent_to.is_none() || pending.call.may_resend())
         };
         for number in self.numbers_where(is_astray) {
-            let pending = self.take(number).expect("it was just listed");
+            let mut pending = self.take(number).expect("it was just listed");
+            pending.leave_open();
             self.put(Pending { sent_to: None, wake_at: 0, has_news: true, ..pending });
         }
     }
@@ -256,6 +195,8 @@ impl<T> Caller<T> {
                 has_scouted: false,
                 has_news: false,
                 scouted: None,
+                open: Vec::new(),
+                refusal: None,
             },
         );
     }
@@ -287,6 +228,11 @@ impl<T> Caller<T> {
             return;
         }
         let number = id.number >> ATTEMPT_BITS;
+        if matches!(result, Err(Refusal::Error(_) | Refusal::Elsewhere(_)))
+            && let Some(pending) = self.pending.get_mut(&number)
+        {
+            pending.open.retain(|&attempt| attempt != id.number);
+        }
         let is_awaited =
             |pending: &Pending<T>| pending.sent_to.is_some() && pending.attempt_number() == id.number;
         if result.is_err() && !self.pending.get(&number).is_some_and(|pending| is_awaited(pending)) {
@@ -303,6 +249,10 @@ impl<T> Caller<T> {
         self.answered_at.extend(answerer.map(|node| (node, now)));
         match result {
             Ok(response) => self.finished.push((pending.token, Ok(response))),
+            Err(Refusal::Error(error)) if pending.may_belie(&error) => {
+                let wake_at = pending.deadline.min(now + ATTEMPT_TIMEOUT);
+                self.put(Pending { sent_to: None, wake_at, refusal: Some(error), ..pending });
+            }
             Err(Refusal::Error(error)) => self.finished.push((pending.token, Err(error))),
             Err(Refusal::Unsure) => self.fate_unknown(now, pending),
             Err(Refusal::Elsewhere(_)) if pending.call.hash().is_none() => self.give_up(pending),
@@ -338,7 +288,9 @@ impl<T> Caller<T> {
     pub fn tick(&mut self, now: Millis) {
         while let Some(&(_, number)) = self.wakes.first().filter(|(wake_at, _)| *wake_at <= now) {
             let mut pending = self.take(number).expect("every wake has its call");
-            if pending.sent_to.is_none() {
+            if let Some(refusal) = pending.refusal.take() {
+                self.end_refused(pending, refusal);
+            } else if pending.sent_to.is_none() {
                 self.send(now, pending);
             } else if self.keeps_waiting(now, &pending) {
                 self.put(Pending { wake_at: pending.deadline.min(now + ATTEMPT_TIMEOUT / 2), ..pending });
@@ -428,7 +380,8 @@ impl<T> Caller<T> {
         self.scout_at.remove(&node);
     }
 
-    fn fate_unknown(&mut self, now: Millis, pending: Pending<T>) {
+    fn fate_unknown(&mut self, now: Millis, mut pending: Pending<T>) {
+        pending.leave_open();
         if pending.call.may_resend() { self.retry(now, pending) } else { self.give_up(pending) }
     }
 
@@ -443,6 +396,15 @@ impl<T> Caller<T> {
         let longest = MAX_BACKOFF.max(self.pending.len() as Millis / SEARCHES_PER_MS);
         pending.wake_at = now + longest.min(5 * Millis::from(pending.attempts)).max(self.lateness(now) / 2);
         self.put(pending);
+    }
+
+    fn end_refused(&mut self, pending: Pending<T>, mut error: ApiError) {
+        if pending.may_belie(&error) {
+            let message =
+                format!("one attempt got no answer and may yet take effect; another was refused: {error}");
+            error = ApiError::new(ErrorCode::Unavailable, message);
+        }
+        self.finished.push((pending.token, Err(error)));
     }
 
     fn give_up(&mut self, pending: Pending<T>) {
