@@ -3,6 +3,7 @@ import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
 import type { ClientOptions } from "./client.js";
 import type { Untyped } from "./context.js";
+import { RequestError, UnavailableError } from "./errors.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { Tokens } from "./tokens.js";
@@ -69,9 +70,14 @@ export class Admin {
     );
     const path = `${pathOf(space)}?seen=${deleting ? 0 : seq}`;
     const request = { method: "DELETE", path, key: options.key ?? v7() } as const;
-    let status: string;
-    do ({ status } = await this.#transport.request(request, deadline, options.signal));
-    while (status !== "deleted");
+    const ask = () => this.#transport.request(request, deadline, options.signal);
+    let { status } = await ask();
+    try {
+      while (status !== "deleted") ({ status } = await ask());
+    } catch (error) {
+      // A refusal would say that nothing has changed, but the deletion goes on.
+      throw error instanceof RequestError ? new UnavailableError(request.key, error) : error;
+    }
   }
 
   timers(space: string, options: CallOptions = {}): AsyncGenerator<PendingTimer> {

@@ -52,3 +52,11 @@ test("an admin lists spaces, cancels a timer and deletes a space", async (t) => 
   await cluster.client("b").put("doc", 3);
   assert.deepEqual([(await arrive?.())?.status, await cluster.client("b").get("doc")], [200, 3]);
 });
+
+test("a deletion that has begun is not said to have changed nothing when its token runs out", async () => {
+  const answers = [Response.json({ seq: 5 }), Response.json({ status: "deleting" }, { status: 202 })];
+  const expired = { error: { code: "unauthorized", message: "the token has expired", retryable: false } };
+  const fetch = async () => answers.shift() ?? Response.json(expired, { status: 401 });
+  const admin = new Admin({ url: "http://127.0.0.1:1", token: "token", fetch });
+  await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
+});

@@ -1,10 +1,9 @@
 //! `tidewell backup` and `restore`.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Command, Output};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
@@ -357,56 +356,4 @@ fn a_backup_starts_again_however_many_stores_fail() {
     let mut backup = Command::new(BINARY);
     backup.args(["backup", "--url", &url, "--token", "any", "--to"]).arg(folder.path());
     assert_contains(stdout(&backup.output().unwrap()), "Backed up");
-}
-
-/// rclone's S3 server, which checks signatures.
-struct S3 {
-    process: Child,
-    url: String,
-    _folder: TempDir,
-}
-
-impl S3 {
-    fn start() -> Self {
-        let folder = TempDir::new().unwrap();
-        fs::create_dir(folder.path().join("bucket")).unwrap();
-        let tools = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin");
-        let mut process = Command::new("rclone")
-            .env("PATH", format!("{tools}:{}", std::env::var("PATH").unwrap()))
-            .args(["serve", "s3", "--addr", "127.0.0.1:0", "--auth-key", "key,secret", "--config", ""])
-            .arg(folder.path())
-            .stderr(Stdio::piped())
-            .spawn()
-            .expect("`scripts/install-packages test` installs rclone");
-        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
-        let url = lines
-            .find_map(|line| Some(format!("http://{}", line.split_once("http://")?.1.split_once('/')?.0)));
-        std::thread::spawn(|| lines.count());
-        Self { process, url: url.expect("`rclone serve s3` needs version 1.65 or newer"), _folder: folder }
-    }
-
-    fn run(&self, space: &Space, line: &str, secret: &str) -> Output {
-        let mut command = space.command(&Vec::from_iter(line.split(' ')));
-        command.envs([("AWS_ENDPOINT", &*self.url), ("AWS_ALLOW_HTTP", "true")]);
-        command.envs([("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", secret)]).output().unwrap()
-    }
-}
-
-impl Drop for S3 {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
-    }
-}
-
-#[test]
-fn a_backup_goes_to_s3_and_comes_back() {
-    let (s3, old, new) = (S3::start(), new_space(), new_space());
-    (0..12)
-        .for_each(|number| _ = old.put(&format!("{number}"), json!(format!("{number:x}").repeat(1_000_000))));
-    assert_contains(stderr(&s3.run(&old, "backup --to s3://bucket/monday", "wrong")), "403");
-    stdout(&s3.run(&old, "backup --to s3://bucket/monday", "secret"));
-    let absent = s3.run(&new, "restore --from s3://bucket/tuesday", "secret");
-    assert_contains(stderr(&absent), "s3://bucket/tuesday/manifest.json is missing");
-    stdout(&s3.run(&new, "restore --from s3://bucket/monday", "secret"));
-    assert!(stdout(&s3.run(&new, "export", "secret")) == stdout(&s3.run(&old, "export", "secret")));
 }

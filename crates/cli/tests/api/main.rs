@@ -3,6 +3,7 @@
 mod backlog;
 mod backups;
 mod bad_input;
+mod buckets;
 mod clocks;
 mod cluster_up;
 mod command_links;

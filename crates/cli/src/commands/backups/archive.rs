@@ -5,11 +5,11 @@ use std::io;
 use std::path::Path as Folder;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
@@ -19,6 +19,8 @@ use tokio::runtime::Runtime;
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2.
 const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
+/// For a whole file. An upload that hangs must be sent again before the stores drop their idle snapshots.
+const S3_TIMEOUT: &str = "100s";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -91,8 +93,11 @@ impl Archive {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 ensure!(!bucket.is_empty(), "{place} names no bucket");
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-                Box::new(PrefixStore::new(bucket, Path::parse(prefix)?))
+                let timeout = std::env::var("AWS_TIMEOUT").unwrap_or(S3_TIMEOUT.into());
+                let bucket = AmazonS3Builder::from_env()
+                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
+                    .with_bucket_name(bucket);
+                Box::new(PrefixStore::new(bucket.build()?, Path::parse(prefix)?))
             }
             Some(_) => bail!("{place} is neither a folder nor a URL such as s3://BUCKET/PATH"),
         };

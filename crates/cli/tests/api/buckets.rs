@@ -1,0 +1,83 @@
+//! Backups in S3.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::backups::new_space;
+use crate::requests::{Server, response};
+use crate::support::{Space, assert_contains, stderr, stdout};
+
+/// rclone's S3 server, which checks signatures.
+struct S3 {
+    process: Child,
+    url: String,
+    _folder: TempDir,
+}
+
+impl S3 {
+    fn start() -> Self {
+        let folder = TempDir::new().unwrap();
+        fs::create_dir(folder.path().join("bucket")).unwrap();
+        let tools = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin");
+        let mut process = Command::new("rclone")
+            .env("PATH", format!("{tools}:{}", std::env::var("PATH").unwrap()))
+            .args(["serve", "s3", "--addr", "127.0.0.1:0", "--auth-key", "key,secret", "--config", ""])
+            .arg(folder.path())
+            .stderr(Stdio::piped())
+            .spawn()
+            .expect("`scripts/install-packages test` installs rclone");
+        let mut lines = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let url = lines
+            .find_map(|line| Some(format!("http://{}", line.split_once("http://")?.1.split_once('/')?.0)));
+        std::thread::spawn(|| lines.count());
+        Self { process, url: url.expect("`rclone serve s3` needs version 1.65 or newer"), _folder: folder }
+    }
+
+    fn run(&self, space: &Space, line: &str, secret: &str) -> Output {
+        run_with_bucket(&self.url, space, line, secret)
+    }
+}
+
+fn run_with_bucket(url: &str, space: &Space, line: &str, secret: &str) -> Output {
+    let mut command = space.command(&Vec::from_iter(line.split(' ')));
+    command.envs([("AWS_ENDPOINT", url), ("AWS_ALLOW_HTTP", "true")]);
+    command.envs([("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", secret)]).output().unwrap()
+}
+
+impl Drop for S3 {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[test]
+fn a_backup_goes_to_s3_and_comes_back() {
+    let (s3, old, new) = (S3::start(), new_space(), new_space());
+    (0..12)
+        .for_each(|number| _ = old.put(&format!("{number}"), json!(format!("{number:x}").repeat(1_000_000))));
+    assert_contains(stderr(&s3.run(&old, "backup --to s3://bucket/monday", "wrong")), "403");
+    stdout(&s3.run(&old, "backup --to s3://bucket/monday", "secret"));
+    let absent = s3.run(&new, "restore --from s3://bucket/tuesday", "secret");
+    assert_contains(stderr(&absent), "s3://bucket/tuesday/manifest.json is missing");
+    stdout(&s3.run(&new, "restore --from s3://bucket/monday", "secret"));
+    assert!(stdout(&s3.run(&new, "export", "secret")) == stdout(&s3.run(&old, "export", "secret")));
+}
+
+#[test]
+fn an_upload_that_takes_over_half_a_minute_is_not_cut_off() {
+    let bucket = Server::answering(|requests| {
+        if requests.last().unwrap().starts_with("GET") {
+            return Some(response("404 Not Found", ""));
+        }
+        std::thread::sleep(Duration::from_secs(33));
+        Some(response("200 OK\r\netag: \"1\"", ""))
+    });
+    let url = format!("http://{}", bucket.address);
+    stdout(&run_with_bucket(&url, &new_space(), "backup --to s3://bucket/slow", "secret"));
+    assert_eq!(bucket.requests().iter().filter(|it| it.starts_with("PUT")).count(), 1);
+}
