@@ -4,10 +4,12 @@
 
 **Cause.** Such a value is not waited for, or the write that mends its input could never come. Its change was then judged by the space's last write, whatever that had touched.
 
-**Fix.** The store keeps the seq of each stale mark, and the seq at which the present run of skipping commits began. A value that was stale before then is not muted. A stuck value always gets a mark of its own, and followed values count as caught up only once their marks are right. So no ordinary write's trigger is lost, through any crash. Only `restore --space`, which replaces those writes too, still mutes every value. In the other direction the executor watches a value that a skipping commit left stale, as it does a new program's, and says so if nothing that the value finally read has had an ordinary write since.
+**Fix.** The store keeps the seq of each stale mark, and the seq at which the present run of skipping commits began. A value that was stale before then is not muted. A stuck value always gets a mark of its own, and followed values count as caught up only once their marks are right. So no ordinary write's trigger is lost, through any crash. Only `restore --space`, which replaces those writes too, still mutes every value. In the other direction, a followed value's mark says if a skipping commit left it stale. While there is such a mark, the store notes the id of each other write and deploy. When the value is computed at last, the store follows its inputs through the graph, and it fires only if one of them has a later note (`rules/direct/muting.rs`).
 
-**Cost.** A stale mark is up to 9 bytes longer, and a muted wave reads the graph's row of each value that it changes.
+**What failed.** At first the executor kept those ids, 16,384 of them and in memory. After a handover, or more writes than that, the value fired for the import. The documents' versions cannot replace the notes, since a deletion leaves none and a later import hides one.
 
-**Still open.** The executor's watch is in memory, and holds 16,384 written ids. After a handover, or more writes than that, the value fires in doubt. What a value will read is known only once it is computed, and a deleted document leaves no version. So a lasting watch would have to store the id of every write for as long as the input is unreadable, without a bound. If both kinds of write changed its inputs, it fires once for both: no state between them could be computed.
+**Cost.** A stale mark is up to 10 bytes longer, and a muted wave reads the graph's row of each value that it changes. While a muted value cannot be computed, each id that is written takes one small row, which counts towards the space's size. Later waves delete them.
 
-**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `known_issue_a_handover_ends_the_muting_…`. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.
+**Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed. It also fires if its wave has no room for the nodes that it read.
+
+**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.

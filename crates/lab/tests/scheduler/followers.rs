@@ -1,11 +1,11 @@
 //! What triggers hear of derived values.
 
 use tidewell_model::index::Ask;
-use tidewell_model::request::{LoadFault, Refusal, Request, Selection};
+use tidewell_model::request::{LoadFault, Refusal, Request, Response, Selection};
 use tidewell_model::watch::Target;
 use tidewell_model::{ErrorCode, EventErrorCode, Json, Message, Millis};
 
-use crate::language::{Op, get, id, increment, name, set};
+use crate::language::{Op, get, id, increment, list, name, set};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
 
@@ -298,15 +298,78 @@ fn an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new executor fires an import's change after other writes")]
-fn known_issue_a_handover_ends_the_muting_of_a_value_that_cannot_be_computed() {
+fn a_value_that_cannot_be_computed_stays_muted_through_handovers_unless_what_it_reads_is_written() {
+    let writes = [("other", 0), ("rows", 0), ("written", 1), ("gone", 1), ("rows/1", 1), ("indexed/1", 1)];
+    for (doc, changes) in writes {
+        for [by_handler, leader_changes, deletes] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = World::default();
+            let mut inner = ["broken", "imported", "written", "gone"].map(get).to_vec();
+            inner.extend([list("rows/"), Op::Index(name("all"), Default::default(), Ask::Totals)]);
+            let derived = vec![("inner", inner), ("v", vec![get("@p/inner")])];
+            world.deploy_all("p", &["run"], &[("all", "indexed/")], &["@p/v"], derived);
+            world.settle();
+            world.fault("broken", LoadFault::Fail);
+            world.evict();
+            import(&mut world, "imported", 100).unwrap();
+            write(&mut world, doc, by_handler);
+            if deletes {
+                let call = world.commit(SPACE, vec![(id(doc), None)]);
+                world.answer(call).unwrap();
+            }
+            world.run_for(100);
+            if leader_changes {
+                world.change_leader()
+            } else {
+                world.evict()
+            }
+            assert_eq!(told_once_mended(world), changes, "{doc} {by_handler} {leader_changes} {deletes}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_through_any_number_of_other_writes() {
     let mut world = after_an_import_beside_a_failed_load();
-    world.run("p", increment("other"));
+    world.put_all((0..17_000).map(|n| (format!("other/{n}"), Json::of(&n))));
+    world.run_for(100);
+    world.clear_faults();
+    world.settle();
+    assert_eq!(told(&world), NOTHING);
+    let notes = |world: &World| {
+        world.tables.0.keys().filter(|(_, key)| key.windows(7).any(|it| it == b"aother/")).count()
+    };
+    assert!(notes(&world) > 0);
+    (0..40).for_each(|_| _ = world.run("p", Vec::new()));
+    assert_eq!(notes(&world), 0);
+    world.finish();
+}
+
+#[test]
+fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
+    let mut world = World::default();
+    let derived =
+        vec![("far", vec![get("@p/near")]), ("near", vec![get("imported")]), ("own", vec![get("other")])];
+    world.deploy_following("p", &["@p/"], derived);
+    world.settle();
+    world.filter = Box::new(|message| {
+        (!matches!(message, Message::Call { request: Request::Wave(_), .. })).then_some(0)
+    });
+    import(&mut world, "imported", 100).unwrap();
+    world.filter = Box::new(|message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply.all_stale = true;
+        }
+        Some(0)
+    });
+    let old = world.status(SPACE).epoch;
+    let waves = world.record(move |message| matches!(message, Message::Call { request: Request::Wave(wave), .. } if wave.epoch != old));
     world.evict();
-    assert!(
-        told_once_mended(world) == 0,
-        "known issue: a new executor fires an import's change after other writes"
-    );
+    world.settle();
+    let Message::Call { request: Request::Wave(first), .. } = waves.borrow()[0].clone() else {
+        unreachable!()
+    };
+    assert_eq!(first.untouched, [id("@p/own")]);
+    world.finish();
 }
 
 /// A skipping commit waits in vain for a followed value whose input has an outage.

@@ -79,8 +79,6 @@ pub enum DerivedUpdate {
         hops: Hops,
         /// The value is the one that its program's deploy gave it: nothing that it read has changed since.
         is_initial: bool,
-        /// Only commits that skip triggers have changed what it reads, whatever other writes have come since.
-        is_muted: bool,
     },
     /// Sets the stored node's stale mark alone, so that its inputs need not travel.
     Mark {
@@ -155,6 +153,9 @@ pub struct Wave {
     pub spares_followed: bool,
     /// It has no runs, and is to be refused if writes must still wait for the followed values.
     pub asks_to_write: bool,
+    /// The followed values that no mark or change bore on when the holder found that all values count as stale.
+    /// If an upgrade made them so, any change of these is its correction. Sorted.
+    pub untouched: Vec<DocId>,
     /// In the order in which they ran.
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.

@@ -133,7 +133,11 @@ impl Row for Versioned {}
 
 impl Row for GraphRow {
     fn from_format_2(bytes: &[u8]) -> Option<Self> {
-        whole(bytes).map(|node: GraphNode| Self { stale_since: node.stale.then_some(0), node })
+        whole(bytes).map(|node: GraphNode| Self {
+            stale_since: node.stale.then_some(BEFORE_UPGRADE),
+            is_muted: false,
+            node,
+        })
     }
 }
 

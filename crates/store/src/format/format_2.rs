@@ -82,7 +82,12 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         periods: old.periods,
         oldest_stamp: old.oldest_stamp,
         has_faults: old.has_faults,
-        followed: if is_muted { Followed::Muted } else { Followed::Behind },
+        followed: match (is_muted, old.stale_count) {
+            (false, _) => Followed::Behind,
+            // Nothing says which values the commit has touched.
+            (true, ALL_STALE) => Followed::Muted,
+            (true, _) => Followed::Correcting,
+        },
         rollback: old.rollback,
         era: Default::default(),
         inquired: Some(Default::default()),
@@ -123,6 +128,7 @@ mod tests {
             [followed(true, 0, 0), followed(false, 0, 0), followed(false, 9, 0)],
             [Followed::Behind; 3]
         );
-        assert_eq!([followed(true, 9, 0), followed(true, 0, 1)], [Followed::Muted; 2]);
+        assert_eq!([followed(true, 9, 0), followed(true, 0, 1)], [Followed::Correcting; 2]);
+        assert_eq!(followed(true, 0, ALL_STALE), Followed::Muted);
     }
 }

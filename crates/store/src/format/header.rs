@@ -85,6 +85,9 @@ pub struct Header {
     pub keys_forgotten: Option<(Millis, Millis)>,
     /// While followed values are muted: one that was stale before this seq may be behind other writes, and is not.
     pub muted_since: Seq,
+    /// How many rows of the graph are muted. Writes are noted while there are any.
+    pub muted_marks: u64,
+    pub has_noted_writes: bool,
 }
 
 /// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.
@@ -98,16 +101,18 @@ pub enum Followed {
     Current,
     /// Current but for any that cannot be computed, which stay muted until a write whose triggers must fire.
     CaughtUp,
+    /// An upgrade found them muted. Its corrections of those that the skipping commits did not touch must fire.
+    Correcting,
 }
 
 impl Followed {
     /// Whether they are behind changes of the other kind.
     pub fn keeps_off(self, skips_triggers: bool) -> bool {
-        self == if skips_triggers { Self::Behind } else { Self::Muted }
+        self == Self::Correcting || self == if skips_triggers { Self::Behind } else { Self::Muted }
     }
 
     pub fn is_muted(self) -> bool {
-        matches!(self, Self::Muted | Self::CaughtUp)
+        matches!(self, Self::Muted | Self::CaughtUp | Self::Correcting)
     }
 }
 

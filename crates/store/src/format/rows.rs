@@ -22,6 +22,8 @@ pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
+/// The seq of the last write that fired triggers, while a muted value was stale. A deploy is under `@program/`.
+pub const WRITTEN: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
@@ -84,11 +86,16 @@ pub fn values_of(id: &str) -> &'static Family<DocId, Versioned> {
     if id.starts_with('@') { &DERIVED } else { &DOCS }
 }
 
+/// Stands for the seq of a stale mark that an earlier release has set.
+pub const BEFORE_UPGRADE: Seq = 1;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphRow {
     pub node: GraphNode,
     /// The seq of the wave that marked it, if it is stale.
     pub stale_since: Option<Seq>,
+    /// It is followed, and only commits that skip triggers had changed its inputs by then.
+    pub is_muted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

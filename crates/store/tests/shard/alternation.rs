@@ -3,7 +3,7 @@
 use tidewell_model::ErrorCode;
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::storage::Table;
-use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -172,25 +172,58 @@ fn a_change_that_is_repeated_no_more_loses_its_place() {
     assert!(is_taken(world, call));
 }
 
+/// A space as 0.2.0 has left it, with one stale value and one program that derives and follows.
+fn upgraded(was_importing: bool) -> World {
+    let mut world = following();
+    world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
+    let status = world.status("a");
+    let fields = (2u8, status.seq, status.epoch, [0u8; 7], [1u8; 3], [0u8; 12], was_importing);
+    let header = postcard::to_stdvec(&(fields, [0u8; 3], true, [0u8; 4])).unwrap();
+    let mut rows = world.disk.tables.0.iter_mut();
+    *rows.find(|((table, _), _)| *table == Table::Spaces).unwrap().1 = header.into();
+    world.change_leader();
+    world.pass(100);
+    world
+}
+
+fn correct(world: &mut World, untouched: &[&str]) {
+    world.commit_wave("a", |wave| {
+        wave.untouched = untouched.iter().map(|it| id(it)).collect();
+        wave.derived.push(derived("@p/d", "8"));
+    });
+}
+
+#[test]
+fn corrections_fire_for_the_values_that_an_unfinished_import_has_not_touched() {
+    for (was_importing, untouched) in [(false, &[][..]), (true, &["@p/d"])] {
+        let world = &mut upgraded(was_importing);
+        correct(world, untouched);
+        assert_eq!(world.pending("a").len(), 1);
+    }
+    for (untouched, fired) in [(&["@p/d"][..], 1), (&[], 0)] {
+        let world = &mut upgraded(true);
+        world.commit_wave("a", |wave| {
+            (wave.stale_count, wave.followed_are_current) = (1, false);
+            wave.untouched = untouched.iter().map(|it| id(it)).collect();
+            wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
+        });
+        world.change_leader();
+        world.pass(100);
+        let changes = [true, false].map(|skips| world.send("a", change(skips)));
+        assert!(!changes.iter().any(|call| is_taken(world, *call)), "neither may mix with a correction");
+        // A later holder no longer sees what the import has touched.
+        correct(world, if fired == 0 { &["@p/d"] } else { &[] });
+        assert_eq!(world.pending("a").len(), fired);
+        assert!(is_taken(world, changes[0]));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a value that the upgrade corrects fires nothing")]
 fn known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived() {
-    for was_importing in [false, true] {
-        let world = &mut following();
-        world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
-        // A header of format 2, with one stale value and one program that derives and follows.
-        let status = world.status("a");
-        let fields = (2u8, status.seq, status.epoch, [0u8; 7], [1u8; 3], [0u8; 12], was_importing);
-        let header = postcard::to_stdvec(&(fields, [0u8; 3], true, [0u8; 4])).unwrap();
-        let mut rows = world.disk.tables.0.iter_mut();
-        *rows.find(|((table, _), _)| *table == Table::Spaces).unwrap().1 = header.into();
-        world.change_leader();
-        world.pass(100);
-        world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "8")));
-        let has_fired = world.pending("a").len() == 1;
-        assert!(has_fired || was_importing);
-        assert!(has_fired, "known issue: a value that the upgrade corrects fires nothing");
-    }
+    let world = &mut upgraded(true);
+    correct(world, &[]);
+    assert!(world.pending("a").len() == 1, "known issue: a value that the upgrade corrects fires nothing");
 }
 
 #[test]

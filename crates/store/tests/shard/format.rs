@@ -47,7 +47,6 @@ fn write_values_and_logs(world: &mut World) {
         let node = Some(GraphNode { inputs, stale: true });
         wave.derived.push(DerivedUpdate::Set {
             is_initial: false,
-            is_muted: false,
             id: id("@p/d"),
             value: Some(failed(HandlerThrew)),
             node,

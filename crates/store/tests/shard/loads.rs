@@ -50,7 +50,6 @@ fn a_cold_executor_can_load_all_that_it_needs() {
             wave.seen = seqs[0];
             wave.derived.push(DerivedUpdate::Set {
                 is_initial: false,
-                is_muted: false,
                 id: id("@p/d"),
                 value: None,
                 node: Some(node.clone()),

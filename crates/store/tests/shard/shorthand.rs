@@ -91,7 +91,6 @@ pub fn derived(doc: &str, value: &str) -> DerivedUpdate {
         value: Some(Ok(json(value))),
         node: Some(GraphNode::default()),
         is_initial: true,
-        is_muted: false,
         hops: Hops::NONE,
     }
 }
@@ -192,6 +191,7 @@ impl World {
             stale_count: 0,
             followed_are_current: false,
             spares_followed: false,
+            untouched: Vec::new(),
             asks_to_write: false,
             handled,
             derived_logs,

@@ -118,7 +118,6 @@ impl Space {
             self.show(ix, Some(write.1.clone()), Cause::Run { hops });
             self.causes.on_run_write(&write.0, hops);
             self.newborn.on_write(&write.0, self.seq + 1);
-            self.muting.witness.on_write(&write.0, self.seq + 1);
             writes.push((ix, write.1));
         }
         self.charge_to_portion(cx, &event, handled.effects.len() + writes.len());

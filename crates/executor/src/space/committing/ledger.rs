@@ -189,7 +189,7 @@ impl Space {
         let id = cell.id.clone();
         Some(if std::mem::replace(&mut cell.ledger.stored, StoredNode::Stale) == StoredNode::Missing {
             let node = Some(GraphNode { inputs: Vec::new(), stale: true });
-            DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false, is_muted: false }
+            DerivedUpdate::Set { id, value: None, node, hops: Hops::NONE, is_initial: false }
         } else {
             DerivedUpdate::Mark { id, stale: true }
         })
@@ -223,16 +223,8 @@ impl Space {
             part.bytes += node.inputs.size();
         }
         part.bytes += id.size() + value.size();
-        let [is_initial, is_muted] = [&self.newborn, &self.muting.witness]
-            .map(|witness| value.is_some() && witness.vouches_for(ix, &self.cache));
-        Some(DerivedUpdate::Set {
-            id,
-            value,
-            node,
-            hops: before.hops.unwrap_or_default(),
-            is_initial,
-            is_muted,
-        })
+        let is_initial = value.is_some() && self.newborn.vouches_for(ix, &self.cache);
+        Some(DerivedUpdate::Set { id, value, node, hops: before.hops.unwrap_or_default(), is_initial })
     }
 
     fn inputs_of(&self, ix: CellIx) -> Vec<Input> {

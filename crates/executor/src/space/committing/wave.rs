@@ -141,6 +141,7 @@ impl Space {
             spares_followed: followed_are_current || !self.bear_on_followed(&writes),
             asks_to_write: !followed_are_current
                 && self.followers.must_catch_up.is_some_and(|at| at <= cx.now),
+            untouched: self.followers.untouched.clone(),
             writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
@@ -149,7 +150,6 @@ impl Space {
             derived_logs: derived.logs,
             takes_turn,
         };
-        self.watch_muted_values(&wave, &derived.undo);
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());
         self.waves.flight =
@@ -210,7 +210,7 @@ impl Space {
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();
-                self.muting.on_committed(&flight.wave);
+                self.followers.untouched = Vec::new();
                 self.followers
                     .must_catch_up
                     .take_if(|_| flight.wave.followed_are_current || flight.wave.asks_to_write);

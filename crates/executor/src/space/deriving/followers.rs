@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{Millis, Text};
+use tidewell_model::{DocId, Millis, Text};
 
 use super::graph::downstream;
 use crate::cache::span::Span;
@@ -20,6 +20,8 @@ pub struct Followers {
     pub must_catch_up: Option<Millis>,
     /// A value that writes have kept out of earlier waves is current, so handlers wait for the cut.
     pub has_a_value_to_catch: bool,
+    /// For the first wave that commits.
+    pub untouched: Vec<DocId>,
 }
 
 fn prefixes_of(program: Option<&Program>) -> impl Iterator<Item = &Text> {
@@ -71,6 +73,14 @@ impl Space {
                 self.graph.removed.range::<str, _>(span.bounds()).filter_map(|id| self.cache.find(id));
             members.chain(removed).all(is_told)
         })
+    }
+
+    /// For a space that has opened, and is about to compute all its values anew.
+    pub(in crate::space) fn note_untouched_values(&mut self) {
+        let members = self.graph.members.iter();
+        let untouched =
+            members.filter(|(id, ix)| self.status_of(**ix) == Status::Clean && self.followers.follow(id));
+        self.followers.untouched = untouched.map(|(id, _)| id.clone()).collect();
     }
 
     pub(in crate::space) fn bear_on_followed(&self, writes: &[Write]) -> bool {

@@ -1,12 +1,11 @@
 //! Keeps derived values: `graph` knows which are out of date, `deploy` which exist, `resting` which may wait, and `query` answers
 //! clients' reads of them. An `index` is a kind of derived value that is brought up to date in parts.
-//! `followers`, `newborn` and `muting` know what triggers need of them, the last two through a `witness`.
+//! `followers` and `newborn` know what triggers need of them, the latter through a `witness`.
 
 mod deploy;
 pub mod followers;
 pub mod graph;
 pub mod index;
-pub mod muting;
 mod newborn;
 pub mod query;
 mod query_line;

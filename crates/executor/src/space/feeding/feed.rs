@@ -120,7 +120,6 @@ impl Space {
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
         self.causes.on_commit(change.seq);
-        self.muting.on_change(&change);
         for (id, value) in change.docs {
             self.causes.on_client_write(&id, change.seq);
             self.newborn.on_write(&id, change.seq);

@@ -104,7 +104,6 @@ impl Space {
         for mut change in page.items {
             change.spread_manifest();
             self.waves.note_change(&change, false, cx.now);
-            self.muting.on_change(&change);
             change.docs.iter().for_each(|(id, _)| self.newborn.on_write(id, change.seq));
             opening.changed_docs.extend(change.docs.into_iter().map(|(id, _)| id));
             for (name, program) in change.programs {
@@ -162,7 +161,10 @@ impl Space {
         }
         self.forget_stored_newborn();
         if opening.changes_lost || opening.all_stale {
-            (self.newborn, self.muting) = Default::default();
+            self.newborn = Default::default();
+            if !opening.changes_lost {
+                self.note_untouched_values();
+            }
             self.recompute_all();
             self.waves.send_no_later_than(cx.now);
         }

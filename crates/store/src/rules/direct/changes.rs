@@ -72,7 +72,7 @@ impl Changes {
     }
 }
 
-fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
+pub(super) fn holds_any(range: &IdRange, ids: &BTreeSet<&str>) -> bool {
     let start = match &range.above {
         Some(above) if *above >= range.prefix => Bound::Excluded(above.as_str()),
         _ => Bound::Included(range.prefix.as_str()),
@@ -93,6 +93,7 @@ impl Edit<'_> {
 
     /// Tells the holder of a change, and stores it if a wave or a derived value may depend on it.
     pub(super) fn record_change(&mut self, change: Change, had_derived_values: bool) {
+        self.note_change(&change);
         // Until a holder has seen that the last deriving program went, its rows stand, and it may come back.
         let derives =
             had_derived_values || self.header.deriving_programs > 0 || self.header.derived_change > 0;

@@ -1,5 +1,5 @@
 //! What clients change directly: `commit`, `deploy` and `faults`, with the `changes` that they leave and
-//! the `triggers` that they fire, or are `skipping`.
+//! the `triggers` that they fire, or are `skipping` and `muting`.
 
 pub mod changes;
 mod commit;
@@ -7,6 +7,7 @@ pub mod deploy;
 mod faults;
 mod fingerprints;
 mod guarded;
+mod muting;
 mod put_back;
 pub(super) mod skipping;
 pub mod triggers;

@@ -2,14 +2,14 @@
 //!
 //! Derived values change in later waves, which cannot say what part each write had in a change. So where triggers
 //! follow derived values, those are brought up to date between a change of one kind and one of the other.
-//! Only a value that cannot be computed is not waited for. It fires if any other write may have had a part in it.
+//! Only a value that cannot be computed is not waited for. `muting` tells whether any other write has had a part in it.
 
-use tidewell_model::wave::{DerivedUpdate, Wave};
-use tidewell_model::{DocId, ErrorCode, mark};
+use tidewell_model::wave::Wave;
+use tidewell_model::{ErrorCode, mark};
 
 use crate::format::Followed;
-use crate::format::rows::GRAPH;
-use crate::problem::{Problem, Result, absent_if_malformed};
+use crate::format::rows::BEFORE_UPGRADE;
+use crate::problem::{Problem, Result};
 use crate::rules::Edit;
 
 pub fn values_are_behind(skips_triggers: bool) -> Problem {
@@ -47,7 +47,7 @@ impl Edit<'_> {
 
     pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
         let is_in_the_way = match self.header.followed_values() {
-            Followed::Muted => true,
+            Followed::Muted | Followed::Correcting => true,
             Followed::Behind => {
                 self.setting.skipping_is_next && (wave.asks_to_write || !wave.spares_followed)
             }
@@ -62,27 +62,24 @@ impl Edit<'_> {
         Ok(must_wait)
     }
 
-    /// Whether an update of a value that triggers follow is owed to skipping commits alone.
-    pub(super) fn is_muted(&self, wave: &Wave, id: &DocId, update: &DerivedUpdate) -> Result<bool> {
-        if matches!(update, DerivedUpdate::Set { is_muted: true, .. }) {
-            return Ok(true);
-        }
-        if !self.header.followed_values().is_muted() || !wave.writes.is_empty() {
-            return Ok(false);
-        }
-        let stale_since = absent_if_malformed(self.stored.get(&GRAPH, id))?.and_then(|row| row.stale_since);
-        Ok(stale_since.is_none_or(|seq| seq >= self.header.muted_since))
+    pub(super) fn is_muted_wave(&self, wave: &Wave) -> bool {
+        self.header.followed_values().is_muted() && wave.writes.is_empty()
     }
 
     /// Takes the wave's changes off the record, and notes how it leaves the derived values.
     pub(in crate::rules) fn advance_derived_values(&mut self, wave: &Wave) -> Result<()> {
-        let stays_muted = self.header.followed_values().is_muted() && wave.writes.is_empty();
+        let stays_muted = self.is_muted_wave(wave);
+        let is_correcting = self.header.followed_values() == Followed::Correcting;
+        if is_correcting {
+            self.header.muted_since = BEFORE_UPGRADE;
+        }
         self.consume_changes(wave.seen)?;
         self.header.stale_count = wave.stale_count;
         self.header.followed =
             match (wave.followed_are_current && self.header.derived_change == 0, stays_muted) {
                 (true, true) => Followed::CaughtUp,
                 (true, false) => Followed::Current,
+                (false, true) if is_correcting => Followed::Correcting,
                 (false, true) => Followed::Muted,
                 (false, false) => Followed::Behind,
             };

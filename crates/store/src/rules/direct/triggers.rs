@@ -131,9 +131,10 @@ impl Edit<'_> {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
+        let muted = self.muted_values(wave)?;
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
-            if !self.follows_derived_values()? || self.is_muted(wave, id, update)? {
+            if !self.follows_derived_values()? || muted.contains(id) {
                 continue;
             }
             let after = value.and_then(|value| value.as_ref().ok());
@@ -219,6 +220,10 @@ impl Edit<'_> {
         let triggers = self.triggers()?;
         ids.retain(|id| triggers.on_derived_values > 0 || triggers.matching(id).next().is_some());
         Ok(ids)
+    }
+
+    pub(super) fn is_followed(&mut self, id: &DocId) -> Result<bool> {
+        Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
     }
 
     pub fn follows_derived_values(&mut self) -> Result<bool> {

@@ -9,10 +9,10 @@ use tidewell_model::feed::FeedItem;
 use tidewell_model::load::Versioned;
 use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::wave::{DerivedUpdate, GraphNode, Handled, ReadSet, Verdict, Wave, WaveFate};
-use tidewell_model::{DocId, EventErrorCode, Name, Seq, limits, mark};
+use tidewell_model::{EventErrorCode, Name, Seq, limits, mark};
 
 use super::queue::{is_stand_in, malformed_row_error};
-use crate::format::rows::{EVENTS, GRAPH, GraphRow, INDEXES, Timer};
+use crate::format::rows::{EVENTS, GRAPH, INDEXES, Timer};
 use crate::problem::{Result, absent_if_malformed};
 use crate::rules::Edit;
 use crate::rules::direct::triggers::Firings;
@@ -103,13 +103,14 @@ impl Edit<'_> {
 
     fn commit_wave(&mut self, wave: &Wave, events: Vec<Event>, firings: Firings) -> Result<()> {
         let seq = self.record_fate(wave, Verdict::Committed);
-        self.advance_derived_values(wave)?;
         for write in &wave.writes {
             self.write_value(&write.id, write.value.clone().map(Ok), seq);
         }
         for update in &wave.derived {
-            self.update_derived(update, seq)?;
+            self.update_derived(wave, update, seq)?;
         }
+        self.note_wave(wave, seq)?;
+        self.advance_derived_values(wave)?;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
@@ -134,12 +135,11 @@ impl Edit<'_> {
         }
     }
 
-    fn update_derived(&mut self, update: &DerivedUpdate, seq: Seq) -> Result<()> {
+    fn update_derived(&mut self, wave: &Wave, update: &DerivedUpdate, seq: Seq) -> Result<()> {
         match update {
             DerivedUpdate::Set { id, value, node, .. } => {
-                if let Some(node) = node {
-                    let old = if node.stale { absent_if_malformed(self.get(&GRAPH, id))? } else { None };
-                    self.put_node(id, node.clone(), old.and_then(|old| old.stale_since), seq);
+                if node.is_some() {
+                    self.put_node(wave, id, node.clone())?;
                 }
                 if let Some(outcome) = value {
                     self.count_derived_error(id, outcome.is_err())?;
@@ -152,12 +152,10 @@ impl Edit<'_> {
                 let old = absent_if_malformed(self.get(&GRAPH, id))?;
                 // Without its inputs it can only be stale.
                 let stale = *stale || old.is_none();
-                let GraphRow { node, stale_since } = old.unwrap_or_default();
-                self.put_node(id, GraphNode { stale, ..node }, stale_since, seq);
-                Ok(())
+                self.put_node(wave, id, Some(GraphNode { stale, ..old.unwrap_or_default().node }))
             }
             DerivedUpdate::Remove { id } => {
-                self.delete(&GRAPH, id);
+                self.put_node(wave, id, None)?;
                 if !id.is_index() {
                     self.count_derived_error(id, false)?;
                     self.write_value(id, None, seq);
@@ -174,11 +172,6 @@ impl Edit<'_> {
                 Ok(())
             }
         }
-    }
-
-    fn put_node(&mut self, id: &DocId, node: GraphNode, was_stale_since: Option<Seq>, seq: Seq) {
-        let stale_since = node.stale.then(|| was_stale_since.unwrap_or(seq));
-        self.put(&GRAPH, id, &GraphRow { node, stale_since });
     }
 
     pub(super) fn commit_run(&mut self, handled: &Handled, mut event: Event, seq: Seq) -> Result<()> {

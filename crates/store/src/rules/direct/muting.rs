@@ -1,0 +1,219 @@
+//! Which changes of followed values are owed to commits that skip triggers alone, and so fire nothing.
+//!
+//! A value's stale mark tells which kind of write left it stale. Other writes do not wait for a muted value that cannot be
+//! computed, and what it reads is not known until it can. So they are all noted until then.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_model::feed::Change;
+use tidewell_model::ids::INDEX_ROWS;
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, IdRange, Input, Wave};
+use tidewell_model::{DocId, Seq, Text, mark};
+
+use super::changes::holds_any;
+use crate::format::rows::{GRAPH, GraphRow, WRITTEN};
+use crate::format::{Followed, Span, decode};
+use crate::problem::{Result, absent_if_malformed};
+use crate::rules::Edit;
+
+const NOTES_DELETED_PER_WAVE: usize = 512;
+/// Stands for the seq of a mark that is older than any commit that skipped triggers.
+const NEVER_MUTED: Seq = 0;
+
+/// What a wave is about to change.
+struct Pending<'a> {
+    nodes: BTreeMap<&'a DocId, &'a DerivedUpdate>,
+    writes: BTreeSet<&'a str>,
+    /// The values that are known to rest on no write since a seq.
+    spared: BTreeSet<(Seq, DocId)>,
+}
+
+impl<'a> Pending<'a> {
+    fn of(wave: &'a Wave) -> Self {
+        let nodes = wave.derived.iter().filter_map(|update| match update {
+            DerivedUpdate::Set { id, node: Some(_), .. }
+            | DerivedUpdate::Mark { id, .. }
+            | DerivedUpdate::Remove { id } => Some((id, update)),
+            DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => None,
+        });
+        let writes = wave.writes.iter().map(|write| write.id.as_str()).collect();
+        Self { nodes: nodes.collect(), writes, spared: BTreeSet::new() }
+    }
+}
+
+fn key_of_program(name: &str) -> Text {
+    format!("@{name}/").into()
+}
+
+impl Edit<'_> {
+    /// Those of the wave's changed values that fire nothing.
+    pub(super) fn muted_values<'w>(&mut self, wave: &'w Wave) -> Result<BTreeSet<&'w DocId>> {
+        let (mut muted, mut pending) = (BTreeSet::new(), None);
+        let is_muted_wave = self.is_muted_wave(wave);
+        if !is_muted_wave && self.header.muted_marks == 0 {
+            return Ok(muted);
+        }
+        for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
+            if !self.is_followed(id)? || self.is_corrected(wave, id) {
+                continue;
+            }
+            let row = self.graph_row(id)?.unwrap_or_default();
+            let is_muted = match row.stale_since {
+                since if is_muted_wave && since.is_none_or(|seq| seq >= self.header.muted_since) => true,
+                Some(since) if row.is_muted && value.is_some() && wave.stale_count != ALL_STALE => {
+                    mark!("a muted value is computed after other writes");
+                    self.is_spared(id, since, pending.get_or_insert_with(|| Pending::of(wave)))?
+                }
+                _ => false,
+            };
+            muted.extend(is_muted.then_some(id));
+        }
+        Ok(muted)
+    }
+
+    /// Only the first wave after an upgrade can tell, as it takes the earlier release's changes off the record.
+    fn is_corrected(&self, wave: &Wave, id: &DocId) -> bool {
+        self.header.followed_values() == Followed::Correcting
+            && self.header.muted_since == 0
+            && wave.untouched.binary_search(id).is_ok()
+    }
+
+    fn graph_row(&self, id: &DocId) -> Result<Option<GraphRow>> {
+        absent_if_malformed(self.stored.get(&GRAPH, id))
+    }
+
+    /// Whether nothing that a value rests on has had a write that fires triggers after `since`. In doubt it has.
+    fn is_spared(&self, id: &DocId, since: Seq, pending: &mut Pending<'_>) -> Result<bool> {
+        let (mut next, mut seen) = (vec![id.clone()], BTreeSet::new());
+        while let Some(id) = next.pop() {
+            if pending.spared.contains(&(since, id.clone())) || !seen.insert((since, id.clone())) {
+                continue;
+            }
+            let program = id.derived_parts().map_or("", |(program, _)| program);
+            let node = self.node_after(&id, pending)?;
+            if node.stale || self.is_written(key_of_program(program), since)? {
+                return Ok(false);
+            }
+            for input in node.inputs {
+                let is_written = match input {
+                    // An index's node stands for its rows.
+                    Input::Doc(id) if id.is_index_row() => false,
+                    Input::Range(range) if range.prefix.starts_with(INDEX_ROWS) => false,
+                    Input::Doc(id) if id.is_derived() => {
+                        next.push(id);
+                        false
+                    }
+                    Input::Doc(id) => {
+                        pending.writes.contains(id.as_str()) || self.is_written(id.as_str().into(), since)?
+                    }
+                    // Any deploy may add to a listing of derived values.
+                    Input::Range(range) if range.prefix.starts_with('@') => {
+                        self.has_write_in(&IdRange::under("@"), since)?
+                    }
+                    Input::Range(range) => {
+                        holds_any(&range, &pending.writes) || self.has_write_in(&range, since)?
+                    }
+                };
+                if is_written {
+                    return Ok(false);
+                }
+            }
+        }
+        pending.spared.append(&mut seen);
+        Ok(true)
+    }
+
+    /// A value's node as the wave leaves it. One that does not exist reads nothing.
+    fn node_after(&self, id: &DocId, pending: &Pending<'_>) -> Result<GraphNode> {
+        let stored = || {
+            let row = absent_if_malformed(self.stored.get(&GRAPH, id).map(Some))?;
+            let unknown = GraphNode { inputs: Vec::new(), stale: true };
+            Ok(row.map_or(unknown, |row| row.unwrap_or_default().node))
+        };
+        match pending.nodes.get(id) {
+            Some(DerivedUpdate::Set { node: Some(node), .. }) => Ok(node.clone()),
+            Some(DerivedUpdate::Mark { stale, .. }) => {
+                stored().map(|node| GraphNode { stale: *stale, ..node })
+            }
+            Some(_) => Ok(GraphNode::default()),
+            None => stored(),
+        }
+    }
+
+    fn is_written(&self, key: Text, since: Seq) -> Result<bool> {
+        let note = absent_if_malformed(self.stored.get(&WRITTEN, &key).map(Some))?;
+        Ok(note.is_none_or(|seq| seq > Some(since)))
+    }
+
+    fn has_write_in(&self, range: &IdRange, since: Seq) -> Result<bool> {
+        let span = Span::under(&range.prefix).after(range.above.as_ref()).before(range.below.as_ref());
+        let mut has_one = false;
+        self.stored.scan(&WRITTEN, &span, |key, row| {
+            has_one = str::from_utf8(key).is_ok_and(|id| range.contains(id))
+                && decode::<Seq>(row).is_none_or(|seq| seq > since);
+            Ok(!has_one)
+        })?;
+        Ok(has_one)
+    }
+
+    pub(super) fn note_change(&mut self, change: &Change) {
+        if !change.skips_triggers {
+            let programs = change.programs.iter().map(|(name, _)| key_of_program(name));
+            self.note(change.docs.iter().map(|(id, _)| id.as_str().into()).chain(programs), change.seq);
+        }
+    }
+
+    fn note(&mut self, keys: impl Iterator<Item = Text>, seq: Seq) {
+        if self.header.muted_marks > 0 {
+            for key in keys {
+                self.put(&WRITTEN, &key, &seq);
+                self.header.has_noted_writes = true;
+            }
+        }
+    }
+
+    /// Comes after the wave's marks. Notes that are left over do no harm, as they are older than any later mark.
+    pub(in crate::rules) fn note_wave(&mut self, wave: &Wave, seq: Seq) -> Result<()> {
+        if wave.stale_count == 0 {
+            // A malformed row is not counted off.
+            self.header.muted_marks = 0;
+        }
+        self.note(wave.writes.iter().map(|write| write.id.as_str().into()), seq);
+        if self.header.muted_marks == 0 && self.header.has_noted_writes {
+            let mut keys = Vec::new();
+            self.stored.scan(&WRITTEN, &Span::all(), |key, _| {
+                keys.push(key.to_vec());
+                Ok(keys.len() < NOTES_DELETED_PER_WAVE)
+            })?;
+            keys.iter().for_each(|key| self.delete_scanned(&WRITTEN, key));
+            self.header.has_noted_writes = keys.len() == NOTES_DELETED_PER_WAVE;
+        }
+        Ok(())
+    }
+
+    /// Stores a node, or with `None` removes it. The header must still say where followed values stood before the wave.
+    pub(in crate::rules) fn put_node(
+        &mut self,
+        wave: &Wave,
+        id: &DocId,
+        node: Option<GraphNode>,
+    ) -> Result<()> {
+        let is_stale = node.as_ref().is_some_and(|node| node.stale);
+        let matters = is_stale || self.header.muted_marks > 0;
+        let old = if matters { absent_if_malformed(self.get(&GRAPH, id))? } else { None }.unwrap_or_default();
+        let stale_since = match old.stale_since {
+            _ if !is_stale => None,
+            None if self.is_corrected(wave, id) => Some(NEVER_MUTED),
+            since => since.or(Some(self.header.seq)),
+        };
+        let is_skipped = stale_since == Some(self.header.seq) && self.is_muted_wave(wave);
+        let is_muted = is_stale && old.is_muted || is_skipped && self.is_followed(id)?;
+        self.header.muted_marks =
+            (self.header.muted_marks + u64::from(is_muted)).saturating_sub(old.is_muted.into());
+        match node {
+            Some(node) => self.put(&GRAPH, id, &GraphRow { node, stale_since, is_muted }),
+            None => self.delete(&GRAPH, id),
+        }
+        Ok(())
+    }
+}
