@@ -10,6 +10,8 @@
 
 **What failed.** An equal share for each run made those above it go one at a time. With the line alone, a handler held its turn for a second while a derived value that it waited for stood behind it. With the thresholds lowered, that stalled nearly every seed of the simulator. So a value also has the turns of the runs that wait for it, and 60 strained seeds then passed with 16 turns.
 
-**Still open.** Loads that were sent while there was memory all arrive. With 150 spaces that each ask for 1.5 MiB at once, the executor holds about 190 MiB until those runs end and it next evicts. A document's size is not known before its reply. Reserving the largest reply for each call would allow a lane about ten calls at once, and ten spaces of a shard that is down would stop all others. Dropping replies that do not fit could starve a space whose feed always trails them. A fix needs the executor to tell the store how large a reply may be.
+**Loads that were already sent.** They all arrived, so with 150 spaces that each asked for 1.5 MiB at once the executor held about 190 MiB. Now each batch tells the store how large its reply may be, which is less the more batches are under way. Large documents then take more round trips. Reserving the largest reply for each call would have allowed a lane about ten calls at once, and ten spaces of a shard that is down would have stopped all others.
 
-**Tests.** `lab/tests/scheduler/holdings.rs`: `many_runs_that_each_read_little_…`, `a_derived_value_reads_in_the_turn_…`, `replies_do_not_pile_up_…`, `known_issue_loads_that_were_sent_while_there_was_memory_all_arrive`.
+**Still open.** A reply has at least one document, of up to 1 MiB, since a size is not known before it is read. To bound that too, the store would have to answer with the size alone, and large documents would wait in a line of the whole lane.
+
+**Tests.** `lab/tests/scheduler/holdings.rs`: `many_runs_that_each_read_little_…`, `a_derived_value_reads_in_the_turn_…`, `replies_do_not_pile_up_…`, `replies_to_loads_that_many_spaces_…`, `known_issue_loads_that_were_sent_while_there_was_memory_all_arrive`.

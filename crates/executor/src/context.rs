@@ -13,12 +13,15 @@ use tidewell_model::{CodeHash, Message, Millis, Name, NodeId, Seq};
 use crate::cache::Chunk;
 use crate::codes::Codes;
 use crate::loader::Batch;
-use crate::size::MIB;
+use crate::size::{KIB, MIB};
 use crate::space::{Readers, Window};
 use crate::stats::WaitMeter;
 use crate::{Config, Stats};
 
 const SHORTAGE_BORNE: usize = 16 * MIB;
+/// The nth batch of loads under way may bring an nth of this, or of a sixteenth of the budget if that is more.
+const SHARED_BY_REPLIES: usize = 8 * MIB;
+const LEAST_REPLY: usize = 64 * KIB;
 
 /// One opening of one space. Never reused, so a late answer cannot reach a later lease.
 pub type SpaceId = u64;
@@ -61,6 +64,8 @@ pub struct Context {
     pub waits: WaitMeter,
     pub window: Window,
     pub readers: Readers,
+    /// Each batch of loads that is under way has a clone.
+    pub batches: Arc<()>,
     /// What eviction leaves in the cache on purpose, beyond the budget. It is no sign of a shortage.
     pub spared_bytes: usize,
 }
@@ -77,6 +82,7 @@ impl Context {
             waits: WaitMeter::default(),
             window: Window::default(),
             readers: Readers::default(),
+            batches: Arc::default(),
             spared_bytes: 0,
             config,
         }
@@ -97,6 +103,12 @@ impl Context {
     /// Code that needs no load.
     pub fn code(&mut self, runner: &impl Runner, hash: &CodeHash) -> Option<Arc<Code>> {
         runner.known_code(hash).or_else(|| self.codes.get(hash))
+    }
+
+    /// Replies cannot be called off once memory has run out, so each has its bound from the start.
+    pub fn room_for_a_reply(&self) -> u32 {
+        let shared = SHARED_BY_REPLIES.max(self.config.memory_budget / 16);
+        (shared / Arc::strong_count(&self.batches)).max(LEAST_REPLY).try_into().unwrap_or(u32::MAX)
     }
 
     pub fn bytes_used(&self) -> usize {

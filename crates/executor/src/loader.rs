@@ -98,6 +98,7 @@ pub struct Batch {
     pub asked: Asked,
     /// How many effects the space had committed by then.
     pub effects_committed: u64,
+    pub _under_way: Arc<()>,
 }
 
 struct Pending {

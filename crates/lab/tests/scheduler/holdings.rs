@@ -82,10 +82,11 @@ fn runs_that_each_read_much_take_turns_once_memory_has_run_out() {
     world.finish();
 }
 
-/// The most that an executor holds while 300 spaces each have a run under way that reads 1.5 MiB.
-fn peak_of_many_small_runs(at_once: bool) -> usize {
+/// The most that an executor holds while 300 spaces each have a run under way that reads 1.5 MiB in so many documents.
+fn peak_of_many_small_runs(count: usize, at_once: bool) -> usize {
     let mut world = with_budget(MIB);
-    let (docs, value) = (Vec::from_iter((0..12).map(|n| id(&format!("doc/{n}")))), padded(1, MIB / 8));
+    let (docs, value) =
+        (Vec::from_iter((0..count).map(|n| id(&format!("doc/{n}")))), padded(1, 3 * MIB / 2 / count));
     let spaces = Vec::from_iter((0..300).map(|n| format!("s{n}")));
     for space in &spaces {
         world.deploy_plain(&[&format!("{space}:p")]);
@@ -101,21 +102,27 @@ fn peak_of_many_small_runs(at_once: bool) -> usize {
         peak = world.nodes.iter().map(|node| node.executor.stats().cache_bytes).fold(peak, u64::max);
         events.iter().all(|event| world.is_done(event))
     });
-    assert!(events.iter().all(|event| world.result(event) == 12));
+    assert!(events.iter().all(|event| world.result(event) == count as u64));
     world.finish();
     peak as usize / MIB
 }
 
 #[test]
 fn many_runs_that_each_read_little_take_turns_once_memory_has_run_out() {
-    let peak = peak_of_many_small_runs(false);
+    let peak = peak_of_many_small_runs(12, false);
+    assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
+}
+
+#[test]
+fn replies_to_loads_that_many_spaces_send_at_once_are_kept_small() {
+    let peak = peak_of_many_small_runs(12, true);
     assert!(peak < 80, "{peak} MiB were held, of the 225 that each executor read");
 }
 
 #[test]
 #[should_panic(expected = "known issue: replies exceed the memory")]
 fn known_issue_loads_that_were_sent_while_there_was_memory_all_arrive() {
-    let peak = peak_of_many_small_runs(true);
+    let peak = peak_of_many_small_runs(2, true);
     assert!(peak < 80, "known issue: replies exceed the memory, with {peak} MiB");
 }
 
@@ -311,9 +318,22 @@ fn wait_behind_slow_readers(budget: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it waits for slow readers")]
-fn known_issue_a_run_with_quick_loads_does_not_wait_for_the_slow_ones_of_other_spaces() {
+fn a_run_with_quick_loads_does_not_wait_for_the_slow_ones_of_other_spaces() {
     assert!(wait_behind_slow_readers(1_024 * MIB) < 500);
     let waited = wait_behind_slow_readers(MIB);
-    assert!(waited < 2_000, "known issue: it waits for slow readers, for {waited} ms");
+    assert!(waited < 500, "{waited} ms");
+}
+
+#[test]
+fn a_run_of_a_few_mebibytes_does_not_wait_for_a_far_larger_one() {
+    let mut world = with_budget(MIB);
+    let (large, other) = (large_reads(&mut world, "large/", 60), large_reads(&mut world, "other/", 3));
+    world.deploy_plain(&["large", "other"]);
+    world.evict();
+    world.fault("large/", LoadFault::Delay(50));
+    let large = world.post("large", large);
+    world.run_until("memory has run out", |world| world.total(|stats| stats.cache_bytes) > 25 * MIB as u64);
+    assert_eq!(world.run("other", other), 6);
+    assert!(!world.is_done(&large));
+    world.finish();
 }

@@ -18,6 +18,8 @@ pub struct LoadBatch {
     /// Answered only from a snapshot at this seq or later.
     pub min_seq: Seq,
     pub loads: Vec<Load>,
+    /// The reply ends with the item that takes it past this size, or the store's own.
+    pub max_bytes: u32,
 }
 
 /// Those that give a [`Page`] stop at a size that the store chooses, after at least one item.

@@ -9,7 +9,6 @@ use tidewell_model::wave::IdRange;
 use tidewell_model::{DocId, ErrorCode, Name, Text, limits};
 
 use super::Snapshot;
-use super::pages::is_full;
 use crate::format::rows::{CODE, EVENTS, FAILURES, FailureRow, Installed, LOG_LINES, LOGS, MARKS, values_of};
 use crate::format::{Span, decode, encoded_size, number_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -128,7 +127,7 @@ impl Snapshot<'_> {
         let last = self.header.last_log;
         let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
         for number in after.min(last).max(last.saturating_sub(LOG_LINES)) + 1..=last {
-            page.more = is_full(&page, bytes, limit);
+            page.more = self.is_full(&page, bytes, limit);
             if page.more {
                 break;
             }

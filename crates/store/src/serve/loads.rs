@@ -38,12 +38,16 @@ impl Snapshot<'_> {
         let faults = Faults::of(self)?;
         let delay = faults.shared_delay(&batch.loads);
         let (mut loaded, mut bytes) = (Vec::new(), 0);
+        let page_bytes = PAGE_BYTES.min(batch.max_bytes.max(1) as usize);
         for load in &batch.loads {
             let item = match faults.on(load) {
                 Injected::Fail => Ok(Loaded::Unreadable),
                 Injected::Outage => Ok(Loaded::Unavailable),
                 // It must not hold back the loads that it shares a batch with.
                 Injected::Delay(own) if own > delay => Ok(Loaded::Unavailable),
+                Injected::Delay(_) if matches!(load, Load::Range { .. }) => {
+                    Self { page_bytes, ..*self }.load(load)
+                }
                 Injected::Delay(_) => self.load(load),
             };
             let item = match item.inspect_err(|problem| notes.note(problem)) {
@@ -55,7 +59,7 @@ impl Snapshot<'_> {
             };
             bytes += encoded_size(&item);
             loaded.push(item);
-            if bytes >= PAGE_BYTES {
+            if bytes >= page_bytes {
                 break;
             }
         }

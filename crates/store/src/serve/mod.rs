@@ -42,6 +42,8 @@ struct Snapshot<'a> {
     header: Header,
     now: Now,
     is_last_copy: bool,
+    /// A page ends with the item that takes it past this size.
+    page_bytes: usize,
 }
 
 /// What serving a job gives besides its answer.
@@ -86,7 +88,13 @@ pub fn serve(mut job: ReadJob, snapshot: &dyn View, now: Now) -> Served {
 /// `None` if this snapshot cannot answer, but a later one may.
 fn answer(job: &ReadJob, view: &dyn View, now: Now, notes: &mut Notes) -> Result<Option<Response>> {
     let rows = Reader { view, space: &job.space, prefix: &SpacePrefix::of(&job.space) };
-    let snapshot = Snapshot { rows, header: rows.header()?, now, is_last_copy: job.other_copies.is_empty() };
+    let snapshot = Snapshot {
+        rows,
+        header: rows.header()?,
+        now,
+        is_last_copy: job.other_copies.is_empty(),
+        page_bytes: pages::PAGE_BYTES,
+    };
     if snapshot.header.seq < job.min_seq {
         mark!("a copy is too far behind to answer a read");
         return Ok(None);

@@ -11,12 +11,8 @@ use crate::format::rows::PROGRAMS;
 use crate::format::{Family, Span};
 use crate::problem::Result;
 
-/// A page, or a reply of several, ends with the item that takes it past this size.
+/// For a page, or a reply of several.
 pub(super) const PAGE_BYTES: usize = 2 << 20;
-
-pub(super) fn is_full<T>(page: &Page<T>, bytes: usize, limit: u32) -> bool {
-    page.items.len() >= limit.max(1) as usize || bytes >= PAGE_BYTES
-}
 
 pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
     let text = str::from_utf8(key).ok()?;
@@ -24,6 +20,10 @@ pub(super) fn id_in(key: &[u8]) -> Option<DocId> {
 }
 
 impl Snapshot<'_> {
+    pub(super) fn is_full<T>(&self, page: &Page<T>, bytes: usize, limit: u32) -> bool {
+        page.items.len() >= limit.max(1) as usize || bytes >= self.page_bytes
+    }
+
     /// `item` makes an item of a row's key and bytes, or leaves the row out.
     pub(super) fn page<K, R, T>(
         &self,
@@ -34,7 +34,7 @@ impl Snapshot<'_> {
     ) -> Result<Page<T>> {
         let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
         self.rows.scan(family, span, |key, row| {
-            page.more = is_full(&page, bytes, limit);
+            page.more = self.is_full(&page, bytes, limit);
             if !page.more
                 && let Some(item) = item(key, row)?
             {

@@ -197,7 +197,9 @@ fn documents(
     if header.is_erasing() {
         return Err(being_deleted(space));
     }
-    match (Snapshot { rows, header, now, is_last_copy: true }).read(selection)? {
+    match (Snapshot { rows, header, now, is_last_copy: true, page_bytes: super::pages::PAGE_BYTES })
+        .read(selection)?
+    {
         Some(Response::Docs(docs)) => {
             let has_more = docs.more;
             Ok((Response::PinnedDocs(docs, pin), has_more))

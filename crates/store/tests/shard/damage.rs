@@ -59,7 +59,12 @@ fn a_copy_that_is_behind_gives_neither_an_old_value_nor_a_failure() {
     set_followers(world, &world.disk.clone(), [None; 2]);
     let min_seq = world.put("a", "doc-x", "9");
     world.disk.unreadable = Some("doc-x");
-    let load = Request::Load(LoadBatch { epoch: epoch(1), min_seq, loads: vec![Load::Doc(id("doc-x"))] });
+    let load = Request::Load(LoadBatch {
+        max_bytes: u32::MAX,
+        epoch: epoch(1),
+        min_seq,
+        loads: vec![Load::Doc(id("doc-x"))],
+    });
     assert_eq!(
         (world.call("a", read(&["doc-x"])), world.call("a", load)),
         (Err(Refusal::Unsure), Err(Refusal::Unsure))

@@ -29,7 +29,12 @@ fn range(prefix: &str, above: Option<&str>, below: Option<&str>, reverse: bool) 
 fn a_load_is_answered_only_in_its_epoch_and_at_its_seq() {
     with_a_lease(|world| {
         let batch = |number, min_seq| {
-            Request::Load(LoadBatch { epoch: epoch(number), min_seq, loads: vec![Load::Doc(id("x"))] })
+            Request::Load(LoadBatch {
+                max_bytes: u32::MAX,
+                epoch: epoch(number),
+                min_seq,
+                loads: vec![Load::Doc(id("x"))],
+            })
         };
         assert_eq!(expect!(Response::Loaded, world.ok("a", batch(1, 2))).loaded, [Loaded::Doc(None)]);
         assert_eq!(

@@ -157,7 +157,10 @@ impl World {
 
     pub fn load(&mut self, space: &str, loads: Vec<Load>) -> LoadReply {
         let epoch = self.status(space).epoch;
-        expect!(Response::Loaded, self.ok(space, Request::Load(LoadBatch { epoch, min_seq: 0, loads })))
+        expect!(
+            Response::Loaded,
+            self.ok(space, Request::Load(LoadBatch { max_bytes: u32::MAX, epoch, min_seq: 0, loads }))
+        )
     }
 
     pub fn load_one(&mut self, space: &str, load: Load) -> Loaded {

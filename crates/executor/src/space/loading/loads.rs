@@ -68,11 +68,13 @@ impl Space {
         }
         cx.stats.loads += wants.len() as u64;
         let loads = wants.iter().map(|want| self.load_of(want)).collect();
-        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, loads });
+        let max_bytes = cx.room_for_a_reply();
+        let request = Request::Load(LoadBatch { epoch: self.epoch, min_seq: self.seq, loads, max_bytes });
         let batch = Batch {
             wants,
             asked: Asked { seq: self.seq, last_job: self.last_job },
             effects_committed: self.quota.effects_committed,
+            _under_way: cx.batches.clone(),
         };
         self.call(cx, request, Purpose::Load(batch));
         true

@@ -34,6 +34,8 @@ pub struct Holding {
     times_stalled: u32,
     /// What has been loaded for it, or for the derived values whose inputs it has kept.
     pub loaded_bytes: usize,
+    /// How long its loads have taken, in all of its attempts.
+    waited: Millis,
     /// Among the thread's readers.
     place: Option<Place>,
 }
@@ -59,12 +61,14 @@ impl Space {
         let Some(owner) = self.claim(waiter).map(|job| job.owner(waiter.job)) else { return };
         let job = self.job(owner);
         job.holding.loaded_bytes += bytes;
+        job.holding.waited += cx.now.saturating_sub(job.holding.moved_at);
         let read = job.holding.loaded_bytes.max(job.attempt.value_bytes);
         if read <= NOT_WORTH_A_RERUN || !cx.is_out_of_memory() {
             return;
         }
         let is_value = matches!(job.task, Task::Derive(_));
-        job.holding.place = Some(cx.readers.place(job.holding.place.take(), read, is_value));
+        job.holding.place =
+            Some(cx.readers.place(job.holding.place.take(), read, job.holding.waited, is_value));
         if self.readers_ahead_of(cx, owner) > 0 {
             mark!("a run that reads much waits for its turn");
             self.set_aside(owner);
@@ -76,13 +80,15 @@ impl Space {
     fn readers_ahead_of(&mut self, cx: &mut Context, id: JobId) -> u64 {
         let Job { holding, waiters, .. } = &*self.jobs[&id];
         let Some(place) = holding.place.as_ref().filter(|_| cx.is_out_of_memory()) else { return 0 };
-        let (own, is_large) = (cx.readers.ahead_of(place), place.is_large());
+        let own = cx.readers.ahead_of(place);
         if own == 0 {
             return 0;
         }
         let behind = self.jobs_behind(waiters.to_vec());
-        let places = behind.iter().filter_map(|id| self.jobs[id].holding.place.as_ref());
-        places.filter(|it| it.is_large() || !is_large).map(|it| cx.readers.ahead_of(it)).fold(own, u64::min)
+        let place_of = |id: &JobId| self.jobs[id].holding.place.as_ref();
+        let covering =
+            behind.iter().filter_map(place_of).filter(|it| place_of(&id).is_some_and(|own| it.covers(own)));
+        covering.map(|it| cx.readers.ahead_of(it)).fold(own, u64::min)
     }
 
     /// True if the job is not to begin again yet.

@@ -2,35 +2,64 @@
 //!
 //! Jobs line up as their loads come. One at a time may read much. Of the others the nth may read an nth of a fixed
 //! amount, so the first ones always finish, and what all of them hold hardly grows with their number.
+//! Jobs that have not waited long for loads have lines of their own, with less to share, so slow ones do not hold them up.
 //! Derived values have lines of their own, since a run that has its turn may be kept standing until they have caught up.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+
+use tidewell_model::Millis;
 
 use crate::size::MIB;
 
 /// A job that has read more needs the thread's one turn.
 const SMALL_READS: usize = 2 * MIB;
 const SHARED_BY_SMALL_READS: usize = 32 * MIB;
+/// A job is quick until its loads have taken this long in all, or it has read this much.
+const QUICK_LOADS: Millis = 500;
+const QUICK_READS: usize = 16 * MIB;
+const SHARED_BY_QUICK_SMALL_READS: usize = 8 * MIB;
+
+/// A job only ever moves to a later one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    QuickSmall,
+    Small,
+    QuickLarge,
+    Large,
+}
+
+impl Class {
+    fn of(read: usize, waited: Millis) -> Self {
+        match (read > SMALL_READS, waited < QUICK_LOADS && read <= QUICK_READS) {
+            (false, true) => Self::QuickSmall,
+            (false, false) => Self::Small,
+            (true, true) => Self::QuickLarge,
+            (true, false) => Self::Large,
+        }
+    }
+}
 
 /// A job leaves its line by dropping this.
 pub struct Place {
     number: Arc<u64>,
     /// The most that it has read, which it will again if it starts anew.
     need: usize,
+    class: Class,
     is_value: bool,
 }
 
 impl Place {
-    pub fn is_large(&self) -> bool {
-        self.need > SMALL_READS
+    /// Whether its turn has room for what the other reads.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.class <= self.class.max(Class::Small)
     }
 }
 
 #[derive(Default)]
 pub struct Readers {
-    /// The small and the large, of other jobs and of derived values.
-    lines: [[Line; 2]; 2],
+    /// By class, of other jobs and of derived values.
+    lines: [[Line; 4]; 2],
 }
 
 #[derive(Default)]
@@ -42,22 +71,23 @@ struct Line {
 }
 
 impl Readers {
-    /// The place of a job that has now read so much.
-    pub fn place(&mut self, old: Option<Place>, read: usize, is_value: bool) -> Place {
-        let is_large = read > SMALL_READS;
-        if let Some(old) = old.filter(|old| old.is_large() || !is_large) {
-            return Place { need: old.need.max(read), ..old };
+    /// The place of a job that has now read so much, and waited so long for loads.
+    pub fn place(&mut self, old: Option<Place>, read: usize, waited: Millis, is_value: bool) -> Place {
+        let need = old.as_ref().map_or(read, |old| old.need.max(read));
+        let class = Class::of(need, waited);
+        if let Some(old) = old.filter(|old| old.class >= class) {
+            return Place { need, ..old };
         }
-        let line = &mut self.lines[usize::from(is_value)][usize::from(is_large)];
+        let line = &mut self.lines[usize::from(is_value)][class as usize];
         line.joined += 1;
         let number = Arc::new(line.joined);
         line.places.push_back((*number, Arc::downgrade(&number)));
-        Place { number, need: read, is_value }
+        Place { number, need, class, is_value }
     }
 
     /// At most how many must finish before it is this one's turn.
     pub fn ahead_of(&mut self, place: &Place) -> u64 {
-        let line = &mut self.lines[usize::from(place.is_value)][usize::from(place.is_large())];
+        let line = &mut self.lines[usize::from(place.is_value)][place.class as usize];
         line.asked += 1;
         if 2 * line.asked >= line.places.len() {
             line.places.retain(|(_, it)| it.strong_count() > 0);
@@ -65,7 +95,11 @@ impl Readers {
         }
         while line.places.pop_front_if(|(_, first)| first.strong_count() == 0).is_some() {}
         let ahead = line.places.partition_point(|(number, _)| *number < *place.number);
-        let at_once = if place.is_large() { 1 } else { SHARED_BY_SMALL_READS / place.need.max(1) };
+        let at_once = match place.class {
+            Class::QuickSmall => SHARED_BY_QUICK_SMALL_READS / place.need.max(1),
+            Class::Small => SHARED_BY_SMALL_READS / place.need.max(1),
+            Class::QuickLarge | Class::Large => 1,
+        };
         (ahead + 1).saturating_sub(at_once) as u64
     }
 }
