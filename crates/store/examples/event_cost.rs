@@ -101,6 +101,7 @@ fn event(round: u64) -> [Request; 2] {
         }],
         derived_logs: Vec::new(),
         takes_turn: false,
+        keeps_turn: false,
         spares_followed: false,
         untouched: Vec::new(),
         asks_to_write: false,

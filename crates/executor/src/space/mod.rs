@@ -260,6 +260,7 @@ impl Space {
         self.trim_if_due(cx);
         self.resend_wave_if_due(cx);
         self.lift_shields(cx.now);
+        self.prolong_turn_if_due(cx);
         self.end_rests(cx.now);
         self.drop_abandoned_queries(cx);
         if self.graph.retry_at.is_some_and(|at| at <= cx.now) {

@@ -274,7 +274,16 @@ fn a_handler_whose_slow_loads_depend_on_a_hot_document_gets_through() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it starves")]
-fn known_issue_a_handler_with_very_slow_loads_that_a_client_keeps_redirecting_gets_through() {
-    assert!(gets_through_a_chase(45, write_rate), "known issue: it starves");
+fn a_handler_with_very_slow_loads_that_a_client_keeps_redirecting_gets_through() {
+    assert!(gets_through_a_chase(45, write_rate));
+}
+
+#[test]
+fn other_programs_commit_during_a_turn_that_waits_for_loads() {
+    assert!(gets_through_a_chase(45, |world| {
+        let began = world.now;
+        world.put("rate", began);
+        world.run("other", increment("count"));
+        assert!(world.now - began < 300, "{} ms", world.now - began);
+    }));
 }

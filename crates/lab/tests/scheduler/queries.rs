@@ -39,34 +39,44 @@ fn twice_as_many_slow_queries_as_fit_their_patience_still_get_answers_and_the_re
     world.finish();
 }
 
-/// Whether any of 16 tries is answered. Each write names another cold document.
-fn gets_an_answer_under_writes(load: Millis) -> bool {
+/// Which try is the first to be answered, and how many writes did not wait. Each names another cold document.
+fn chase_under_writes(loads: &[&'static str], delay: Millis, pause: Millis) -> (Option<usize>, usize) {
     let mut world = World::default();
     world.deploy_plain(&["p"]);
-    world.fault("far/", LoadFault::Delay(load));
-    let chase = query(&world, vec![get("pointer"), Op::Follow("far/")], None);
-    let is_answered = (0..16).any(|_| {
+    world.fault("far/", LoadFault::Delay(delay));
+    let ops = [get("pointer")].into_iter().chain(loads.iter().map(|it| Op::Follow(it)));
+    let chase = query(&world, ops.collect(), None);
+    let mut prompt_writes = 0;
+    let answered = (0..16).position(|_| {
         let call = world.start_read_within(SPACE, chase.clone(), PATIENCE);
         world.run_until("the try ends", |world| {
-            world.put("pointer", world.now);
-            world.run_for(100);
+            let write = world.put("pointer", world.now);
+            world.run_for(pause);
+            prompt_writes += usize::from(world.answers.contains_key(&write));
             world.answers.contains_key(&call)
         });
         world.answers[&call].is_ok()
     });
     world.finish();
-    is_answered
+    (answered, prompt_writes)
 }
 
 #[test]
 fn a_query_that_a_client_keeps_redirecting_is_answered() {
-    assert!(gets_an_answer_under_writes(200));
+    assert!(chase_under_writes(&["far/"], 200, 100).0.is_some());
 }
 
 #[test]
-#[should_panic(expected = "known issue: it starves")]
-fn known_issue_a_query_with_a_slow_load_that_a_client_keeps_redirecting_is_answered() {
-    assert!(gets_an_answer_under_writes(2_500), "known issue: it starves");
+fn a_query_with_a_slow_load_that_a_client_keeps_redirecting_is_answered_at_its_second_try() {
+    for (delay, pause) in [(1_000, 100), (2_500, 100), (2_700, 1)] {
+        assert_eq!(chase_under_writes(&["far/"], delay, pause).0, Some(1), "{delay} {pause}");
+    }
+}
+
+#[test]
+fn a_query_that_cannot_end_even_in_a_turn_leaves_writers_most_of_the_time() {
+    let (answered, prompt_writes) = chase_under_writes(&["far/a/", "far/b/", "far/c/"], 2_000, 100);
+    assert!(answered.is_none() && prompt_writes > 600, "{prompt_writes} of 800 writes");
 }
 
 #[test]

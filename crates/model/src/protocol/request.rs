@@ -100,6 +100,8 @@ pub enum Request {
     /// `Turn` or `Superseded`. Direct writes then queue until a wave that has seen the turn's seq
     /// commits, or the lease ends.
     TakeTurn { epoch: Epoch },
+    /// `Done` or `Superseded`. Keeps the turn at this seq from lapsing for a while, if it is still taken.
+    ProlongTurn { epoch: Epoch, seq: Seq },
     /// `Released`, `Superseded`, or `Done` if the space has work and keeps its holder.
     Release { epoch: Epoch, seen: Seq },
     /// `Delivered`. Consecutive committed rows of `source`'s outbox. Needs no lease.
@@ -149,6 +151,7 @@ impl Request {
             Self::Load(LoadBatch { epoch, .. })
             | Self::Release { epoch, .. }
             | Self::TakeTurn { epoch }
+            | Self::ProlongTurn { epoch, .. }
             | Self::Resume { epoch, .. }
             | Self::Unreadable { epoch, .. } => Some((*epoch, 0)),
             _ => None,

@@ -162,6 +162,8 @@ pub struct Wave {
     pub derived_logs: Vec<(DocId, Vec<LogLine>)>,
     /// Also asks for a turn for the next wave, which begins once the writes that waited for this one are done.
     pub takes_turn: bool,
+    /// It does not end the present turn, which is for a run that still has loads to make.
+    pub keeps_turn: bool,
 }
 
 impl Wave {

@@ -2,6 +2,7 @@
 //!
 //! Writers cannot starve, because a turn lapses, and all that waited go through before the next can
 //! begin. The executor cannot, because each turn that lapses makes its next one twice as long.
+//! It prolongs a turn for as long as it has decided to wait for a run's loads.
 //! Waves are checked all the same, so a turn that is lost with its leader costs only a retry.
 
 use std::collections::BTreeMap;
@@ -91,6 +92,12 @@ impl Turns {
         let turn =
             Turn { seq, lapses_at: now + (FIRST_TURN << doublings), doublings, queue: Vec::new(), bytes: 0 };
         self.taken.entry(space.clone()).or_insert(turn).seq
+    }
+
+    pub fn prolong(&mut self, space: &Name, seq: Seq, now: Millis) {
+        if let Some(turn) = self.taken.get_mut(space).filter(|turn| turn.seq == seq) {
+            turn.lapses_at = turn.lapses_at.max(now + FIRST_TURN);
+        }
     }
 
     pub fn enqueue(&mut self, space: &Name, asker: Asker, request: Request) -> Result<()> {

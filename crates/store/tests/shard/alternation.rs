@@ -227,6 +227,24 @@ fn known_issue_corrections_are_muted_with_an_import_that_was_still_being_derived
 }
 
 #[test]
+fn a_repeat_of_a_write_that_was_applied_waits_neither_in_line_nor_for_a_turn() {
+    let world = &mut following();
+    let keyed =
+        |key: &str| Request::Commit(Commit { key: Some(key.into()), ..commit(&[("doc", Some("2"))]) });
+    let first = world.ok("a", keyed("first"));
+    let import = world.send("a", change(true));
+    let epoch = world.status("a").epoch;
+    for takes_turn in [false, true] {
+        if takes_turn {
+            world.ok("a", Request::TakeTurn { epoch });
+        }
+        let [new, repeat] = ["second", "first"].map(|key| world.send("a", keyed(key)));
+        assert_eq!(world.replies.get(&repeat), Some(&Ok(first.clone())));
+        assert!(!world.replies.contains_key(&import) && !world.replies.contains_key(&new));
+    }
+}
+
+#[test]
 fn a_change_that_waits_does_not_outlast_its_space() {
     let world = &mut following();
     let seen = world.put("a", "doc", "0");

@@ -199,6 +199,7 @@ impl World {
             handled,
             derived_logs,
             takes_turn: false,
+            keeps_turn: false,
         }
     }
 

@@ -5,7 +5,8 @@
 //! their writes, and it sends no wave, which would end the turn, until the job is in it. A shield lasts
 //! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss.
 //! A handler's has that long for each of its loads, up to a total that doubles too. So slow loads hold others up for a
-//! bounded time, and the job still gets through in the end. A turn has a bound of its own, as it holds up all programs.
+//! bounded time, and the job still gets through in the end. A turn waits as long as the shields that it began with.
+//! Once it has waited a while for loads, other programs' runs commit in waves that do not end it.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
 //! A space with a backlog cannot afford to lose runs at all, so one that loses them twice in a short
@@ -39,6 +40,12 @@ const FIRST_SHIELD: Millis = 50;
 const MAX_SHIELD: Millis = 10_000;
 /// How long any shield, and any turn, bears with a row of loads.
 const LEAST_FOR_LOADS: Millis = 1_000;
+/// After this, a turn that waits for loads lets waves pass.
+const WAVES_PASS_AFTER: Millis = 100;
+/// Well within the time after which the store lets a turn lapse.
+const PROLONG_EVERY: Millis = 500;
+/// With as many, a shield bears with loads for as long as a client's read may take.
+pub const LOSSES_OF_A_WHOLE_CALL: u32 = LOSSES_ALLOWED + 7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Turn {
@@ -63,6 +70,9 @@ pub struct Contention {
     asked_at: Millis,
     /// After this the turn waits only for jobs that can run.
     awaits_loads_until: Option<Millis>,
+    prolong_at: Option<Millis>,
+    /// The turn has been prolonged.
+    is_long: bool,
     /// How long the last turn took to get.
     pub round_trip: Millis,
     shields: BTreeSet<(Millis, JobId)>,
@@ -80,7 +90,8 @@ impl Contention {
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.shields.first().map(|(at, _)| *at).into_iter().chain(self.awaits_loads_until).min()
+        let shield = self.shields.first().map(|(at, _)| *at);
+        [shield, self.awaits_loads_until, self.prolong_at].into_iter().flatten().min()
     }
 
     pub fn on_committed(&mut self) {
@@ -133,6 +144,14 @@ impl Space {
         }
         self.withdrawn_runs += 1;
         self.spoil(id);
+        // It has lost as its turn began. A read has no time to wait for a load that it may not need.
+        let job = &self.jobs[&id];
+        if self.contention.favourite == Some(id)
+            && job.losses.count > LOSSES_OF_A_WHOLE_CALL
+            && matches!(job.wait, Wait::Loads { .. })
+        {
+            self.wake(id, false);
+        }
     }
 
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
@@ -142,8 +161,7 @@ impl Space {
         }
         mark!("a job that keeps losing is shielded");
         self.shield(id, now + self.patience_of(id));
-        let for_loads = backoff(FIRST_SHIELD, Millis::MAX, losses.count - LOSSES_ALLOWED);
-        self.job(id).shield_limit = now + for_loads.max(LEAST_FOR_LOADS);
+        self.job(id).shield_limit = now.saturating_add(self.time_for_loads(id));
         if losses.to_clients {
             self.contention.want_turn();
         }
@@ -157,6 +175,13 @@ impl Space {
     /// How long the job's shield waits for one load.
     fn patience_of(&self, id: JobId) -> Millis {
         backoff(FIRST_SHIELD, MAX_SHIELD, self.jobs[&id].losses.count.saturating_sub(LOSSES_ALLOWED))
+    }
+
+    /// How long it waits for all of them.
+    fn time_for_loads(&self, id: JobId) -> Millis {
+        let job = &self.jobs[&id];
+        let most = if job.is_writer() { Millis::MAX } else { MAX_SHIELD };
+        backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED)).max(LEAST_FOR_LOADS)
     }
 
     /// Changes whenever the job, or what it waits for, is woken.
@@ -295,10 +320,47 @@ impl Space {
         if let Some(Response::Turn(seq)) = answer {
             self.contention.turn = Turn::Held(seq);
             self.contention.round_trip = cx.now - self.contention.asked_at;
-            let patience = self.contention.shields.iter().map(|(_, id)| self.patience_of(*id));
-            self.contention.awaits_loads_until = Some(cx.now + patience.fold(LEAST_FOR_LOADS, Millis::max));
+            let times = self.contention.shields.iter().map(|(_, id)| self.time_for_loads(*id));
+            self.contention.awaits_loads_until =
+                Some(cx.now.saturating_add(times.fold(LEAST_FOR_LOADS, Millis::max)));
+            (self.contention.prolong_at, self.contention.is_long) = (Some(cx.now + WAVES_PASS_AFTER), false);
             self.expect(seq, cx.now);
         }
+    }
+
+    pub(in crate::space) fn prolong_turn_if_due(&mut self, cx: &mut Context) {
+        if self.contention.prolong_at.take_if(|at| *at <= cx.now).is_some()
+            && let Turn::Held(seq) = self.contention.turn
+            && self.contention.awaits_loads_until.is_some()
+        {
+            self.contention.prolong_at = Some(cx.now + PROLONG_EVERY);
+            self.contention.is_long = self.awaits_loads();
+            if self.contention.is_long {
+                mark!("a turn is prolonged for loads");
+                let request = Request::ProlongTurn { epoch: self.epoch, seq };
+                cx.call(self.name.clone(), request, cx.now + PROLONG_EVERY, (self.id, Purpose::Report));
+            }
+        }
+    }
+
+    fn awaited_jobs(&self) -> impl Iterator<Item = JobId> + '_ {
+        self.contention.shields.iter().map(|(_, id)| *id).filter(|id| {
+            (self.jobs[id].is_writer() || self.contention.favourite == Some(*id))
+                && self.is_worth_the_wait(*id)
+        })
+    }
+
+    fn awaits_loads(&self) -> bool {
+        self.contention.awaits_loads_until.is_some()
+            && self.awaited_jobs().any(|id| self.jobs[&id].has_waited)
+    }
+
+    /// Whether others have work for a wave that need not end the turn.
+    pub(super) fn wave_keeps_turn(&self) -> bool {
+        self.contention.is_long
+            && self.contention.holds_turn()
+            && !(self.journal.open.is_empty() && self.queries.parked.is_empty())
+            && self.awaits_loads()
     }
 
     /// A turn ends with its leader, or after some seconds. What the change spoils asks for the next.
@@ -315,12 +377,8 @@ impl Space {
             Turn::Wanted | Turn::Asked => false,
             Turn::Held(_) if is_closing => true,
             Turn::Held(seq) => {
-                let is_awaited = |(_, id): &(Millis, JobId)| {
-                    let is_favourite = self.contention.favourite == Some(*id);
-                    (self.jobs[id].is_writer() || is_favourite) && self.is_worth_the_wait(*id)
-                };
-                let all_in = self.ready_writers.is_empty() && !self.contention.shields.iter().any(is_awaited);
-                seq <= self.seq && (all_in || self.handlers_must_wait())
+                let all_in = self.ready_writers.is_empty() && self.awaited_jobs().next().is_none();
+                seq <= self.seq && (all_in || self.handlers_must_wait() || self.wave_keeps_turn())
             }
         }
     }
@@ -328,12 +386,16 @@ impl Space {
     /// True if there was one.
     pub(super) fn end_turn(&mut self) -> bool {
         (self.contention.favourite, self.contention.awaits_loads_until) = (None, None);
+        self.contention.prolong_at = None;
         self.contention.last_wave_had_turn = std::mem::take(&mut self.contention.turn) != Turn::Unwanted;
         self.contention.last_wave_had_turn
     }
 
     /// Whether more runs would most likely lose to the writes that the last turn held back.
     pub(in crate::space) fn expects_held_writes(&self) -> bool {
-        self.contention.last_wave_had_turn && self.waves.in_flight() && !self.journal.open.is_empty()
+        self.contention.last_wave_had_turn
+            && !self.contention.holds_turn()
+            && self.waves.in_flight()
+            && !self.journal.open.is_empty()
     }
 }

@@ -118,10 +118,11 @@ impl Space {
             | (!std::mem::replace(&mut self.waves.said_followed_are_current, followed_are_current)
                 && followed_are_current
                 && !self.followers.is_empty());
+        let keeps_turn = self.wave_keeps_turn();
         self.board_queries(cx);
         let awaited = has_news
             | self.waves.send_by.take().is_some()
-            | self.end_turn()
+            | (!keeps_turn && self.end_turn())
             | !self.queries.riding.is_empty();
         if !awaited && self.journal.open.is_empty() && derived.updates.is_empty() && derived.logs.is_empty() {
             return;
@@ -129,7 +130,7 @@ impl Space {
         self.journal.send();
         self.waves.change_bytes = 0;
         self.waves.last_number += 1;
-        let takes_turn = self.wave_takes_turn(cx);
+        let takes_turn = !keeps_turn && self.wave_takes_turn(cx);
         let (runs, writes) = (&self.journal.sent, self.last_writes());
         // Values that follow from the writes would be of no state at all, if a change of their inputs came first.
         let values = (!writes.is_empty()).then(|| Footprint::of_values(derived.values(), &self.cache));
@@ -149,6 +150,7 @@ impl Space {
             handled: runs.iter().map(|run| run.handled.clone()).collect(),
             derived_logs: derived.logs,
             takes_turn,
+            keeps_turn,
         };
         let wave = Arc::new(wave);
         self.send_wave(cx, wave.clone());

@@ -2,15 +2,18 @@
 //!
 //! A read is dropped when its asker gives up, so no time goes to answers that nobody awaits. Long queries that shared the
 //! thread evenly would all end together and too late, so one of them at a time gets every other slice.
+//! A query that writes have sent from load to load until it was dropped gets its turn at once when it is called again.
 
 use std::collections::BTreeSet;
 
+use tidewell_model::request::{QueryCall, Selection};
 use tidewell_model::{ApiError, ErrorCode, Millis, limits, mark};
 
 use super::query::Query;
 use crate::cache::JobId;
 use crate::context::Context;
 use crate::space::Space;
+use crate::space::committing::turn::LOSSES_OF_A_WHOLE_CALL;
 use crate::space::running::job::{Losses, Task, Wait};
 
 pub const QUERIES_AT_ONCE: usize = 4096;
@@ -20,6 +23,17 @@ const SHORT_LINE: usize = 16;
 const STANDING_LINE: Millis = 200;
 /// How many of the oldest reads a full space looks through for one to turn away.
 const OLDEST: usize = 256;
+/// How long a query that has starved is waited for.
+const REPEAT_WITHIN: Millis = 10_000;
+/// A query that cannot end even in a turn must not hold writes most of the time.
+const AFTER_A_TURN_IN_VAIN: Millis = 30_000;
+
+/// The last query that starved.
+struct Starved {
+    call: QueryCall,
+    to_clients: bool,
+    until: Millis,
+}
 
 #[derive(Default)]
 pub struct QueryLine {
@@ -28,11 +42,16 @@ pub struct QueryLine {
     /// All the reads that have a job.
     deadlines: BTreeSet<(Millis, JobId)>,
     leader: Option<JobId>,
+    starved: Option<Box<Starved>>,
+    /// Its repeat.
+    favoured: Option<JobId>,
+    no_favour_until: Millis,
 }
 
 impl QueryLine {
     pub fn next_timer(&self) -> Option<Millis> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        let deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
+        deadline.into_iter().chain(self.starved.as_ref().map(|it| it.until)).min()
     }
 
     pub(super) fn forget(&mut self, id: JobId, query: &Query) {
@@ -68,7 +87,36 @@ impl Space {
 
     pub(in crate::space) fn admit_queries(&mut self) {
         let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
-        due.into_iter().for_each(|query| self.start_query(Box::new(query), Losses::default()));
+        for query in due {
+            let is_repeat = |it: &mut Box<Starved>| matches!(&query.selection, Selection::Query(call) if **call == it.call);
+            let starved = self.queries.line.starved.take_if(is_repeat);
+            let losses = starved
+                .as_ref()
+                .map(|it| Losses { count: LOSSES_OF_A_WHOLE_CALL, to_clients: it.to_clients });
+            self.start_query(Box::new(query), losses.unwrap_or_default());
+            if starved.is_some() {
+                mark!("a query that has starved is called again");
+                self.queries.line.favoured = Some(self.last_job);
+            }
+        }
+    }
+
+    /// With a single loss it has only waited for one load, which no turn would make quicker.
+    fn remember_if_starved(&mut self, id: JobId, now: Millis) {
+        let (job, line) = (&self.jobs[&id], &mut self.queries.line);
+        if line.favoured == Some(id) {
+            line.no_favour_until = now + AFTER_A_TURN_IN_VAIN;
+        }
+        if let Task::Answer(query) = &job.task
+            && let Selection::Query(call) = &query.selection
+            && job.has_waited
+            && job.losses.count > 1
+            && now >= line.no_favour_until
+        {
+            let (to_clients, until) = (job.losses.to_clients, now + REPEAT_WITHIN);
+            line.starved
+                .get_or_insert_with(|| Box::new(Starved { call: (**call).clone(), to_clients, until }));
+        }
     }
 
     pub(super) fn start_query(&mut self, query: Box<Query>, losses: Losses) {
@@ -78,7 +126,9 @@ impl Space {
     }
 
     pub(in crate::space) fn drop_abandoned_queries(&mut self, cx: &mut Context) {
+        self.queries.line.starved.take_if(|it| it.until <= cx.now);
         while let Some(&(_, id)) = self.queries.line.deadlines.first().filter(|(at, _)| *at <= cx.now) {
+            self.remember_if_starved(id, cx.now);
             self.drop_query(cx, id, ApiError::new(ErrorCode::Unavailable, "the read did not end in time"));
         }
     }

@@ -4,6 +4,7 @@
 //! later than that is refused instead of being run again.
 
 use serde::Serialize;
+use tidewell_model::request::{Commit, Guard, Request};
 use tidewell_model::{ErrorCode, Millis, Seq, Text, UnixMs};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,6 +47,15 @@ fn uuid_v7_time(key: &str) -> Option<UnixMs> {
 }
 
 impl Edit<'_> {
+    pub fn has_used_key_of(&mut self, write: &Request) -> Result<bool> {
+        let (Request::Commit(Commit { user, key: Some(key), .. })
+        | Request::Guarded(_, Guard { user, key: Some(key), .. })) = write
+        else {
+            return Ok(false);
+        };
+        Ok(self.earlier_use(&Claim::with_fingerprint(user, key, 0))?.is_some())
+    }
+
     /// The seq that an earlier request with this key got.
     pub(in crate::rules) fn earlier_answer(&mut self, claim: Option<&Claim>) -> Result<Option<Seq>> {
         match self.first_answer(claim)? {

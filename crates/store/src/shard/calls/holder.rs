@@ -75,6 +75,7 @@ impl Shard {
             return Ok(Some(Response::Superseded));
         };
         if verdict == Some(Verdict::Committed)
+            && !wave.keeps_turn
             && self.turns.use_up(call.space, wave.seen, call.asker.id, call.context.now.mono)
         {
             self.end_turn(call.context, call.space);

@@ -65,15 +65,14 @@ impl Shard {
             _ if self.holds.holds_back(&request) => {
                 self.holds.enqueue(call.asker, call.space, request).map(|()| None)
             }
-            _ if can_outdate_a_wave(&request) && self.turns.is_taken(call.space) => {
-                mark!("a direct write waits for a turn");
-                self.turns.enqueue(call.space, call.asker, request).map(|()| None)
-            }
-            _ if can_outdate_a_wave(&request)
-                && self.must_wait_in_line(call.context, call.space, &request)? =>
-            {
-                self.alternation.enqueue(call.space, call.asker, request, call.context.now.mono)?;
-                self.move_line(call.context, call.space);
+            _ if can_outdate_a_wave(&request) && self.must_wait(call, &request)? => {
+                if self.turns.is_taken(call.space) {
+                    mark!("a direct write waits for a turn");
+                    self.turns.enqueue(call.space, call.asker, request)?;
+                } else {
+                    self.alternation.enqueue(call.space, call.asker, request, call.context.now.mono)?;
+                    self.move_line(call.context, call.space);
+                }
                 Ok(None)
             }
             Request::Commit(commit) => {
@@ -161,6 +160,12 @@ impl Shard {
                 Ok(None)
             }
             Request::TakeTurn { epoch } => self.take_turn(call, epoch),
+            Request::ProlongTurn { epoch, seq } => {
+                if self.header(call.context, call.space)?.is_leased_at(epoch) {
+                    self.turns.prolong(call.space, seq, call.context.now.mono);
+                }
+                Ok(Some(Response::Done))
+            }
             Request::Release { epoch, seen } => self.release(call, epoch, seen),
             Request::Deliver { source, after, rows } => {
                 self.run(call, |edit| edit.deliver(&source, after, rows).map(Response::Delivered))
@@ -174,6 +179,12 @@ impl Shard {
                 self.on_unreadable(call, epoch, records, &held_up)
             }
         }
+    }
+
+    /// A write whose key has been used changes nothing, so it is in nobody's way.
+    fn must_wait(&mut self, call: &mut Call<'_, '_>, write: &Request) -> Result<bool> {
+        Ok((self.turns.is_taken(call.space) || self.must_wait_in_line(call.context, call.space, write)?)
+            && !self.edit(call.context, call.space, |edit| edit.has_used_key_of(write))?)
     }
 
     fn run(
