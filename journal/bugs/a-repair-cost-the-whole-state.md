@@ -12,11 +12,12 @@
 
 **Second fix.** The bad file still stayed after a failed read, while the store called itself ready, so three faults in turn added up. The store now lists such a file in `state/BAD_FILES`, is not ready while the file is in use, and gives up its state once the scrub's guard has held for 2 to 8 s. The guard also asks for a leader in each group, since two voters without a state are not silent, and for caught-up voters in the groups that the store leads. A bad block that a read finds now costs a restart and a fetch of the whole state, and beside a silent voter the store stays unready. With fewer than three voters the file stays, and the store is ready.
 
+**Third fix.** [Compactions no longer cost the state, and stores take turns](a-compaction-cost-every-state.md).
+
 **What is left.**
 
 | Issue | Why |
 |---|---|
-| A compaction that meets a bad block still gives up the state at once, so three stores that have one at the same time can do so together. The guard is no agreement either: three stores that pass it within about a second all go. | Both need corrupt files on all copies at once. RocksDB goes on after such a compaction only without its paranoid checks, and taking a state back by itself brings back the compaction that failed. Neither was built. The manual says how to move the states back. |
-| A voter that dies after the scrub's check, or beside a store whose compaction has met the damage, is waited for. | A copy without a state does not take the proof that its log is current. Letting it recover as one that lags was not tried. |
+| A voter that dies after the scrub's check is waited for. | A copy without a state does not take the proof that its log is current. Letting it recover as one that lags was not tried. |
 
-**Tests.** `a_bad_block_that_a_read_has_found_does_not_stay_…`, `a_file_in_which_a_read_has_failed_…`, `states_that_all_stores_have_set_aside_can_be_moved_back`, `dropping_a_damaged_copys_rows_does_not_cost_the_whole_state` and `a_state_is_given_up_before_its_replacement_ends_…`. What is left has `known_issue_an_ordinary_compaction_that_meets_a_bad_block_gives_up_every_copy` and `known_issue_a_store_without_its_state_waits_for_a_dead_voter`.
+**Tests.** `a_bad_block_that_a_read_has_found_does_not_stay_…`, `a_file_in_which_a_read_has_failed_…`, `states_that_all_stores_have_set_aside_can_be_moved_back`, `dropping_a_damaged_copys_rows_does_not_cost_the_whole_state` and `a_state_is_given_up_before_its_replacement_ends_…`. What is left has `known_issue_a_store_without_its_state_waits_for_a_dead_voter`.

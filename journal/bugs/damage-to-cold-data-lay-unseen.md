@@ -9,4 +9,4 @@
 **What it cost.** A store reads at least 8 MiB a second during a pass. Its effect on latency under load has not been measured.
 
 **Tests.** `api/scrub.rs` with real processes, `two_stores_that_give_up_their_states_at_once_and_keep_their_logs_lose_nothing`, and
-`damage_that_a_compaction_meets_stops_the_engine_and_costs_the_next_start_its_state_but_not_its_log`.
+`a_state_that_is_given_up_costs_the_next_start_its_rows_but_not_its_log`.

@@ -131,7 +131,7 @@ pub struct GroupStatus {
     /// While it recovers: how many other copies have answered that they have all rows, and know of no damage.
     pub sound_sources: usize,
     pub voters: Vec<NodeId>,
-    pub has_silent_voter: bool,
+    pub others: crate::Others,
     /// The silent voters that keep it out of a group without a leader.
     pub awaited: Vec<NodeId>,
     pub size_bytes: u64,

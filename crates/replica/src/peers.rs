@@ -7,6 +7,7 @@ use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
 use crate::marker::Place;
 use crate::starts::Start;
+use crate::turns::{Condition, Others};
 use crate::wire::{self, Header, Message};
 
 /// An envelope of this size takes no more messages.
@@ -28,6 +29,7 @@ struct Peer {
     reached: Option<Place>,
     heard: Millis,
     silent: bool,
+    condition: Condition,
     sent_since_beat: bool,
 }
 
@@ -60,8 +62,8 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(start: Start) -> Self {
-        let (synced, heard, peers, open, full, deferred) = Default::default();
-        Self { own: Header { start, synced, heard }, peers, open, full, deferred }
+        let (synced, heard, condition, peers, open, full, deferred) = Default::default();
+        Self { own: Header { start, synced, heard, condition }, peers, open, full, deferred }
     }
 
     /// What was said under the earlier number must not leave under this one.
@@ -78,6 +80,7 @@ impl Peers {
                 reached: None,
                 heard: now,
                 silent: false,
+                condition: Condition::default(),
                 sent_since_beat: false,
             });
         }
@@ -85,7 +88,7 @@ impl Peers {
 
     pub fn hear(&mut self, node: NodeId, header: Header, now: Millis) -> Option<PeerChange> {
         let peer = self.peers.get_mut(&node)?;
-        peer.heard = now;
+        (peer.heard, peer.condition) = (now, header.condition);
         let was_silent = std::mem::take(&mut peer.silent);
         let boot = header.start.boot;
         let before = peer.reached.filter(|known| known.boot == boot).map_or(0, |known| known.token);
@@ -115,6 +118,19 @@ impl Peers {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.silent)
+    }
+
+    pub fn own_condition(&mut self) -> &mut Condition {
+        &mut self.own.condition
+    }
+
+    /// How the worst of `nodes` stands, `me` aside.
+    pub fn others(&self, me: NodeId, nodes: impl Iterator<Item = NodeId>) -> Others {
+        let standing = |node| match self.peers.get(&node) {
+            Some(peer) if !peer.silent => peer.condition.as_seen(node < me),
+            _ => Others::Away,
+        };
+        nodes.filter(|&node| node != me).map(standing).max().unwrap_or(Others::Whole)
     }
 
     /// Marks the nodes that have not been heard since `since`, and returns those that are new.

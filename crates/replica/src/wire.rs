@@ -13,11 +13,12 @@ use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
 use crate::marker::Place;
 use crate::starts::{Latest, Start};
 use crate::tickets::Ticket;
+use crate::turns::Condition;
 use crate::window::Window;
 use crate::{Entry, command};
 
 const VERSION: u8 = 1;
-const HEADER_BYTES: usize = 5 * size_of::<u64>();
+const HEADER_BYTES: usize = 5 * size_of::<u64>() + 1;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
@@ -26,6 +27,7 @@ pub(crate) struct Header {
     pub synced: u64,
     /// The most that the sender has heard the receiver say of itself in that way.
     pub heard: Place,
+    pub condition: Condition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -278,11 +280,12 @@ impl Message {
     }
 }
 
-pub(crate) fn start_envelope(Header { start, synced, heard }: Header, envelope: &mut Vec<u8>) {
+pub(crate) fn start_envelope(Header { start, synced, heard, condition }: Header, envelope: &mut Vec<u8>) {
     envelope.push(VERSION);
     [start.number, start.boot, synced, heard.boot, heard.token]
         .into_iter()
         .for_each(|word| envelope.put_u64(word));
+    envelope.push(condition.to_byte());
 }
 
 /// Whether an envelope says only that its sender is alive.
@@ -308,6 +311,7 @@ pub(crate) fn decode(envelope: &[u8]) -> Option<(Header, impl Iterator<Item = (S
         start: Start { number: rest.get_u64(), boot: rest.get_u64() },
         synced: rest.get_u64(),
         heard: Place { boot: rest.get_u64(), token: rest.get_u64() },
+        condition: Condition::from_byte(rest.get_u8())?,
     };
     let messages = std::iter::from_fn(move || {
         let ((group, message), tail) = postcard::take_from_bytes::<(ShardId, Message)>(rest).ok()?;

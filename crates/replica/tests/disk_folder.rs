@@ -10,10 +10,11 @@ use tempfile::TempDir;
 use tidewell_model::NodeId;
 use tidewell_model::storage::{HashRange, Scan, Table, Txn, View};
 use tidewell_replica::disk::{
-    Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wipe, Wiper,
+    BadFiles, Copies, DataFolder, Disk, DiskEngine, DiskLog, OpenError, Scrubber, Wipe, Wiper,
 };
 use tidewell_replica::{
-    Config, Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Replicas, Role, WriteError,
+    Config, Engine, EngineWrite, Entry, GroupStatus, Log, LogBatch, LogWrite, Others, Replicas, Role,
+    WriteError,
 };
 
 const ROWS: u64 = 2_000;
@@ -274,10 +275,30 @@ fn write_until_refused(mut engine: DiskEngine) -> WriteError {
 }
 
 #[test]
-fn damage_that_a_compaction_meets_stops_the_engine_and_costs_the_next_start_its_state_but_not_its_log() {
+fn writes_go_on_right_at_a_bad_block() {
     let folder = filled_folder();
     edit(largest_file(folder.path().join("state"), "sst"), |bytes| bytes[5_000] ^= 1);
-    write_until_refused(open(folder.path()).unwrap().engine);
+    let (mut disk, (done, flushed)) = (open(folder.path()).unwrap(), std::sync::mpsc::channel());
+    // RocksDB reads the block of a new file's first row.
+    let keys = [5, 3, 1].map(u64::to_be_bytes);
+    for key in &keys {
+        disk.engine.write(&[EngineWrite::Put { table: Table::Data, key, value: b"new" }]).unwrap();
+        let done = done.clone();
+        disk.engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+    }
+    drop(disk);
+    let disk = open(folder.path()).unwrap();
+    assert!(BadFiles::of(&disk).await_removal(Vec::new));
+    assert!(keys.iter().all(|key| disk.engine.get(Table::Data, key) == Ok(Some("new".into()))));
+    assert!(disk.engine.get(Table::Data, &2u64.to_be_bytes()).is_err());
+    assert_eq!(disk.engine.records().unwrap(), [(1, "record".into())]);
+}
+
+#[test]
+fn a_state_that_is_given_up_costs_the_next_start_its_rows_but_not_its_log() {
+    let folder = filled_folder();
+    fs::write(folder.path().join("DAMAGED"), "state: a block is bad").unwrap();
     assert!(matches!(open(folder.path()), Err(OpenError::Corrupt(_))));
     for _ in 0..2 {
         let disk = Disk::open_or_reset(&lock(folder.path()), 0).unwrap();
@@ -413,7 +434,7 @@ impl Copies for Refetched {
             seems_sound: false,
             sound_sources: self.sound_sources,
             voters: Vec::new(),
-            has_silent_voter: false,
+            others: Others::Whole,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),

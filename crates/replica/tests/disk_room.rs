@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewell_model::storage::Table;
 use tidewell_replica::disk::{Copies, DataFolder, Disk, Scrubber, Wipe, Wiper};
-use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, LogBatch, LogWrite, Role};
+use tidewell_replica::{Engine, EngineWrite, Entry, GroupStatus, LogBatch, LogWrite, Others, Role};
 
 const MIB: u64 = 1 << 20;
 const LOG_MIB: u64 = 34;
@@ -78,7 +78,7 @@ impl Copies for Store {
             seems_sound: true,
             sound_sources: 0,
             voters: Vec::new(),
-            has_silent_voter: false,
+            others: Others::Whole,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tidewell_lab::local::{LocalCluster, Options};
+use tidewell_model::Name;
 
 use crate::support::{Space, eventually, options};
 use crate::watches::metric;
@@ -200,6 +201,45 @@ fn a_bad_block_that_a_read_has_found_does_not_stay_for_a_compaction_to_meet() {
     });
     eventually("the bad file to go", || (!file.exists()).then_some(()));
     assert_has_all_documents(&whole(space.into_cluster()));
+}
+
+#[test]
+fn stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn() {
+    let space = whole(LocalCluster::start(options("--memory 128MiB")).unwrap());
+    let on = |name: &str| Space::on(space.cluster.clone(), name);
+    // In three different shards, so that each has two sound copies.
+    let names = [0, 1, 2].map(|third| {
+        let is_inside = |name: &String| Name::new(name).unwrap().space_hash() / (u64::MAX / 3) == third;
+        (0..).map(|number| format!("small-{number}")).find(is_inside).unwrap()
+    });
+    for (node, name) in names.iter().enumerate() {
+        (0..9).for_each(|id| _ = on(name).put(&id.to_string(), value(990 + node)));
+    }
+    let doomed = on("doomed");
+    (0..2 * DOCS).for_each(|number| _ = doomed.put(&format!("{number:03}"), value(500 + number)));
+    let files = [0, 1, 2].map(|node| {
+        let state = space.cluster.nodes[node].data.join("state");
+        // In a row in the middle, since a scan of another shard may read the first.
+        damage(&state, "sst", &format!("<99{node}>").repeat(2), 450_000)
+    });
+    eventually("the deletion", || (doomed.delete("").status == 200).then_some(()));
+    drop(doomed);
+    let bearer = format!("Bearer {}", space.token(&["--admin"]));
+    // The deletion is compacted once it has left the write buffers.
+    for file in &files {
+        eventually("a bad file to go", || {
+            // That node may be restarting.
+            let request = ureq::put(format!("{}/v1/spaces/cold/docs/filler", space.cluster.nodes[0].url));
+            request.header("authorization", &bearer).send(value(0)).ok();
+            (!file.exists()).then_some(())
+        });
+    }
+    assert!((0..3).all(|node| log_of(&space, node).contains("a file of the state is damaged")));
+    let space = whole(space.into_cluster());
+    for (node, name) in names.iter().enumerate() {
+        let small = Space::on(space.cluster.clone(), name);
+        assert!((0..9).all(|id| small.get(&format!("docs/{id}")).text == value(990 + node)));
+    }
 }
 
 /// The steps of docs/data-folder.md.

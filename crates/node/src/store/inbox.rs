@@ -8,7 +8,7 @@ use tidewell_control::Activity;
 use tidewell_model::cluster::MapChange;
 use tidewell_model::{Millis, NodeId, ShardId};
 use tidewell_replica::disk::{DataFolder, ScrubCounts};
-use tidewell_replica::{ChunkRead, GroupStatus, WriteError};
+use tidewell_replica::{ChunkRead, GroupStatus, Intent, WriteError};
 use tidewell_store::{HttpResult, HttpTicket};
 
 use super::readers::Readers;
@@ -34,6 +34,7 @@ pub(super) enum Input {
     HandOver,
     ListCopies(mpsc::Sender<Vec<GroupStatus>>),
     Damaged(ShardId),
+    Intent(Intent),
     FlushEngine,
 }
 

@@ -78,7 +78,9 @@ pub(crate) fn start(
     let scrub_inbox = inbox.clone();
     stop.spawn("scrub", move || scrub::keep_scrubbing(scrubber, period, &scrub_inbox))?;
     let watch_inbox = inbox.clone();
-    stop.spawn("bad files", move || bad_files.watch(&*watch_inbox))?;
+    stop.spawn("bad files", move || {
+        bad_files.watch(&*watch_inbox, |intent| watch_inbox.mailbox.put(Input::Intent(intent)))
+    })?;
     if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
         stop.spawn("wipe", move || wipe::wipe(wiper, &inbox))?;
     }
@@ -189,6 +191,7 @@ impl Driver {
             Input::HandOver => self.host.begin_stopping(),
             Input::ListCopies(answer) => drop(answer.send(self.host.replicas().status())),
             Input::FlushEngine => self.host.replicas().want_engine_flush(),
+            Input::Intent(intent) => self.host.replicas().announce(intent),
             Input::Damaged(group) => self.host.replicas().report_corrupt(group),
         }
         Ok(())

@@ -9,6 +9,7 @@ mod buffer;
 mod engine;
 mod entries;
 mod folder;
+mod give_up;
 mod label;
 mod layers;
 mod leisure;
@@ -30,11 +31,12 @@ use std::sync::Arc;
 
 pub use engine::DiskEngine;
 pub use folder::{DataFolder, OpenError};
+pub use give_up::BadFiles;
 pub use layers::DiskSnapshot;
 pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use salvage::SalvageError;
-pub use scrub::{BadFiles, Copies, ScrubCounts, Scrubber};
+pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use wipe::{Wipe, Wiper};
 
 /// The folder stays locked for as long as either part lives.

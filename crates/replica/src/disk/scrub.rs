@@ -1,17 +1,15 @@
 //! Reads all that a store keeps, slowly, so that damage to cold data is found while the other copies are sound.
 //!
 //! It repairs no row itself. It names the copy, which its group then replaces as after any failed read. That leaves
-//! the damaged file, which RocksDB can neither drop nor compact. So the state is given up next, but only once the
-//! replacement has shown that the other copies are there and can be read. The log stays, so the store forgets nothing.
+//! the damaged file to `give_up.rs`.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidewell_model::ShardId;
@@ -25,10 +23,7 @@ use crate::{GroupStatus, Role, WriteError};
 
 /// In bytes a second. A store that is too large for it goes as fast as its period needs.
 const LEAST_RATE: f64 = (8 << 20) as f64;
-const REPAIR_POLL: Duration = Duration::from_millis(250);
-/// How long all must look well before a failed read costs the state. By then its copy has been named as damaged.
-/// It varies, so that stores which wait for the same thing do not go together.
-const CALM_SECONDS: Range<f64> = 2.0..8.0;
+pub(super) const REPAIR_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub struct ScrubCounts {
@@ -52,11 +47,20 @@ pub struct Scrubber {
     /// By group, where its log ended when it was reported. A new copy keeps those entries until they are cut, but
     /// does not need them.
     reported: BTreeMap<ShardId, u64>,
+    /// The groups whose rows have been reported since there is a bad file. A scan of the new rows may still run into it,
+    /// and a store that replaced copies for ever would never give up its state.
+    reported_rows: BTreeSet<ShardId>,
 }
 
 impl Scrubber {
     pub fn new(disk: &Disk, counts: Arc<ScrubCounts>) -> Self {
-        Self { log: disk.log.clone(), rocks: disk.engine.rocks.clone(), counts, reported: BTreeMap::new() }
+        Self {
+            log: disk.log.clone(),
+            rocks: disk.engine.rocks.clone(),
+            counts,
+            reported: BTreeMap::new(),
+            reported_rows: BTreeSet::new(),
+        }
     }
 
     /// Waits while a state that was set aside is fetched anew. Deletes the old one if the disk is short of room for
@@ -99,7 +103,7 @@ impl Scrubber {
             std::thread::sleep(Duration::from_secs_f64(bytes as f64 / rate));
         };
         self.scrub_log(copies, &pace)?;
-        self.scrub_state(copies, &pace)?;
+        self.scrub_state(copies, &pace);
         self.counts.passes.fetch_add(1, Relaxed);
         Ok(())
     }
@@ -145,163 +149,40 @@ impl Scrubber {
         fits
     }
 
-    fn scrub_state(&self, copies: &impl Copies, pace: &impl Fn(u64)) -> Result<(), WriteError> {
+    fn scrub_state(&mut self, copies: &impl Copies, pace: &impl Fn(u64)) {
         let (mut listed, mut rereader) = (copies.list(), Rereader::new(self.rocks.clone()));
+        if self.rocks.bad_file().is_none() {
+            self.reported_rows.clear();
+        }
         // A store that is restarted often still comes to each copy.
         listed.shuffle(&mut rand::rng());
         for copy in listed.iter().filter(|copy| copy.has_state && !copy.damaged) {
             if let Some(route) = &copy.route
                 && let Err(error) = rereader.reread(Territory::of(copy.group, route.range), pace)
-                && self.report(copies, copy, &error)
+                && self.reported_rows.insert(copy.group)
             {
-                while !may_give_up_state(copies) {
-                    std::thread::sleep(REPAIR_POLL);
-                }
-                self.rocks.give_up_if_still_there(&error)?;
+                self.report(copies, copy, &error);
             }
         }
-        Ok(())
     }
 
-    /// Says whether the copy is to be replaced. An only copy would wait for ever, and its node would not be ready.
-    fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) -> bool {
+    /// An only copy is not replaced: it would wait for ever, and its node would not be ready.
+    fn report(&self, copies: &impl Copies, copy: &GroupStatus, error: &ReadError) {
         tracing::error!(group = copy.group, %error, "the scrub has found damage");
         self.counts.findings.fetch_add(1, Relaxed);
-        (copy.voters.len() > 1).then(|| copies.replace(copy.group)).is_some()
-    }
-}
-
-/// Does for the damage that any read finds what the scrub does for its own. Otherwise bad files would gather on all
-/// stores, whose compactions run together.
-#[derive(Clone)]
-pub struct BadFiles(Arc<Rocks>);
-
-impl BadFiles {
-    pub fn of(disk: &Disk) -> Self {
-        Self(disk.engine.rocks.clone())
-    }
-
-    /// Whether there is one, and enough voters for the store to be rid of it some time.
-    pub fn await_removal(&self, copies: impl FnOnce() -> Vec<GroupStatus>) -> bool {
-        self.0.bad_file().is_some() && copies().iter().all(|copy| copy.voters.len() >= 3)
-    }
-
-    /// Returns only when the store must stop, to start again without its state.
-    pub fn watch(&self, copies: &impl Copies) -> Result<(), WriteError> {
-        let mut due = None;
-        loop {
-            std::thread::sleep(REPAIR_POLL);
-            let Some(file) = self.0.bad_file().filter(|_| may_give_up_state(copies)) else {
-                due = None;
-                continue;
-            };
-            let calm = || Duration::from_secs_f64(rand::random_range(CALM_SECONDS));
-            if *due.get_or_insert_with(|| Instant::now() + calm()) <= Instant::now() {
-                self.0.give_up_if_still_there(&ReadError(format!("a read has met a bad block in {file}")))?;
-            }
+        if copy.voters.len() > 1 {
+            copies.replace(copy.group);
         }
     }
 }
 
-/// A replacement that does not fit beside the old rows never ends. It has dropped them only after reading the new ones.
-fn may_give_up_state(copies: &impl Copies) -> bool {
-    let is_full = copies.room() == Some(0);
-    let is_spare = if is_full { is_sound_elsewhere } else { is_one_of_three_sound };
-    // Without its state, each copy waits for all voters.
-    let listed = copies.list();
-    !listed.is_empty() && listed.iter().all(|copy| is_spare(copy) && !copy.has_silent_voter)
-}
-
-fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
+pub(super) fn is_sound_elsewhere(copy: &GroupStatus) -> bool {
     is_one_of_three(copy) || (!copy.has_state && copy.sound_sources >= 2)
 }
 
-/// As far as it knows, which is only as the leader. So stores mostly take turns.
-fn is_one_of_three_sound(copy: &GroupStatus) -> bool {
-    is_one_of_three(copy) && copy.copies.iter().all(|other| other.caught_up || !other.voter)
-}
-
-fn is_one_of_three(copy: &GroupStatus) -> bool {
+pub(super) fn is_one_of_three(copy: &GroupStatus) -> bool {
     let takes_part = matches!(copy.role, Role::Follower | Role::Leader);
     // Two voters without a state are not silent, but they elect nobody.
     let is_led = copy.route.as_ref().is_some_and(|route| route.leader.is_some());
     takes_part && is_led && !copy.damaged && copy.voters.len() >= 3
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewell_model::NodeId;
-    use tidewell_model::routing::Route;
-
-    use super::*;
-
-    struct Store(Option<u64>, Vec<GroupStatus>);
-
-    impl Copies for Store {
-        fn list(&self) -> Vec<GroupStatus> {
-            self.1.clone()
-        }
-
-        fn replace(&self, _: ShardId) {}
-
-        fn room(&self) -> Option<u64> {
-            self.0
-        }
-    }
-
-    #[test]
-    fn a_state_is_given_up_before_its_replacement_ends_only_on_a_full_disk_and_beside_two_sound_copies() {
-        let route = |leader| {
-            Some(Route {
-                shard: 1,
-                range: HashRange::ALL,
-                generation: 1,
-                replicas: (0..3).map(NodeId).collect(),
-                term: 1,
-                leader,
-            })
-        };
-        let sound = GroupStatus {
-            group: 1,
-            role: Role::Follower,
-            route: route(Some(NodeId(1))),
-            applied_index: 1,
-            has_state: true,
-            damaged: false,
-            seems_sound: true,
-            sound_sources: 0,
-            voters: (0..3).map(NodeId).collect(),
-            has_silent_voter: false,
-            awaited: Vec::new(),
-            size_bytes: 0,
-            copies: Vec::new(),
-        };
-        let replacing = |has_state, sound_sources| GroupStatus {
-            role: Role::Recovering,
-            has_state,
-            damaged: has_state,
-            sound_sources,
-            ..sound.clone()
-        };
-        let one_of_two = GroupStatus { voters: sound.voters[..2].to_vec(), ..sound.clone() };
-        let beside_a_dead_voter = GroupStatus { has_silent_voter: true, ..sound.clone() };
-        let leaderless = GroupStatus { route: route(None), ..sound.clone() };
-        let behind = crate::CopyStatus { node: NodeId(2), voter: true, caught_up: false, silent_ms: 0 };
-        let leading_a_repair = GroupStatus { copies: vec![behind], ..sound.clone() };
-        for (room, copies, is_given_up) in [
-            (Some(1), [sound.clone(), leading_a_repair], false),
-            (Some(1), [sound.clone(), leaderless], false),
-            (Some(1), [sound.clone(), beside_a_dead_voter], false),
-            (Some(1), [sound.clone(), sound.clone()], true),
-            (Some(0), [sound.clone(), replacing(false, 2)], true),
-            (Some(1), [sound.clone(), replacing(false, 2)], false),
-            (None, [sound.clone(), replacing(false, 2)], false),
-            (Some(0), [sound.clone(), replacing(false, 1)], false),
-            (Some(0), [sound.clone(), replacing(true, 2)], false),
-            (Some(0), [one_of_two, replacing(false, 2)], false),
-        ] {
-            let store = Store(room, copies.to_vec());
-            assert_eq!(may_give_up_state(&store), is_given_up, "{room:?} {copies:?}");
-        }
-    }
 }

@@ -45,7 +45,11 @@ impl WriteBack {
     fn run(&mut self, job: Job) {
         match (job, self.failure.clone()) {
             (Job::Write(buffer), failure) => {
-                let result = failure.map_or_else(|| outlasting_a_full_disk(|| self.write(&buffer)), Err);
+                let write = || match self.write(&buffer) {
+                    Err(_) if self.rocks.is_obstructed() => self.write(&buffer),
+                    result => result,
+                };
+                let result = failure.map_or_else(|| outlasting_a_full_disk(write), Err);
                 // So that the engine can use it again.
                 drop(buffer);
                 self.failure = result.as_ref().err().cloned();

@@ -17,14 +17,14 @@ use crate::context::{Context, Offspring};
 use crate::group::Group;
 use crate::group_log::LogState;
 use crate::jobs::{ChunkRead, Job, Read, SnapshotJob};
-use crate::layout::{Layout, Record, Standing, decode_stored};
+use crate::layout::{Contents, Layout, Record, Standing, decode_stored};
 use crate::marker::STAMP;
 use crate::peers::PeerChange;
 use crate::sources::{Sources, State};
 use crate::starts::STARTS;
 use crate::tickets::TICKETS;
 use crate::wire::{self, Answer, Message};
-use crate::{Config, Engine, Log, Ousted, Output, WriteError};
+use crate::{Config, Engine, Intent, Log, Ousted, Output, WriteError};
 
 /// The driver feeds it messages, ticks and finished writes, lets the cores above use [`Leader`](crate::Leader)s, and
 /// calls [`Replicas::flush`] whenever it has nothing else to do. `T` is what those cores hold.
@@ -192,6 +192,9 @@ impl<E: Engine, T> Replicas<E, T> {
         let is_beat = context.now >= self.next_beat;
         if is_beat {
             self.next_beat = context.now + context.config.heartbeat_ms;
+            let is_whole = |it: &Group<T>| it.is_active() && it.record().contents == Contents::Whole;
+            context.peers.own_condition().is_whole =
+                self.groups.values().all(|it| it.is_dormant() || is_whole(it));
             context.peers.beat();
         }
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));
@@ -210,6 +213,11 @@ impl<E: Engine, T> Replicas<E, T> {
     /// The thousandths of the time for which the driver's thread has lately been at work. New copies get the rest.
     pub fn set_busy(&mut self, permille: u16) {
         self.context.pace.busy_permille = permille;
+    }
+
+    /// Tells the other stores.
+    pub fn announce(&mut self, intent: Intent) {
+        self.context.peers.own_condition().intent = intent;
     }
 
     /// The node's process is believed to have ended. If that is wrong, it costs an election at most.

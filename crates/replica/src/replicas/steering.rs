@@ -42,7 +42,7 @@ impl<E: Engine, T> Replicas<E, T> {
             seems_sound: group.seems_sound(&self.context),
             sound_sources: group.sound_sources(),
             voters: group.record().layout.voters().collect(),
-            has_silent_voter: group.record().layout.voters().any(|it| self.context.peers.is_silent(it)),
+            others: self.context.peers.others(self.context.me(), group.record().layout.voters()),
             awaited: group.awaited(&self.context),
             size_bytes: group
                 .claim()

@@ -18,6 +18,7 @@ mod serving;
 mod slow_copies;
 mod slow_links;
 mod spare;
+mod turns;
 mod twins;
 
 use std::sync::atomic::{AtomicU64, Ordering};

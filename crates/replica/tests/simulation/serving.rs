@@ -173,7 +173,7 @@ fn idle_groups_send_and_sync_next_to_nothing() {
     cluster.run(2_000);
     (cluster.bytes_sent, cluster.messages_sent, cluster.log_batches) = (0, 0, 0);
     cluster.run(20_000);
-    assert_eq!((cluster.log_batches, cluster.messages_sent, cluster.bytes_sent), (0, 6 * 200, 6 * 200 * 41));
+    assert_eq!((cluster.log_batches, cluster.messages_sent, cluster.bytes_sent), (0, 6 * 200, 6 * 200 * 42));
     cluster.crash(0);
     cluster.write_everywhere();
 }

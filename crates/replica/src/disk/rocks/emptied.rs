@@ -3,7 +3,6 @@
 //! Tombstones are small, so deleting a large space brings no compaction nearer, and a quiet store would keep its rows for ever.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 
 use rocksdb::{CompactOptions, ReadOptions};
 use tidewell_model::SpaceHash;
@@ -67,7 +66,8 @@ fn span(table: Table, hash: SpaceHash) -> (Vec<u8>, Vec<u8>) {
 impl Rocks {
     /// Compacts the deleted ranges, and the spaces that have next to nothing left if that is worth it. Older snapshots keep their rows.
     pub fn compact_emptied(&self, shrinkage: Shrinkage) {
-        if self.is_suspect.load(Relaxed) {
+        // It would most likely fail, and the whole state is about to go.
+        if self.bad_file().is_some() {
             return;
         }
         let size = |hash: SpaceHash| self.measure(HashRange { first: hash, last: hash });

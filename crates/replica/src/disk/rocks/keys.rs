@@ -12,6 +12,8 @@ use crate::command::{TABLES, table_number};
 
 pub const RECORDS: u8 = TABLES.len() as u8;
 pub const PERIOD_LIST: u8 = RECORDS + 1;
+/// Sorts just before the records.
+pub const NO_ROW: &[u8] = &[RECORDS];
 
 type StoredKey = SmallVec<[u8; 96]>;
 

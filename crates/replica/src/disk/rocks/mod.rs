@@ -1,8 +1,9 @@
-//! RocksDB, as a keeper of sorted files. Nothing goes through its write-ahead log or its memtables.
+//! RocksDB, as a keeper of sorted files. No row goes through its write-ahead log or its memtables.
 
 mod bad_files;
 mod emptied;
 mod keys;
+mod listener;
 mod new_file;
 mod periods;
 mod rewrite;
@@ -25,15 +26,14 @@ use rocksdb::{
 use tidewell_model::storage::{HashRange, Period, ReadError, Scan, Table, View};
 use tidewell_model::{ShardId, SpaceHash};
 
+use self::bad_files::BadFileList;
 pub use self::emptied::Shrinkage;
-use self::keys::{RECORDS, bounded, end_key, row_key};
+use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
 pub use self::scrub::Rereader;
-use super::folder::Damage;
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
-use crate::layout::{Contents, Record, decode_stored};
 use crate::{EngineWrite, WriteError};
 
 const NEW_FILE: &str = "incoming";
@@ -58,9 +58,9 @@ pub struct Rocks {
     /// with the number of the set of files that they hold for.
     sizes: Mutex<(u64, Sizes)>,
     periods: Mutex<BTreeSet<Period>>,
-    /// A read has failed, so a compaction might meet the damage, which costs the whole state.
-    is_suspect: AtomicBool,
-    bad_files: Mutex<BTreeSet<String>>,
+    bad_files: Arc<BadFileList>,
+    /// The last write failed at a bad block, as RocksDB looked for the level to put its file in.
+    is_obstructed: AtomicBool,
 }
 
 impl Rocks {
@@ -71,8 +71,9 @@ impl Rocks {
     fn open_with(folder: &Arc<DataFolder>, mut options: Options) -> Result<Rocks, OpenError> {
         let compaction = Leisure::default();
         options.set_compaction_filter_factory(compaction.clone());
+        let bad_files = Arc::new(BadFileList::read(folder)?);
+        listener::list_what_compactions_cannot_read(&mut options, bad_files.clone());
         let db = DB::open(&options, folder.state_path()).map_err(open_error)?;
-        let bad_files = bad_files::read_list(&folder.state_path())?;
         let rocks = Rocks {
             periods: periods::read_list(&db).map_err(open_error)?.into(),
             db,
@@ -83,14 +84,11 @@ impl Rocks {
             file_bytes: 0.into(),
             errors_survived: AtomicU64::default(),
             sizes: Mutex::default(),
-            is_suspect: (!bad_files.is_empty()).into(),
-            bad_files: bad_files.into(),
+            bad_files,
+            is_obstructed: false.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
-        for row in rocks.record_rows() {
-            let record = decode_stored::<Record>(0, &row.map_err(open_error)?.1);
-            rocks.is_suspect.fetch_or(record.is_ok_and(|it| it.contents == Contents::Damaged), Relaxed);
-        }
+        rocks.record_rows().try_for_each(|row| row.map(drop)).map_err(open_error)?;
         Ok(rocks)
     }
 
@@ -113,11 +111,11 @@ impl Rocks {
                 expired.push((period, start, end));
             }
         });
-        write_file(&path, writes, &self.encode_periods(), &mut stints)
-            .map_err(|error| self.write_error(error))?;
+        let is_obstructed = self.is_obstructed.swap(false, Relaxed);
+        write_file(&path, writes, &self.encode_periods(), is_obstructed, &mut stints).map_err(write_error)?;
         // Before the new file joins them, since it may hold rows that were written after the expiry.
         for (period, start, end) in expired {
-            self.drop_files(period, start, end).map_err(|error| self.write_error(error))?;
+            self.drop_files(period, start, end).map_err(write_error)?;
         }
         // The writer drops its file from the page cache, but these are the rows most likely to be read.
         read_into_page_cache(&path, &mut stints).map_err(io_error)?;
@@ -125,12 +123,32 @@ impl Rocks {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let errors = self.count(properties::BACKGROUND_ERRORS);
-        self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| self.write_error(error))?;
+        if is_obstructed {
+            self.shield_from_search().map_err(write_error)?;
+        }
+        self.db.ingest_external_file_opts(&options, vec![path]).map_err(|error| {
+            self.is_obstructed.store(self.bad_files.note(error.as_ref()), Relaxed);
+            write_error(error)
+        })?;
         self.errors_survived.store(errors, Relaxed);
         self.weigh_files();
         self.check_crowding();
         self.pace_compaction();
         Ok(())
+    }
+
+    /// Whether the last write failed for a bad block, which a repeat will get round.
+    pub fn is_obstructed(&self) -> bool {
+        self.is_obstructed.load(Relaxed)
+    }
+
+    /// RocksDB reads its files, newest first, until one has a key in the new file's range. This makes the newest one
+    /// such a file, without reading any.
+    fn shield_from_search(&self) -> Result<(), rocksdb::Error> {
+        let mut options = rocksdb::WriteOptions::default();
+        options.disable_wal(true);
+        self.db.delete_opt(NO_ROW, &options)?;
+        self.db.flush()
     }
 
     fn pace_compaction(&self) {
@@ -242,19 +260,8 @@ impl Rocks {
     }
 
     fn read_error(&self, error: rocksdb::Error) -> ReadError {
-        self.is_suspect.fetch_or(scrub::is_damage(&error), Relaxed);
-        if error.kind() == ErrorKind::Corruption {
-            self.note_bad_file(error.as_ref());
-        }
+        self.bad_files.note(error.as_ref());
         ReadError(error.into_string())
-    }
-
-    /// A compaction that meets a damaged block makes all later writes fail.
-    fn write_error(&self, error: rocksdb::Error) -> WriteError {
-        if error.kind() == ErrorKind::Corruption {
-            self.folder.note_damage(Damage::InRows, error.as_ref());
-        }
-        WriteError(format!("state: {error}"))
     }
 }
 
@@ -299,6 +306,10 @@ impl View for RocksSnapshot {
         // An iterator that fails just looks exhausted.
         rows.status().map_err(|error| self.borrow_owner().read_error(error))
     }
+}
+
+fn write_error(error: rocksdb::Error) -> WriteError {
+    WriteError(format!("state: {error}"))
 }
 
 /// RocksDB reports a missing file as a bad argument or an I/O error.

@@ -7,7 +7,7 @@ use std::path::Path;
 use rocksdb::SstFileWriter;
 use tidewell_model::storage::Table;
 
-use super::keys::{PERIOD_LIST, RECORDS, end_key, row_key, stored_key};
+use super::keys::{NO_ROW, PERIOD_LIST, RECORDS, end_key, row_key, stored_key};
 use crate::EngineWrite;
 use crate::disk::leisure::Stints;
 use crate::disk::tuning;
@@ -33,11 +33,15 @@ pub fn write_file<'a>(
     path: &Path,
     writes: impl Iterator<Item = EngineWrite<'a>>,
     period_list: &[u8],
+    spans_no_row: bool,
     stints: &mut Stints,
 ) -> Result<(), rocksdb::Error> {
     let options = tuning::new_file();
     let mut file = SstFileWriter::create(&options);
     file.open(path)?;
+    if spans_no_row {
+        file.delete_range(NO_ROW, &[NO_ROW, &[0]].concat())?;
+    }
     let mut period_list = Some(period_list);
     for write in writes {
         if let EngineWrite::Put { table: Table::Period(_), .. }

@@ -11,9 +11,7 @@ use tidewell_model::storage::ReadError;
 
 use super::Rocks;
 use super::keys::{bounded, end_key, row_key};
-use crate::WriteError;
 use crate::command::Territory;
-use crate::disk::folder::Damage;
 use crate::disk::tuning::{self, Budget};
 
 const STEP_BYTES: u64 = 256 << 10;
@@ -22,17 +20,6 @@ const BYTES_PER_OPENING: u64 = 64 << 20;
 const OPEN_FILES: i32 = 128;
 const ATTEMPTS: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-impl Rocks {
-    /// Has the next start set the state aside, unless the file that the error names has gone meanwhile.
-    pub fn give_up_if_still_there(&self, ReadError(error): &ReadError) -> Result<(), WriteError> {
-        if !self.db.live_files().unwrap_or_default().iter().any(|file| error.contains(&file.name)) {
-            return Ok(());
-        }
-        self.folder.note_damage(Damage::InRows, error);
-        Err(WriteError(format!("state: {error}")))
-    }
-}
 
 pub struct Rereader {
     rocks: Arc<Rocks>,
@@ -116,7 +103,7 @@ impl Rereader {
 }
 
 /// As against a lack of memory or of file descriptors.
-pub(super) fn is_damage(error: &rocksdb::Error) -> bool {
+fn is_damage(error: &rocksdb::Error) -> bool {
     error.kind() == ErrorKind::Corruption
         || ["Input/output error", "No such file"].iter().any(|words| error.as_ref().contains(words))
 }

@@ -167,9 +167,6 @@ fn dropping_a_damaged_copys_rows_does_not_cost_the_whole_state() {
         let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
         assert!(rocks.snapshot().scan(all, &mut |_, _| true).is_err());
         if restarts {
-            let record =
-                &crate::layout::encode_stored(&Record { contents: Contents::Damaged, ..Record::BLANK });
-            rocks.write([EngineWrite::Record { group: 1, record }].into_iter()).unwrap();
             drop(rocks);
             rocks = Arc::new(open(dir.path()));
         }
@@ -196,19 +193,32 @@ fn a_file_in_which_a_read_has_failed_is_known_as_bad_after_a_restart() {
     assert!(error.contains(&open(dir.path()).bad_file().unwrap()));
 }
 
-/// Two stores may do that, but a third leaves no copy of any shard.
 #[test]
-#[should_panic(expected = "known issue: one bad block costs the whole state")]
-fn known_issue_an_ordinary_compaction_that_meets_a_bad_block_gives_up_every_copy() {
+fn a_compaction_that_meets_a_bad_block_lists_the_file_and_writes_go_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = Arc::new(open(dir.path()));
+    write_a_bad_block(&rocks);
+    let (table, key, value) = (Table::Data, &[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
+    // The first level cannot hold this many files, so the writes wait for its compaction.
+    for _ in 0..tuning::MAX_FIRST_LEVEL_FILES + 3 {
+        rocks.write([EngineWrite::Put { table, key, value }].into_iter()).unwrap();
+    }
+    assert!(rocks.bad_file().is_some() && !DataFolder::is_noted_as_damaged(dir.path()));
+    assert!(rocks.snapshot().get(table, key).unwrap().unwrap() == value[..]);
+}
+
+#[test]
+fn a_compaction_that_cannot_write_still_stops_all_writes() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
-    write_a_bad_block(&rocks);
-    let (key, value) = (&[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
-    let write = || rocks.write([EngineWrite::Put { table: Table::Data, key, value }].into_iter());
-    // The first level cannot hold this many files, so the writes wait for its compaction.
-    let goes_on = (0..2 * tuning::MAX_FIRST_LEVEL_FILES).all(|_| write().is_ok());
-    assert!(goes_on != DataFolder::is_noted_as_damaged(dir.path()));
-    assert!(goes_on, "known issue: one bad block costs the whole state");
+    let_compact(&rocks, false);
+    write_files(&rocks, tuning::FULL_FIRST_LEVEL_FILES + 1);
+    let (state, elsewhere) = (rocks.folder.state_path(), dir.path().join("elsewhere"));
+    fs::rename(&state, &elsewhere).unwrap();
+    rocks.db.compact_range::<&[u8], &[u8]>(None, None);
+    fs::rename(&elsewhere, &state).unwrap();
+    assert!(rocks.write([EngineWrite::Record { group: 1, record: b"record" }].into_iter()).is_err());
+    assert!(rocks.bad_file().is_none() && !DataFolder::is_noted_as_damaged(dir.path()));
 }
 
 /// A compaction deletes its files only when it has written all the new ones, so the disk holds both.
@@ -226,15 +236,13 @@ fn known_issue_a_compaction_takes_more_than_the_reserve() {
     assert!(old + bytes_in_files(&rocks) <= disk, "known issue: the disk is overfilled");
 }
 
-/// A store whose second look at its sound group is followed by a stall.
+/// A store that stalls at its second look at its sound group.
 struct Stalling(std::cell::Cell<u32>);
 
 impl crate::disk::Copies for Stalling {
     fn list(&self) -> Vec<crate::GroupStatus> {
-        match self.0.replace(self.0.get() + 1) {
-            0 => {}
-            1 => std::thread::sleep(std::time::Duration::from_secs(9)),
-            _ => panic!("it has looked again after the stall"),
+        if self.0.replace(self.0.get() + 1) == 1 {
+            std::thread::sleep(Duration::from_secs(9));
         }
         let voters = Vec::from_iter((0..3).map(tidewell_model::NodeId));
         let (range, replicas, leader) = (HashRange::ALL, voters.clone(), Some(voters[1]));
@@ -255,7 +263,7 @@ impl crate::disk::Copies for Stalling {
             seems_sound: true,
             sound_sources: 0,
             voters,
-            has_silent_voter: false,
+            others: crate::Others::Whole,
             awaited: Vec::new(),
             size_bytes: 0,
             copies: Vec::new(),
@@ -270,14 +278,20 @@ impl crate::disk::Copies for Stalling {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the state is given up on a view from before a stall")]
-fn known_issue_a_stalled_store_gives_up_its_state_as_it_wakes() {
+fn a_store_that_has_stalled_waits_anew_before_it_gives_up_its_state() {
     let dir = tempfile::tempdir().unwrap();
     let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
     let disk = crate::disk::Disk::open(&folder, 64 << 20).unwrap();
     write_a_bad_block(&disk.engine.rocks);
     let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
     disk.engine.rocks.snapshot().scan(all, &mut |_, _| true).unwrap_err();
-    let kept = crate::disk::BadFiles::of(&disk).watch(&Stalling(0.into()));
-    assert!(kept.is_ok(), "known issue: the state is given up on a view from before a stall");
+    let (store, last_asked_at) = (Stalling(0.into()), std::cell::Cell::new(0));
+    let announce = |intent| {
+        if intent == crate::Intent::AskForTurn {
+            last_asked_at.set(store.0.get());
+        }
+    };
+    crate::disk::BadFiles::of(&disk).watch(&store, announce).unwrap_err();
+    assert!(last_asked_at.get() > 2 && store.0.get() >= last_asked_at.get() + 12);
+    assert!(DataFolder::is_noted_as_damaged(dir.path()));
 }

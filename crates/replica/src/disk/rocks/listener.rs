@@ -1,0 +1,60 @@
+//! Keeps RocksDB going after a compaction that has met a bad block. It would otherwise refuse all later writes.
+//!
+//! Such a compaction has changed nothing, and is tried again. Every other error stays as fatal as it was, which
+//! turning off the paranoid checks would not ensure. The Rust binding has no listeners, so this uses the C interface.
+
+use std::ffi::{CStr, c_void};
+use std::sync::Arc;
+
+use librocksdb_sys as ffi;
+use rocksdb::{AsRawPtr, Options};
+
+use super::bad_files::BadFileList;
+
+/// `BackgroundErrorReason::kCompaction`.
+const COMPACTION: u32 = 1;
+
+pub(super) fn list_what_compactions_cannot_read(options: &mut Options, list: Arc<BadFileList>) {
+    // SAFETY: The options take over the listener, and the listener this count of `list`, which `release` gives back.
+    unsafe {
+        let listener = ffi::rocksdb_eventlistener_create(
+            Arc::into_raw(list).cast_mut().cast(),
+            Some(release),
+            Some(ignore_of_db),
+            Some(ignore_of_db),
+            Some(ignore_of_db),
+            Some(ignore_of_db),
+            Some(ignore),
+            Some(ignore),
+            Some(ignore_of_db),
+            Some(on_error),
+            Some(ignore),
+            Some(ignore),
+        );
+        ffi::rocksdb_options_add_eventlistener(options.as_raw_ptr(), listener);
+    }
+}
+
+unsafe extern "C" fn on_error(list: *mut c_void, reason: u32, status: *mut ffi::rocksdb_status_ptr_t) {
+    let mut error = std::ptr::null_mut();
+    // SAFETY: The listener keeps `list` alive, `status` lasts for this call, and `error` is a copy that is ours to free.
+    unsafe {
+        ffi::rocksdb_status_ptr_get_error(status, &mut error);
+        if reason == COMPACTION
+            && !error.is_null()
+            && (*list.cast::<BadFileList>()).note(&CStr::from_ptr(error).to_string_lossy())
+        {
+            ffi::rocksdb_reset_status(status);
+        }
+        ffi::rocksdb_free(error.cast());
+    }
+}
+
+unsafe extern "C" fn release(list: *mut c_void) {
+    // SAFETY: It came from `Arc::into_raw`, and a listener is destroyed once.
+    drop(unsafe { Arc::from_raw(list.cast::<BadFileList>()) });
+}
+
+extern "C" fn ignore<T>(_: *mut c_void, _: *const T) {}
+
+extern "C" fn ignore_of_db<T>(_: *mut c_void, _: *mut ffi::rocksdb_t, _: *const T) {}

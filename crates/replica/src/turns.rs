@@ -1,0 +1,51 @@
+//! Stores give up damaged states one at a time. Each tells the others how it stands, in every envelope.
+//!
+//! One goes only after it has said so for some seconds, in which it has heard all other voters, and none of them
+//! has lacked rows or had the earlier turn.
+
+/// What a store means to do with its state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intent {
+    #[default]
+    Keep,
+    /// Gives it up soon, unless a store with a lower id means to do so too.
+    AskForTurn,
+    GiveUp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Condition {
+    /// All its copies take part in their groups, and know of no damage.
+    pub is_whole: bool,
+    pub intent: Intent,
+}
+
+impl Condition {
+    pub fn to_byte(self) -> u8 {
+        (self.intent as u8) << 1 | u8::from(self.is_whole)
+    }
+
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        let intent = *[Intent::Keep, Intent::AskForTurn, Intent::GiveUp].get(usize::from(byte >> 1))?;
+        Some(Self { is_whole: byte & 1 == 1, intent })
+    }
+
+    pub fn as_seen(self, has_lower_id: bool) -> Others {
+        match self.intent {
+            Intent::GiveUp => Others::Away,
+            Intent::AskForTurn if has_lower_id => Others::Away,
+            _ if self.is_whole => Others::Whole,
+            _ => Others::Lacking,
+        }
+    }
+}
+
+/// How the stores of a group's other voters stand. The worst of them counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Others {
+    Whole,
+    /// One has a copy, of any group, that is damaged or recovering.
+    Lacking,
+    /// One is silent, or has the turn to give up its state.
+    Away,
+}
