@@ -8,10 +8,11 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use tidewell_model::CodeHash;
 use tidewell_model::limits::RUN_CPU_MS;
+use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
 use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::{CodeHash, HashSet};
 
 use crate::calls::{Ending, Job, exceeded};
 use crate::machine::Pool;
@@ -236,7 +237,7 @@ impl Paused {
     fn finish(self, ending: Ending) -> Step<Paused> {
         let logs = mem::take(&mut self.mailbox.lock().logs);
         Step::Finished(match ending {
-            Ok((result, effects)) => RunOutput { outcome: Ok(result), effects, logs },
+            Ok((result, effects)) => RunOutput { outcome: Ok(result), effects: still_wanted(effects), logs },
             Err(error) => RunOutput { outcome: Err(error), effects: Vec::new(), logs },
         })
     }
@@ -244,4 +245,18 @@ impl Paused {
 
 fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// Leaves out the sends without a delay that the run has cancelled or replaced. The store keeps no keys for those.
+fn still_wanted(mut effects: Vec<Effect>) -> Vec<Effect> {
+    let mut later_keys = HashSet::default();
+    effects.reverse();
+    effects.retain(|effect| match effect {
+        Effect::Send { key: Some(key), .. } | Effect::Cancel { key } => {
+            later_keys.insert(key.clone()) || !matches!(effect, Effect::Send { delay_ms: 0, .. })
+        }
+        _ => true,
+    });
+    effects.reverse();
+    effects
 }

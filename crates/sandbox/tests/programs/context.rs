@@ -132,6 +132,20 @@ fn effects_carry_their_options_in_order() {
 }
 
 #[test]
+fn a_run_takes_back_its_own_send_that_has_no_delay() {
+    let body = "const send = (n, key) => ctx.send('p/s', n, { delayMs: 0, key });
+        send(1, 'a'); send(2); send(3, 'b'); send(4, 'c'); ctx.cancel('a'); send(5, 'b'); send(6);
+        send(7, 'd'); ctx.send('p/s', 8, { delayMs: 9, key: 'd' }); ctx.cancel('e'); send(9, 'e')";
+    let effects = Space::new().handle(&program(body)).effects;
+    let sent = effects.iter().filter_map(|effect| match effect {
+        Effect::Send { letter, .. } => Some(letter.payload.to_string()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(sent), ["2", "4", "5", "6", "8", "9"]);
+    assert!(effects.contains(&Effect::Cancel { key: "a".into() }), "an earlier run's send may have that key");
+}
+
+#[test]
 fn a_misuse_throws_and_says_what_is_wrong() {
     let mut space = Space::new();
     for (body, words) in [
