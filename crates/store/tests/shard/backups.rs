@@ -360,3 +360,17 @@ fn a_restore_closes_a_space_whose_handlers_keep_its_followed_values_behind() {
     assert!(world.status("a").is_being_restored);
     world.ok("a", put_back(1, PutBack::Close));
 }
+
+#[test]
+fn a_restore_that_waits_does_not_close_a_space_that_is_being_deleted() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
+    assert_eq!(code_of(world.call("a", put_back(1, PutBack::Close))), ErrorCode::Unavailable);
+    let (late, seen) = (world.wave("a"), world.status("a").seq);
+    let delete = || Request::Delete { seen, key: None };
+    world.ok("a", delete());
+    assert_eq!(world.ok("a", Request::Wave(late.into())), Response::Superseded);
+    world.pass(2_000);
+    assert_eq!(world.ok("a", delete()), Response::Deleted(true));
+    assert!(!world.status("a").is_being_restored);
+}

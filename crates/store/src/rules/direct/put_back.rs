@@ -16,7 +16,7 @@ use crate::format::{Deletion, Family, Header, Span, name_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::events::idempotency::Claim;
 use crate::rules::restore::refusal;
-use crate::rules::{Cache, Edit};
+use crate::rules::{Cache, Edit, being_deleted};
 
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
@@ -82,6 +82,10 @@ impl Edit<'_> {
     fn close(&mut self, run: u64) -> Result<()> {
         if self.header.is_stand_in() {
             return Err(refusal(self.space(), "is part of a whole restore that is unfinished"));
+        }
+        // Each would wait for the other.
+        if self.header.is_being_deleted() {
+            return Err(being_deleted(self.space()));
         }
         if self.header.restoring.is_none() {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
