@@ -70,14 +70,16 @@ fn a_backup_goes_to_s3_and_comes_back() {
 
 #[test]
 fn an_upload_that_takes_over_half_a_minute_is_not_cut_off() {
-    let bucket = Server::answering(|requests| {
-        if requests.last().unwrap().starts_with("GET") {
-            return Some(response("404 Not Found", ""));
+    let is_of_rows = |request: &String| request.lines().next().unwrap().contains(".rows");
+    let bucket = Server::answering(move |requests| {
+        let request = requests.last().unwrap();
+        if is_of_rows(request) {
+            std::thread::sleep(Duration::from_secs(33));
         }
-        std::thread::sleep(Duration::from_secs(33));
-        Some(response("200 OK\r\netag: \"1\"", ""))
+        Some(response(if request.starts_with("GET") { "404 Not Found" } else { "200 OK\r\netag: \"1\"" }, ""))
     });
-    let url = format!("http://{}", bucket.address);
-    stdout(&run_with_bucket(&url, &new_space(), "backup --to s3://bucket/slow", "secret"));
-    assert_eq!(bucket.requests().iter().filter(|it| it.starts_with("PUT")).count(), 1);
+    let (url, space) = (format!("http://{}", bucket.address), new_space());
+    space.put("a", json!(1));
+    stdout(&run_with_bucket(&url, &space, "backup --to s3://bucket/slow", "secret"));
+    assert_eq!(bucket.requests().into_iter().filter(is_of_rows).count(), 1);
 }
