@@ -17,6 +17,6 @@ Two other rules were rejected. If silent machines did not count, or if any clock
 
 **Cost.** The promise on timers now counts the machines with a store, not all. Executors' clocks no longer outvote a store's, so a single store's clock is the cluster's. A clock that wrongly jumps ahead beside a dead store cannot be told from a suspend, so both survivors doubt, and new timers are late. A jump of a store's clock makes every node ask every store once.
 
-**Still open.** A machine that missed a suspend believes its clock until it hears of it, and for up to 4 s more if a store died just before. Nothing on that machine shows the suspend, so only a question to the others for each timer would help. `known_issue_a_clock_that_missed_a_suspend_…` shows it.
+[Rounds](timekeeping-kept-old-times-as-proof.md) have since replaced these rules. [A missed suspend](a-missed-suspend-is-believed-for-a-moment.md) is still believed for a moment.
 
-**Tests.** In `node/src/timekeeping/tests.rs`: `stopped_executors_…`, `a_time_that_no_clock_shows_…`, `a_late_objection_…`, `beside_a_dead_machine_a_clock_that_missed_…`, `a_doubt_ends_…` and `random_steps_delays_and_deaths_…`. The forward jump left `beside_a_dead_machine_a_wrong_clock_yields_…`, which had asked for the fourth way.
+**Tests.** In `node/src/timekeeping/tests/`: `stopped_executors_…`, `a_time_that_no_clock_shows_…`, `a_late_objection_…`, `beside_a_dead_machine_a_clock_that_missed_…`, `a_doubt_ends_…` and `random_steps_delays_and_deaths_…`. The forward jump left `beside_a_dead_machine_a_wrong_clock_yields_…`, which had asked for the fourth way.

@@ -14,4 +14,4 @@ With one answer it first took the earlier time. A tester of that fix showed that
 
 **Cost.** Four questions from each node every 5 s, and up to four more links. The simulator's nodes have no such correction, and go on testing the rules under wrong clocks.
 
-**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_timer_waits_for_as_long_as_the_clock_may_be_ahead`, and those of `node/src/timekeeping/tests.rs`.
+**Tests.** `a_leader_whose_clock_is_days_ahead_fires_no_timer_early_and_takes_fresh_keys`, `a_timer_waits_for_as_long_as_the_clock_may_be_ahead`, and those of `node/src/timekeeping/tests/`.

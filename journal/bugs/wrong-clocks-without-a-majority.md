@@ -18,6 +18,6 @@ What is left is an interval, `Now::doubt`, which each event keeps. Timers fire a
 
 This fix brought [regressions](clocks-that-were-set-right-were-not-followed.md), whose fix changed whose clocks count.
 
-**What stays open.** Machines that start with the same wrong time and hear no other see no disagreement. Two of five can be a shard's majority. They have no bound on the right time, so no stamp is safe. They would have to refuse events until most machines answer, which would stop a shard that has its majority although all clocks are right. Asking more machines at each start does not help, since those are the ones that cannot be reached.
+**What stayed open.** Machines that started with the same wrong time and heard no other believed it. [Rounds](timekeeping-kept-old-times-as-proof.md) and held timers mended that.
 
-**Tests.** Those of `node/src/timekeeping/tests.rs`, with `known_issue_machines_that_start_with_the_same_wrong_time_and_hear_no_other`; `two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cancels`; in the store, `an_event_that_may_have_been_accepted_in_time_cancels`, `a_delay_counts_from_the_latest_time_…`, `a_leader_in_doubt_of_the_time_…` and `a_leader_that_may_be_behind_bars_no_token_for_good`.
+**Tests.** Those of `node/src/timekeeping/tests/`; `two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cancels`; in the store, `an_event_that_may_have_been_accepted_in_time_cancels`, `a_delay_counts_from_the_latest_time_…`, `a_leader_in_doubt_of_the_time_…` and `a_leader_that_may_be_behind_bars_no_token_for_good`.

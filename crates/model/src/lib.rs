@@ -19,7 +19,7 @@ pub use ids::{BootId, CodeHash, DocId, Name, NodeId, Seq, ShardId, SpaceHash, Te
 pub use json::Json;
 pub use message::Message;
 pub use space::leadership::{Epoch, Leadership};
-pub use time::{Doubt, Millis, Now, UnixMs};
+pub use time::{Doubt, Millis, Now, Proven, UnixMs};
 
 /// Seeded at random, because users choose the keys. A core must never act on its iteration order.
 pub type HashMap<K, V> = foldhash::HashMap<K, V>;

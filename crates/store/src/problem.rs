@@ -29,7 +29,7 @@ impl Problem {
     }
 
     pub fn time_in_doubt() -> Self {
-        Self::refused(ErrorCode::Unavailable, "this depends on the time, and the machines' clocks disagree")
+        Self::refused(ErrorCode::Unavailable, "this depends on the time, and too few machines agree on it")
     }
 
     /// The error to show once no other copy is left to try.

@@ -88,4 +88,12 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     assert_eq!(space.send("GET timers", "").is(200)["timers"], json!([]));
     space.get("docs/fired").is(404);
     eventually("the warning", || first.cluster.logs().contains("clocks disagree").then_some(()));
+
+    // New timers are held, and so are not late by the three days.
+    space.run("later", DAY_MS);
+    let listed = space.send("GET timers", "").is(200)["timers"][0].clone();
+    assert!(listed["dueAt"].as_u64().unwrap() < now() + 5 * DAY_MS, "{listed}");
+    space.send(&format!("DELETE timers/{}", listed["id"].as_str().unwrap()), "").is(200);
+    space.run("later", 100);
+    eventually("its event", || (space.send("GET docs/fired", "").status == 200).then_some(()));
 }

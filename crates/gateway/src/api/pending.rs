@@ -25,7 +25,7 @@ impl FromStr for Place {
 }
 
 fn place_of(pending: &Pending) -> String {
-    format!("{}-{}", pending.due, pending.number)
+    format!("{}-{}", pending.place.0, pending.place.1)
 }
 
 #[derive(Serialize)]

@@ -213,11 +213,20 @@ pub enum ClusterMessage {
 /// How nodes compare their machines' wall clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeMessage {
-    /// `asked_at` is by the asker's monotonic clock.
-    Question { asked_at: crate::Millis },
-    /// What the machine's clock shows, and the time that other machines have confirmed to the node.
-    /// `has_jumped` holds from a jump of that clock until a time is confirmed again.
-    Answer { asked_at: crate::Millis, own: crate::UnixMs, trusted: Option<crate::UnixMs>, has_jumped: bool },
-    /// The receiver may go by a wrong time, and should ask again. It names no time, since clocks may be set meanwhile.
-    Objection,
+    /// `wants_finding` also has the receiver ask all stores.
+    Question { stamp: QuestionStamp, wants_finding: bool },
+    /// What the machine's clock shows, and the time on which the node last saw clocks agree, carried forward.
+    Answer { stamp: QuestionStamp, own: crate::UnixMs, agreed: Option<crate::UnixMs> },
+    /// Bounds on the time from clocks that were read after the question came, which was `held` ago.
+    Finding { stamp: QuestionStamp, held: crate::Millis, earliest: crate::UnixMs, latest: crate::UnixMs },
+    /// The sender's clock has jumped.
+    Jump,
+}
+
+/// Goes out with a question, and comes back with its replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuestionStamp {
+    pub round: u64,
+    /// By the asker's monotonic clock.
+    pub asked_at: crate::Millis,
 }

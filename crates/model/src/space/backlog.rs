@@ -48,8 +48,8 @@ pub enum PendingKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pending {
     pub due: UnixMs,
-    /// Orders those that are due at once.
-    pub number: u64,
+    /// Where it stands in the list.
+    pub place: (u64, u64),
     pub program: Name,
     pub what: PendingEffect,
 }

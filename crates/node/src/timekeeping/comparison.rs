@@ -1,49 +1,55 @@
 //! Whom a node asks for the time, and what it concludes. It does no I/O.
 //!
-//! While clocks agree it asks a few neighbours. Once any differ it asks all machines, and goes by the majority
-//! of those with a store. Executors have no say, since the map keeps those that have stopped.
-//! If it hears no majority, it goes by the time that it or others last trusted, which the monotonic clock carries
-//! forward, while some clock still shows it. Failing that, it is in doubt between the times that may be right.
+//! It asks in rounds, and its bounds on the time come from one [`Round`] alone. They stand until the next round has its
+//! own, or until a clock is seen to jump, which may mean that the monotonic clock stood still.
+//! Only machines with a store have a say, since the map keeps executors that have stopped.
+//! A node that cannot ask enough of them, or would have to ask too many, has another node do it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{MapChange, NodeInfo, TimeMessage};
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::cluster::{MapChange, NodeInfo, QuestionStamp, TimeMessage};
+use tidewell_model::{Millis, NodeId, Proven, UnixMs};
 
-use crate::clock::{Origin, Reading, Verdict, agree};
+use super::round::{Round, is_tight, narrowest};
+use crate::clock::{Bounds, Origin, Reading, Verdict, agree};
 
-const NEIGHBOURS: usize = 4;
-const INTERVAL: Millis = 5_000;
-/// For a node whose answer could end a doubt.
-const URGENT_INTERVAL: Millis = 1_000;
-/// For all but the neighbours, while a majority outvotes some clock.
-const SLOW_INTERVAL: Millis = 60_000;
-const ANSWERS_LAST: Millis = 150_000;
-/// A slower answer says too little of when its clock was read.
-const LONGEST_ROUND_TRIP: Millis = 1_000;
-/// By then a node that can be reached has been asked and has answered.
-const SILENCE: Millis = 3_000;
-/// Keeps two nodes that object to each other from doing so without a pause.
-const SHORTEST_INTERVAL: Millis = 100;
+/// A node asks up to this many stores itself. Among more, it has the first `HELPERS` that answer ask for it.
+const FEW: usize = 8;
+const HELPERS: usize = 3;
+const INTERVAL: Millis = 1_000;
+const INTERVAL_AMONG_MANY: Millis = 5_000;
+const INTERVAL_FOR_OTHERS: Millis = 500;
+/// Many clocks may jump at once.
+const INTERVAL_AFTER_A_JUMP: Millis = 100;
+/// A round that has not settled by then asks all stores, and some for their findings too.
+const HELP_AFTER: Millis = 1_500;
+/// By then a node that can be reached has answered, and a round makes do with what it has.
+pub(super) const SILENCE: Millis = 3_000;
+
+/// Only a node that stands still takes longer from the start of a round to the end of the next.
+const LIFE_OF_BOUNDS: Millis = INTERVAL_AMONG_MANY + SILENCE + 1_000;
 
 /// A node on another machine.
 struct Peer {
     info: NodeInfo,
-    asked_at: Option<Millis>,
-    /// An objection has come since it was asked.
-    is_due: bool,
-    answer: Option<Answer>,
+    /// What its clock showed last. It serves only to notice a jump.
+    clock: Option<Bounds>,
+    unanswered_since: Option<Millis>,
 }
 
+/// A question that awaits a finding.
 #[derive(Clone, Copy)]
-struct Answer {
-    at: Millis,
-    lapses_at: Millis,
-    own: Origin,
-    trusted: Option<Origin>,
-    has_jumped: bool,
-    /// It has been held against a majority's time.
-    is_checked: bool,
+struct Request {
+    stamp: QuestionStamp,
+    came_at: Millis,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Due,
+    Asked,
+    AskedForHelp,
+    Over,
 }
 
 pub(super) struct Comparison {
@@ -51,42 +57,41 @@ pub(super) struct Comparison {
     peers: BTreeMap<NodeId, Peer>,
     /// The stores on this node's machine.
     local_stores: BTreeSet<NodeId>,
-    /// How many other machines have a store.
+    /// How many stores are on other machines, and on how many.
+    other_stores: usize,
     other_machines: usize,
-    neighbours: Vec<NodeId>,
+    round: Round,
+    stage: Stage,
+    /// Those that came before the round began, and those that must wait for the next.
+    requests: BTreeMap<NodeId, Request>,
+    next_requests: BTreeMap<NodeId, Request>,
     verdict: Verdict,
-    trusted: Option<Origin>,
-    /// The time before the machine's clock jumped, until one is trusted again.
-    before_jump: Option<Verdict>,
-    /// Answers to earlier questions do not count.
-    began_at: Millis,
-    doubts_since: Option<Millis>,
-    is_disputed: bool,
+    /// The time on which clocks last agreed. In a doubt it is the best guess, and proves nothing.
+    agreed: Option<Origin>,
+    jumped_at: Option<Millis>,
     outgoing: Vec<(NodeId, TimeMessage)>,
 }
 
-fn sure(own: Origin, time: Origin) -> Verdict {
-    Verdict { own, likeliest: time, earliest: time, latest: time }
-}
-
-fn span(times: impl Iterator<Item = Origin>) -> Option<(Origin, Origin)> {
-    times.map(|time| (time, time)).reduce(|(low, high), (time, _)| (low.min(time), high.max(time)))
+fn unproven(own: Origin) -> Verdict {
+    Verdict { own, likeliest: own, bounds: Bounds::at(own), proven: Proven::Neither, lapses_at: 0 }
 }
 
 impl Comparison {
-    pub fn new(me: NodeInfo, Reading { mono, own }: Reading) -> Self {
+    /// `first_round` is random, so that no reply to an earlier start of this node counts.
+    pub fn new(me: NodeInfo, Reading { own, .. }: Reading, first_round: u64) -> Self {
         Self {
             local_stores: BTreeSet::from_iter(me.role.stores().then(|| me.id())),
             me,
             peers: BTreeMap::new(),
+            other_stores: 0,
             other_machines: 0,
-            neighbours: Vec::new(),
-            verdict: sure(own, own),
-            trusted: None,
-            before_jump: None,
-            began_at: mono,
-            doubts_since: None,
-            is_disputed: false,
+            round: Round { number: first_round, ..Round::default() },
+            stage: Stage::Due,
+            requests: BTreeMap::new(),
+            next_requests: BTreeMap::new(),
+            verdict: unproven(own),
+            agreed: None,
+            jumped_at: None,
             outgoing: Vec::new(),
         }
     }
@@ -95,8 +100,8 @@ impl Comparison {
         (self.other_machines > 0).then_some(self.verdict)
     }
 
-    pub fn doubts_since(&self) -> Option<Millis> {
-        self.doubts_since
+    pub fn jumped_at(&self) -> Option<Millis> {
+        self.jumped_at
     }
 
     pub fn has_jumped(&self, reading: Reading) -> bool {
@@ -104,13 +109,15 @@ impl Comparison {
     }
 
     pub fn lacks_answers(&self) -> bool {
-        self.doubts_since.is_some() || self.neighbours.iter().any(|&node| self.misses(node))
+        self.verdict().is_some_and(|it| it.proven != Proven::Both || !is_tight(it.bounds))
     }
 
-    /// Whether this node should be asked as soon as it shows itself.
-    pub fn misses(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.answer.is_none())
-            && (self.trusted.is_none() || self.doubts_since.is_some() || self.neighbours.contains(&node))
+    /// For a node that has shown itself, if its clock is missed.
+    pub fn question_for(&self, node: NodeId, now: Millis) -> Option<TimeMessage> {
+        let info = &self.peers.get(&node)?.info;
+        let stamp = QuestionStamp { round: self.round.number, asked_at: now };
+        (info.role.stores() && !self.round.clocks.contains_key(&info.machine))
+            .then_some(TimeMessage::Question { stamp, wants_finding: false })
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
@@ -120,7 +127,7 @@ impl Comparison {
                 self.peers.remove(&info.id());
                 self.local_stores.extend(info.role.stores().then(|| info.id()));
             } else if self.peers.get(&info.id()).is_none_or(|peer| peer.info != *info) {
-                let peer = Peer { info: info.clone(), asked_at: None, is_due: false, answer: None };
+                let peer = Peer { info: info.clone(), clock: None, unanswered_since: None };
                 self.peers.insert(info.id(), peer);
             }
         }
@@ -128,71 +135,74 @@ impl Comparison {
             self.peers.remove(node);
             self.local_stores.remove(node);
         }
-        self.other_machines = BTreeSet::from_iter(self.stores().map(|peer| &peer.info.machine)).len();
-        self.neighbours = self.choose_neighbours();
-    }
-
-    fn stores(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.values().filter(|peer| peer.info.role.stores())
-    }
-
-    /// How many machines' clocks have a say.
-    fn machines(&self) -> usize {
-        self.other_machines + usize::from(!self.local_stores.is_empty())
-    }
-
-    /// The stores that follow in the order of ids, so that all are asked about equally often. A zone's clocks may go
-    /// wrong together, so one is of another zone.
-    fn choose_neighbours(&self) -> Vec<NodeId> {
-        let ring = self.peers.range(self.me.id()..).chain(self.peers.range(..self.me.id()));
-        let stores = ring.filter(|(_, peer)| peer.info.role.stores());
-        let stranger = stores.clone().find(|(_, peer)| peer.info.zone != self.me.zone);
-        let mut machines = BTreeSet::new();
-        let chosen =
-            stranger.into_iter().chain(stores).filter(|(_, peer)| machines.insert(&peer.info.machine));
-        chosen.map(|(&node, _)| node).take(NEIGHBOURS).collect()
+        let stores = Vec::from_iter(self.peers.values().filter(|peer| peer.info.role.stores()));
+        let machines = BTreeSet::from_iter(stores.iter().map(|peer| &peer.info.machine));
+        if machines.len() != self.other_machines && self.stage == Stage::Over {
+            self.stage = Stage::Due;
+        }
+        (self.other_stores, self.other_machines) = (stores.len(), machines.len());
+        self.round.clocks.retain(|machine, _| machines.contains(machine));
     }
 
     pub fn receive(&mut self, reading: Reading, from: NodeId, message: TimeMessage) {
         self.notice_jump(reading);
         let Reading { mono, own } = reading;
+        // A reply was sent between these two moments.
+        let between = |sent_after: Millis, earliest: UnixMs, latest: UnixMs| {
+            let (earliest, latest) = (earliest as i64 - mono as i64, latest as i64 - sent_after as i64);
+            Bounds::at(earliest).join(Bounds::at(latest))
+        };
         match message {
-            TimeMessage::Question { asked_at } => {
+            TimeMessage::Question { stamp, wants_finding } => {
                 let wall = |origin| mono.saturating_add_signed(origin);
-                let (trusted, has_jumped) = (self.trusted.map(wall), self.before_jump.is_some());
-                self.outgoing
-                    .push((from, TimeMessage::Answer { asked_at, own: wall(own), trusted, has_jumped }));
-            }
-            TimeMessage::Answer { asked_at, own, trusted, has_jumped } => {
-                let is_timely =
-                    (self.began_at..=mono).contains(&asked_at) && mono - asked_at <= LONGEST_ROUND_TRIP;
-                if let Some(peer) = self.peers.get_mut(&from).filter(|_| is_timely) {
-                    let origin = |wall| wall as i64 - asked_at.midpoint(mono) as i64;
-                    let (own, trusted) = (origin(own), trusted.map(origin));
-                    let lapses_at = mono + ANSWERS_LAST;
-                    peer.answer =
-                        Some(Answer { at: mono, lapses_at, own, trusted, has_jumped, is_checked: false });
+                let answer = TimeMessage::Answer { stamp, own: wall(own), agreed: self.agreed.map(wall) };
+                self.outgoing.push((from, answer));
+                if wants_finding && self.other_machines > 0 {
+                    self.next_requests.insert(from, Request { stamp, came_at: mono });
                 }
             }
-            TimeMessage::Objection => {
-                for peer in self.peers.values_mut().filter(|peer| peer.info.role.stores()) {
-                    peer.is_due = true;
-                    if let Some(answer) = &mut peer.answer {
-                        answer.lapses_at = answer.lapses_at.min(mono + SILENCE);
-                    }
-                }
+            TimeMessage::Answer { stamp, own, agreed } if self.is_of_round(stamp) => {
+                self.agreed = self.agreed.or(agreed.map(|wall| wall as i64 - mono as i64));
+                self.hear(from, between(stamp.asked_at, own, own));
             }
+            TimeMessage::Finding { stamp, held, earliest, latest } if self.is_of_round(stamp) => {
+                self.round.take_finding(between(
+                    stamp.asked_at.saturating_add(held).min(mono),
+                    earliest,
+                    latest,
+                ));
+            }
+            TimeMessage::Answer { .. } | TimeMessage::Finding { .. } => {}
+            TimeMessage::Jump => self.start_over(own),
         }
     }
 
-    /// The monotonic clock may have stood still, and then nothing that it carries forward holds.
+    fn is_of_round(&self, stamp: QuestionStamp) -> bool {
+        self.stage != Stage::Due && stamp.round == self.round.number
+    }
+
+    fn hear(&mut self, from: NodeId, clock: Bounds) {
+        let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.info.role.stores()) else { return };
+        peer.unanswered_since = None;
+        if peer.clock.replace(clock).is_some_and(|last| !last.may_agree_with(clock)) {
+            self.start_over(clock.earliest);
+        } else {
+            let kept = self.round.clocks.entry(peer.info.machine.clone()).or_insert(clock);
+            *kept = if clock.width() < kept.width() { clock } else { *kept };
+        }
+    }
+
+    fn start_over(&mut self, heard: Origin) {
+        (self.verdict, self.stage) = (self.verdict.outdated(Bounds::at(heard)), Stage::Due);
+        self.peers.values_mut().for_each(|peer| peer.clock = None);
+    }
+
     fn notice_jump(&mut self, reading: Reading) {
         if self.has_jumped(reading) {
-            (self.began_at, self.trusted, self.before_jump) = (reading.mono, None, Some(self.verdict));
-            self.peers.values_mut().for_each(|peer| (peer.asked_at, peer.answer) = (None, None));
-            // What the others have heard of this clock is void, and they may have stood still too.
+            self.jumped_at = Some(reading.mono);
+            self.start_over(reading.own);
             if self.me.role.stores() {
-                self.outgoing.extend(self.peers.keys().map(|&node| (node, TimeMessage::Objection)));
+                self.outgoing.extend(self.peers.keys().map(|&node| (node, TimeMessage::Jump)));
             }
         }
         self.verdict.own = reading.own;
@@ -201,109 +211,98 @@ impl Comparison {
     /// Renews the verdict, and returns what is to be sent.
     pub fn advance(&mut self, reading: Reading) -> Vec<(NodeId, TimeMessage)> {
         self.notice_jump(reading);
-        let now = reading.mono;
-        for peer in self.peers.values_mut() {
-            peer.answer.take_if(|answer| now > answer.lapses_at);
+        let (now, age) = (reading.mono, reading.mono - self.round.began_at);
+        if self.other_machines == 0 {
+            (self.verdict, self.agreed, self.stage) = (unproven(reading.own), None, Stage::Due);
+            return std::mem::take(&mut self.outgoing);
         }
-        let majority = self.judge(reading);
-        let is_in_doubt = self.verdict.earliest < self.verdict.latest;
-        self.doubts_since = is_in_doubt.then(|| self.doubts_since.unwrap_or(now));
-        majority.into_iter().for_each(|time| self.object(now, time));
-        for (&node, peer) in &mut self.peers {
-            let interval = match self.neighbours.contains(&node) {
-                _ if peer.is_due => SHORTEST_INTERVAL,
-                _ if is_in_doubt && peer.answer.is_none() => URGENT_INTERVAL,
-                true => INTERVAL,
-                false if !self.is_disputed => continue,
-                false if majority.is_some() => SLOW_INTERVAL,
-                false => INTERVAL,
-            };
-            if peer.asked_at.is_none_or(|at| now >= at + interval) {
-                (peer.asked_at, peer.is_due) = (Some(now), false);
-                self.outgoing.push((node, TimeMessage::Question { asked_at: now }));
+        if now > self.verdict.lapses_at {
+            self.verdict = self.verdict.outdated(self.verdict.bounds);
+        }
+        if matches!(self.stage, Stage::Asked | Stage::AskedForHelp) {
+            self.judge(reading);
+        }
+        let interval = match self.other_stores {
+            _ if !self.next_requests.is_empty() => INTERVAL_FOR_OTHERS,
+            count if count > FEW && !self.lacks_answers() => INTERVAL_AMONG_MANY,
+            _ => INTERVAL,
+        };
+        match self.stage {
+            Stage::Due if age >= INTERVAL_AFTER_A_JUMP => self.begin_round(now),
+            Stage::Over if age >= interval => self.begin_round(now),
+            // Its helpers may be waiting for it.
+            Stage::Asked if !self.next_requests.is_empty() && !self.asks_all() => self.begin_round(now),
+            Stage::Asked if age >= HELP_AFTER => {
+                self.stage = Stage::AskedForHelp;
+                self.ask(now, usize::MAX, FEW);
             }
+            _ => {}
         }
         std::mem::take(&mut self.outgoing)
     }
 
-    /// A node whose neighbours are as wrong as itself would see no reason to ask others.
-    fn object(&mut self, now: Millis, time: Origin) {
-        for (&node, peer) in &mut self.peers {
-            let Some(answer) = peer.answer.as_mut().filter(|answer| !answer.is_checked) else { continue };
-            answer.is_checked = true;
-            if now <= answer.at + INTERVAL && !agree(answer.trusted.unwrap_or(answer.own), time) {
-                self.outgoing.push((node, TimeMessage::Objection));
-            }
+    fn begin_round(&mut self, now: Millis) {
+        let number = self.round.number.wrapping_add(1);
+        (self.round, self.stage) = (Round { number, began_at: now, ..Round::default() }, Stage::Asked);
+        self.requests.append(&mut self.next_requests);
+        if self.asks_all() {
+            self.ask(now, usize::MAX, 0);
+        } else {
+            self.ask(now, HELPERS, HELPERS);
         }
     }
 
-    /// The newest of each machine with a store.
-    fn answers(&self) -> Vec<Answer> {
-        let mut newest = BTreeMap::new();
-        for peer in self.stores() {
-            let Some(answer) = peer.answer else { continue };
-            let kept = newest.entry(&peer.info.machine).or_insert(answer);
-            *kept = if answer.at > kept.at { answer } else { *kept };
-        }
-        newest.into_values().collect()
+    fn asks_all(&self) -> bool {
+        self.other_stores <= FEW || !self.requests.is_empty()
     }
 
-    /// Where the right time lies if most machines' clocks are right. Unknown until most have been heard.
-    fn bounds(&self, sorted: &[Origin]) -> Option<(Origin, Origin)> {
-        let wrong = (self.machines() - 1) / 2;
-        let heard = Some(sorted.len()).filter(|heard| 2 * heard > self.machines())?;
-        span([sorted[wrong], sorted[heard - 1 - wrong]].into_iter())
+    /// Asks `count` stores, and the first `helpers` of them for a finding. Those that have been silent come last.
+    fn ask(&mut self, now: Millis, count: usize, helpers: usize) {
+        let stamp = QuestionStamp { round: self.round.number, asked_at: now };
+        let mut stores = Vec::from_iter(self.peers.iter_mut().filter(|(_, peer)| peer.info.role.stores()));
+        stores.sort_by_key(|(_, peer)| peer.unanswered_since.is_some_and(|since| now >= since + HELP_AFTER));
+        for (place, (&node, peer)) in stores.into_iter().take(count).enumerate() {
+            peer.unanswered_since.get_or_insert(now);
+            self.outgoing.push((node, TimeMessage::Question { stamp, wants_finding: place < helpers }));
+        }
     }
 
-    /// Returns the majority's time, if one has been heard.
-    fn judge(&mut self, Reading { mono, own }: Reading) -> Option<Origin> {
-        // Before its first map a node knows no other machine, and must not take itself for a majority.
-        if self.other_machines == 0 {
-            self.is_disputed = false;
-            (self.verdict, self.trusted, self.before_jump) = (sure(own, own), None, None);
-            return None;
+    fn judge(&mut self, Reading { mono, own }: Reading) {
+        let own_vote = (!self.local_stores.is_empty()).then_some(Bounds::at(own));
+        let machines = self.other_machines + usize::from(own_vote.is_some());
+        let is_late = mono >= self.round.began_at + SILENCE;
+        // Half of the clocks are enough, but the other half is waited for, in case that it differs.
+        let found = self.round.bounds(own_vote, if is_late { (machines - 1) / 2 } else { machines / 2 });
+        let bounds = narrowest(found, self.round.finding);
+        let is_over = is_late || bounds.is_some_and(is_tight);
+        if is_over || self.verdict.proven != Proven::Both {
+            self.conclude(own, bounds, is_late);
         }
-        let answers = self.answers();
-        let own_vote = (!self.local_stores.is_empty()).then_some(own);
-        let mut clocks = Vec::from_iter(answers.iter().map(|answer| answer.own).chain(own_vote));
-        clocks.sort_unstable();
-        let vouched = span(answers.iter().filter_map(|answer| answer.trusted).chain(self.trusted));
-        let before_jump = self.before_jump.map(|it| (it.earliest, it.latest));
-        let others = vouched.into_iter().chain(before_jump).flat_map(<[Origin; 2]>::from);
-        let all = span(clocks.iter().copied().chain([own]).chain(others)).unwrap_or((own, own));
-        self.is_disputed = !agree(all.0, own) || !agree(all.1, own);
+        if is_over {
+            self.stage = Stage::Over;
+            let requests = std::mem::take(&mut self.requests);
+            let Some(Bounds { earliest, latest }) = found else { return };
+            let [earliest, latest] = [earliest, latest].map(|origin| mono.saturating_add_signed(origin));
+            self.outgoing.extend(requests.into_iter().map(|(node, Request { stamp, came_at })| {
+                (node, TimeMessage::Finding { stamp, held: mono - came_at, earliest, latest })
+            }));
+        }
+    }
 
-        let bounds = self.bounds(&clocks);
-        let (earliest, latest) = bounds.unwrap_or(all);
-        let agreed = |(low, high): (Origin, Origin)| agree(low, high).then(|| own.clamp(low, high));
-        let majority = bounds.and_then(agreed);
-        // Another's jump counts once most have been heard, so that the wait for their answers raises no doubt.
-        let jumped = answers.iter().filter(|answer| answer.has_jumped && bounds.is_some());
-        let jumped_to = jumped.map(|answer| answer.own).chain(self.before_jump.map(|_| own)).max();
-        let remembered = vouched
-            .and_then(agreed)
-            .map(|time| self.trusted.unwrap_or(time))
-            .filter(|&time| clocks.iter().chain([&own]).any(|&clock| agree(clock, time)))
-            // A clock that has jumped past it may be the only one that noticed a suspend.
-            .filter(|&time| jumped_to.is_none_or(|clock| clock < time || agree(clock, time)));
-        // Half of the clocks include a right one, if most are right. That is too little to vouch for.
-        let unopposed = span(clocks.iter().copied())
-            .filter(|_| 2 * clocks.len() >= self.machines() && mono >= self.began_at + SILENCE)
-            .and_then(agreed);
-        let trusted = majority
-            .or((!self.is_disputed && answers.len() >= NEIGHBOURS).then_some(own))
-            .or(remembered.filter(|&time| agree(time, time.clamp(earliest, latest))));
-        self.verdict = match trusted.or(unopposed) {
-            Some(time) => sure(own, time),
-            None if !self.is_disputed => sure(own, own),
-            None => {
-                let likeliest = self.before_jump.map_or(own, |it| it.likeliest).clamp(earliest, latest);
-                Verdict { own, likeliest, earliest, latest }
-            }
+    fn conclude(&mut self, own: Origin, bounds: Option<Bounds>, is_late: bool) {
+        let guess = self.agreed.unwrap_or(own);
+        let Some(bounds) = bounds else {
+            let heard = self.round.clocks.values().copied().fold(Bounds::at(own), Bounds::join);
+            let outvotes_guess = is_late && !self.round.clocks.is_empty();
+            let likeliest = if outvotes_guess { heard.nearest_to(guess) } else { guess };
+            self.agreed = self.agreed.map(|_| likeliest);
+            self.verdict = Verdict { likeliest, ..self.verdict.outdated(heard) };
+            self.verdict.bounds.latest = heard.latest;
+            return;
         };
-        if trusted.is_some() {
-            (self.trusted, self.before_jump) = (trusted, None);
-        }
-        majority
+        let likeliest = bounds.nearest_to(if is_tight(bounds) { own } else { guess });
+        self.agreed = if is_tight(bounds) { Some(likeliest) } else { self.agreed };
+        let lapses_at = self.round.began_at + LIFE_OF_BOUNDS;
+        self.verdict = Verdict { own, likeliest, bounds, proven: Proven::Both, lapses_at };
     }
 }

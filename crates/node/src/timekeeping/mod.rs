@@ -3,6 +3,7 @@
 //! A node compares its clock with other machines' (`comparison`), and its [`Clock`] goes by the verdict.
 
 mod comparison;
+mod round;
 #[cfg(test)]
 mod tests;
 
@@ -12,15 +13,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_model::cluster::{MapChange, NodeInfo, TimeMessage};
-use tidewell_model::{Doubt, Message, Millis, NodeId, Now};
+use tidewell_model::{Message, Millis, NodeId, Now, Proven};
 
-use self::comparison::Comparison;
+use self::comparison::{Comparison, SILENCE};
 use crate::clock::{Clock, Reading, agree};
 use crate::switchboard::Switchboard;
 
-const TICK: Duration = Duration::from_secs(1);
-/// How long lanes wait for a new doubt to end. Most end within a round trip.
+const TICK: Duration = Duration::from_millis(250);
+/// How long lanes wait for the others' clocks after this machine's has jumped. Most answer within a round trip.
 const PATIENCE: Millis = 500;
+/// A doubt that may come from a start or a slow link is logged only once it has lasted this long.
+const LONG_DOUBT: Millis = 30_000;
 
 pub(crate) struct Timekeeper {
     clock: Clock,
@@ -31,7 +34,7 @@ pub(crate) struct Timekeeper {
 
 impl Timekeeper {
     pub fn new(me: NodeInfo, clock: Clock) -> Self {
-        let comparison = Mutex::new(Comparison::new(me, clock.read()));
+        let comparison = Mutex::new(Comparison::new(me, clock.read(), rand::random()));
         Self { clock, comparison, lacks_answers: AtomicBool::new(false) }
     }
 
@@ -54,9 +57,9 @@ impl Timekeeper {
 
     /// A question that goes ahead of all replies to this node is answered before the node's vote can be had.
     pub fn on_contact(&self, switchboard: &Switchboard, from: NodeId) {
-        if self.lacks_answers.load(Relaxed) && self.comparison.lock().misses(from) {
-            let asked_at = self.clock.read().mono;
-            switchboard.send(from, Message::Time(TimeMessage::Question { asked_at }));
+        if self.lacks_answers.load(Relaxed) {
+            let question = self.comparison.lock().question_for(from, self.clock.read().mono);
+            question.into_iter().for_each(|it| switchboard.send(from, Message::Time(it)));
         }
     }
 
@@ -64,17 +67,17 @@ impl Timekeeper {
         self.step(switchboard, |comparison, reading| comparison.receive(reading, from, message));
     }
 
-    /// The time for a lane's round. It blocks for a moment, since a timer that is set in doubt may be late.
+    /// The time for a lane's round. It blocks for a moment after a jump, so that programs see the right time.
     pub fn await_time(&self, switchboard: &Switchboard) -> Now {
         loop {
             let now = self.clock.now();
-            if now.doubt == Doubt::NONE {
+            if now.doubt.proven == Proven::Both {
                 return now;
             }
             if self.comparison.lock().has_jumped(self.clock.read()) {
                 self.step(switchboard, |_, _| {});
             }
-            if self.comparison.lock().doubts_since().is_some_and(|since| now.mono > since + PATIENCE) {
+            if self.comparison.lock().jumped_at().is_none_or(|at| now.mono > at + PATIENCE) {
                 return now;
             }
             std::thread::sleep(Duration::from_millis(1));
@@ -84,22 +87,30 @@ impl Timekeeper {
 
 pub(crate) async fn keep_time(switchboard: Arc<Switchboard>) {
     let keeper = &switchboard.parts().timekeeper;
-    let (mut was_wrong, mut was_in_doubt) = (false, false);
+    let (mut was_wrong, mut was_in_doubt, mut sure_at) = (false, false, keeper.clock.read().mono);
     loop {
         tokio::time::sleep(TICK).await;
-        let now = keeper.clock.now();
         keeper.step(&switchboard, |_, _| {});
+        let now = keeper.clock.now();
         let (own, origin) = (keeper.clock.read().own, now.wall as i64 - now.mono as i64);
-        let is_in_doubt = now.doubt != Doubt::NONE;
-        let is_wrong = !is_in_doubt && !agree(own, origin);
-        if is_wrong && !was_wrong {
-            let ahead_ms = own - origin;
-            tracing::warn!(ahead_ms, "this machine's clock is wrong, so the node goes by the others'");
+        if !now.doubt.is_wide() {
+            let is_wrong = !agree(own, origin) && !keeper.comparison.lock().has_jumped(keeper.clock.read());
+            if is_wrong && !was_wrong {
+                let ahead_ms = own - origin;
+                tracing::warn!(ahead_ms, "this machine's clock is wrong, so the node goes by the others'");
+            }
+            (was_wrong, was_in_doubt, sure_at) = (is_wrong, false, now.mono);
+            continue;
         }
-        if is_in_doubt && !was_in_doubt {
-            let apart_ms = now.doubt.earlier + now.doubt.later;
+        let apart_ms = now.doubt.earlier + now.doubt.later;
+        if was_in_doubt || now.mono < sure_at + if apart_ms > SILENCE { SILENCE } else { LONG_DOUBT } {
+            continue;
+        }
+        was_in_doubt = true;
+        if now.doubt.proven == Proven::Both {
             tracing::warn!(apart_ms, "clocks disagree and none has a majority, so timers may be late");
+        } else {
+            tracing::warn!("fewer than half of the stores' machines tell their time, so timers may be late");
         }
-        (was_wrong, was_in_doubt) = (is_wrong, is_in_doubt);
     }
 }

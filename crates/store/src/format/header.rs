@@ -88,6 +88,32 @@ pub struct Header {
     /// How many rows of the graph are muted. Writes are noted while there are any.
     pub muted_marks: u64,
     pub has_noted_writes: bool,
+    /// `None` if no timer is held.
+    pub stopwatch: Option<Stopwatch>,
+}
+
+/// Times the delays that began while the time was in doubt, by the monotonic clocks of the space's leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stopwatch {
+    /// It showed `reading` when this leader's clocks showed `mono` and `wall`.
+    pub leadership: Leadership,
+    pub mono: Millis,
+    pub wall: UnixMs,
+    pub reading: Millis,
+    /// No held timer is due before it shows this.
+    pub next: Millis,
+}
+
+impl Stopwatch {
+    /// A guess at when it will show `reading`.
+    pub fn date_of(self, reading: Millis) -> UnixMs {
+        self.wall + reading.saturating_sub(self.reading)
+    }
+
+    /// When this leader has to look at it, by its monotonic clock.
+    pub fn next_look(self, leadership: Leadership) -> Millis {
+        if leadership == self.leadership { self.mono + self.next.saturating_sub(self.reading) } else { 0 }
+    }
 }
 
 /// Where the derived values that triggers follow stand. Format 2 stored the first two as `false` and `true`.

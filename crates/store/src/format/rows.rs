@@ -218,6 +218,8 @@ pub struct PendingRequest {
 
 /// When a timer is due, and its number.
 pub type TimerKey = (UnixMs, u64);
+/// A timer that is due this late is held: the rest is a reading of its space's stopwatch.
+pub const HELD: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timer {

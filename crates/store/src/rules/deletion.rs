@@ -8,7 +8,7 @@
 use tidewell_model::event::{Event, EventId, Source};
 use tidewell_model::outbox::{Letter, Parcel};
 use tidewell_model::storage::{Scan, Table};
-use tidewell_model::{Doubt, ErrorCode, Name, Seq, Text, mark};
+use tidewell_model::{ErrorCode, Name, Seq, Text, mark};
 
 use super::events::idempotency::Claim;
 use super::{Cache, Edit};
@@ -53,7 +53,7 @@ impl Edit<'_> {
             return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
         // Its time parts the tenants' tokens, so one that is off either way lets in or bars the wrong ones.
-        if joined.is_none() && self.setting.now.doubt != Doubt::NONE {
+        if joined.is_none() && self.setting.now.doubt.is_wide() {
             return Err(Problem::time_in_doubt());
         }
         let seq = joined.map_or_else(|| self.begin_deletion(), |deletion| deletion.seq);

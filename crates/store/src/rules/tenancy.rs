@@ -3,7 +3,7 @@
 //! A token tells only when it was signed, by its signer's clock. If that is ahead, a token from before a deletion
 //! comes to look like one from after it. So a space remembers each time of issue that it is shown too early.
 
-use tidewell_model::{Doubt, Millis, UnixMs};
+use tidewell_model::{Millis, UnixMs};
 
 use super::Edit;
 use super::deletion::TOKEN_RESOLUTION;
@@ -43,7 +43,7 @@ impl Edit<'_> {
         }
         let leeway = |since: UnixMs| LEEWAY + now.saturating_sub(since) / LEEWAY_PARTS;
         let is_admitted = deletion.is_none_or(|it| issued - now <= leeway(it.tokens_from));
-        if !is_admitted && self.setting.now.doubt != Doubt::NONE {
+        if !is_admitted && self.setting.now.doubt.is_wide() {
             return Err(Problem::time_in_doubt());
         }
         self.put(&EARLY_TOKENS, &second, &if is_admitted { self.header.seq } else { 0 });

@@ -6,7 +6,7 @@ use tidewell_model::event::EventId;
 use tidewell_model::request::Response;
 
 use super::Snapshot;
-use crate::format::rows::{PendingRequest, REQUESTS, TIMERS, Timer};
+use crate::format::rows::{HELD, PendingRequest, REQUESTS, TIMERS, Timer};
 use crate::format::{Span, decode, pair_in};
 use crate::problem::Result;
 
@@ -24,7 +24,9 @@ impl Snapshot<'_> {
                     |((due, number), Timer { sender, key, target, letter, .. })| {
                         let to = format!("{target}/{}/{}", letter.program, letter.stream);
                         let what = PendingEffect::Timer { key, to, payload: letter.payload };
-                        Pending { due, number, program: sender, what }
+                        let held = self.header.stopwatch.zip(due.checked_sub(HELD));
+                        let date = held.map_or(due, |(stopwatch, reading)| stopwatch.date_of(reading));
+                        Pending { due: date, place: (due, number), program: sender, what }
                     },
                 ))
             }),
@@ -34,7 +36,7 @@ impl Snapshot<'_> {
                     let id = EventId::Local { space: self.rows.space.clone(), seq, leadership };
                     let url = request.url.shown().into();
                     let what = PendingEffect::Request { id, method: request.method, url, tries };
-                    Pending { due, number: seq, program, what }
+                    Pending { due, place: (due, seq), program, what }
                 }))
             }),
         };

@@ -34,6 +34,7 @@ impl Shard {
         self.end_lapsed_hold(context);
         self.check_holders(context);
         self.nudge_quiet_spaces(context);
+        self.tend_held_timers(context);
         self.fire_timers(context);
         self.start_http(context);
         self.reencrypt_secrets(context);
@@ -50,7 +51,11 @@ impl Shard {
             || self.alternation.any_waits()
             || self.turns.any_is_taken()
             || self.deletions.any_is_under_way()
-            || self.timers.first_due(now.earliest() + span).is_some()
+            || self.timers.first_due(now.floor() + span).is_some()
+            || self
+                .held_timers
+                .first_due(if now.doubt.is_wide() { now.mono + span } else { u64::MAX })
+                .is_some()
             || self.waiters.any_lapses_by(now.mono + span)
     }
 
@@ -129,8 +134,29 @@ impl Shard {
         }
     }
 
+    fn tend_held_timers(&mut self, context: &mut Context<'_>) {
+        let (mut budget, now) = (TIMERS_PER_TICK, context.now);
+        let dates_all = !now.doubt.is_wide() && now.mono >= self.dates_timers_from;
+        let mut failed = Vec::new();
+        while budget > 0
+            && let Some(space) = self.held_timers.first_due(if dates_all { u64::MAX } else { now.mono })
+        {
+            let tend =
+                |edit: &mut Edit<'_>| edit.tend_held_timers(&mut budget).map(|()| edit.header.stopwatch);
+            let tended = self.chore(context, &space, tend);
+            self.held_timers
+                .set(&space, tended.flatten().map(|it| it.next_look(self.leadership).max(now.mono)));
+            failed.extend(tended.is_none().then_some(space));
+            budget = budget.saturating_sub(COST_OF_A_SPACE);
+        }
+        for space in failed {
+            self.dates_timers_from = now.mono + RETRY_AFTER;
+            self.held_timers.set(&space, Some(self.dates_timers_from));
+        }
+    }
+
     fn fire_timers(&mut self, context: &mut Context<'_>) {
-        let (mut budget, now) = (TIMERS_PER_TICK, context.now.earliest());
+        let (mut budget, now) = (TIMERS_PER_TICK, context.now.floor());
         while budget > 0
             && let Some(space) = self.timers.first_due(now)
         {

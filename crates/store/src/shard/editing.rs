@@ -131,6 +131,9 @@ impl Shard {
         if old.next_timer != new.next_timer {
             self.timers.set(space, new.next_timer);
         }
+        if old.stopwatch != new.stopwatch {
+            self.held_timers.set(space, new.stopwatch.map(|it| it.next_look(self.leadership)));
+        }
         if new.requests > old.requests || (new.requests == 0 && old.requests > 0) {
             self.outbound.agenda.set(space, (new.requests > 0).then_some(0));
         }

@@ -78,6 +78,10 @@ pub struct Shard {
     channels: Channels,
     /// By the wall clock.
     timers: Agenda,
+    /// By the monotonic clock.
+    held_timers: Agenda,
+    /// Puts a pause after a failure to date them.
+    dates_timers_from: Millis,
     /// By the age clock.
     sweeps: Agenda,
     sweeping: Option<(Name, Sweep)>,
@@ -153,6 +157,8 @@ impl Shard {
                 now.wall,
             )),
             timers: Agenda::default(),
+            held_timers: Agenda::default(),
+            dates_timers_from: 0,
             sweeps: Agenda::default(),
             sweeping: None,
             expired: BTreeSet::new(),

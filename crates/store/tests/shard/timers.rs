@@ -5,7 +5,7 @@ use tidewell_model::outbox::{Effect, Parcel};
 use tidewell_model::request::Request;
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{Verdict, Wave};
-use tidewell_model::{Doubt, EventErrorCode};
+use tidewell_model::{Doubt, EventErrorCode, Proven};
 
 use crate::damage::spoil;
 use crate::shorthand::*;
@@ -220,4 +220,90 @@ fn a_delay_counts_from_the_latest_time_at_which_its_event_may_have_been_accepted
         world.pass(200);
         assert_eq!(sent(world), ["1"]);
     }
+}
+
+const HOUR: u64 = 3_600_000;
+const WIDE_DOUBTS: [Doubt; 4] = [
+    Doubt { later: HOUR, ..Doubt::NONE },
+    Doubt { earlier: HOUR, ..Doubt::NONE },
+    Doubt { proven: Proven::Earliest, ..Doubt::NONE },
+    Doubt { proven: Proven::Neither, ..Doubt::NONE },
+];
+
+#[test]
+fn a_timer_that_is_set_in_doubt_takes_its_delay_whatever_the_time_turns_out_to_be() {
+    for doubt in WIDE_DOUBTS {
+        for step in [None, Some(0), Some(HOUR as i64), Some(-(HOUR as i64))] {
+            in_every_mode(|world| {
+                world.install("a");
+                world.now.doubt = doubt;
+                world.emit("a", vec![send_later("2", 2_000, Some("k")), send_later("1", 1_000, None)]);
+                world.pass(500);
+                if let Some(step) = step {
+                    (world.now.wall, world.now.doubt) =
+                        (world.now.wall.saturating_add_signed(step), Doubt::NONE);
+                }
+                world.pass(400);
+                assert_eq!(sent(world), [""; 0]);
+                world.pass(200);
+                assert_eq!(sent(world), ["1"]);
+                world.pass(1_000);
+                assert_eq!(sent(world), ["1", "2"]);
+                assert!(world.keys(Table::Queues, "a", 't').is_empty());
+                assert!(world.keys(Table::Data, "a", 'k').is_empty());
+            });
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_takes_a_held_timer_over_without_trusting_its_own_monotonic_clock() {
+    for doubt in [Doubt::NONE, WIDE_DOUBTS[3]] {
+        let world = &mut World::new(Mode::Warm);
+        world.install("a");
+        world.now.doubt = WIDE_DOUBTS[0];
+        world.emit("a", vec![send_later("1", 1_000, None)]);
+        (world.now.mono, world.now.doubt) = (world.now.mono + HOUR, doubt);
+        world.change_leader();
+        world.pass(900);
+        assert_eq!(world.keys(Table::Queues, "a", 't').len(), 1);
+        world.pass(200);
+        assert_eq!(sent(world), ["1"]);
+    }
+}
+
+#[test]
+fn a_timer_that_was_held_can_be_cancelled_before_and_after_it_gets_its_date() {
+    for doubt in [Doubt::NONE, WIDE_DOUBTS[3]] {
+        in_every_mode(|world| {
+            world.install("a");
+            world.now.doubt = WIDE_DOUBTS[0];
+            world.emit("a", vec![send_later("1", 1_000, Some("k")), send_later("2", 1_000, None)]);
+            world.now.doubt = doubt;
+            world.pass(100);
+            world.emit("a", vec![cancel()]);
+            world.pass(2_000);
+            assert_eq!(sent(world), ["2"]);
+        });
+    }
+}
+
+#[test]
+fn a_time_that_too_few_clocks_vouch_for_fires_no_timer_and_starts_no_delay() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 1_000, None)]);
+    let right = world.now.wall;
+    (world.now.wall, world.now.doubt.proven) = (right + HOUR, Proven::Neither);
+    world.pass(100);
+    world.now.wall -= 2 * HOUR;
+    world.post("a");
+    (world.now.wall, world.now.doubt) = (world.now.wall + HOUR, Doubt::NONE);
+    run_next(world, vec![send_later("2", 2_000, None)]);
+    world.pass(800);
+    assert_eq!(sent(world), [""; 0]);
+    world.pass(1_000);
+    assert_eq!(sent(world), ["1"]);
+    world.pass(300);
+    assert_eq!(sent(world), ["1", "2"]);
 }

@@ -1,6 +1,7 @@
-//! A handler's effects: `timers`, `outbox` and `deliver` for sends, and `http`, `responses` and `secrets` for requests.
+//! A handler's effects: `timers`, `held_timers`, `outbox` and `deliver` for sends, and `http`, `responses` and `secrets` for requests.
 
 mod deliver;
+mod held_timers;
 pub mod http;
 pub mod outbox;
 mod responses;

@@ -14,7 +14,7 @@ use tidewell_model::outbox::Parcel;
 use tidewell_model::{Json, Millis, Name, Seq, Text, UnixMs, mark};
 
 use crate::format::rows::{
-    DUE_TIMERS, DueTimer, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name,
+    DUE_TIMERS, DueTimer, HELD, ORPHANS, Orphans, TIMER_KEYS, TIMERS, Timer, TimerKey, timer_name,
 };
 use crate::format::{Span, decode, name_in, number_in, pair_in};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -27,19 +27,21 @@ const BYTES_PER_STEP: usize = 4_096;
 /// What operators see as a marker's stream. No real stream can have this name.
 const MARKER_STREAM: &str = "(timers)";
 
-impl Edit<'_> {
-    /// When a delay that `cause` starts is surely over.
-    pub(in crate::rules) fn end_of_delay(&self, cause: &Event, delay: Millis) -> UnixMs {
-        let (earliest, latest) =
-            (cause.doubt.earliest(cause.accepted_at), cause.doubt.latest(cause.accepted_at));
-        // It was accepted before now, which may be better known by this time.
-        self.setting.now.latest().clamp(earliest, latest).saturating_add(delay)
-    }
+type Taken = Vec<(TimerKey, Timer)>;
 
-    pub(in crate::rules) fn set_timer(&mut self, due: UnixMs, timer: &Timer) {
+impl Edit<'_> {
+    /// It falls due once `delay` has surely passed since `cause` was accepted.
+    pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
+        let (now, Event { doubt, accepted_at, .. }) = (self.setting.now, cause);
+        let due = if now.doubt.is_wide() {
+            self.hold_for(delay)
+        } else {
+            // It was accepted before now, which may be better known by this time.
+            let start = now.latest().clamp(doubt.floor(*accepted_at), doubt.ceiling(*accepted_at));
+            self.date_after(start, delay)
+        };
         self.header.last_timer += 1;
         self.header.timers += 1;
-        self.look_at_timers_by(due);
         let number = self.header.last_timer;
         self.put(&TIMERS, &(due, number), timer);
         self.put(
@@ -59,15 +61,19 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        if cause.doubt.earliest(cause.accepted_at) <= due {
+        if cause.doubt.floor(cause.accepted_at) <= due {
             return self.delete_timer(timer_key);
         }
         self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);
         Ok(())
     }
 
-    /// Deletes the name that stands for this timer. False if none does, since it has been cancelled.
-    fn take_name(&mut self, timer_key: TimerKey, timer: &Timer) -> Result<bool> {
+    /// Deletes the name that stands for this timer. `None` if none does, since it has been cancelled.
+    pub(super) fn take_name(
+        &mut self,
+        timer_key: TimerKey,
+        timer: &Timer,
+    ) -> Result<Option<(Name, (u8, Text))>> {
         for key in timer.key.iter().map(Some).chain([None]) {
             let name = (timer.sender.clone(), timer_name(key, timer_key.1));
             let is_its_own = match self.get(&TIMER_KEYS, &name) {
@@ -76,10 +82,10 @@ impl Edit<'_> {
             };
             if is_its_own {
                 self.delete(&TIMER_KEYS, &name);
-                return Ok(true);
+                return Ok(Some(name));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     pub(in crate::rules) fn cancel_timers_of(&mut self, program: &Name) -> Result<()> {
@@ -108,11 +114,17 @@ impl Edit<'_> {
         }
         if orphans.cursor.is_some() {
             self.put(&ORPHANS, program, &orphans);
-            self.look_at_timers_by(self.setting.now.earliest());
+            self.look_at_timers_by(self.setting.now.floor());
         } else {
             self.delete(&ORPHANS, program);
         }
         Ok(())
+    }
+
+    pub(super) fn date_after(&mut self, start: UnixMs, delay: Millis) -> UnixMs {
+        let due = start.saturating_add(delay).min(HELD - 1);
+        self.look_at_timers_by(due);
+        due
     }
 
     fn look_at_timers_by(&mut self, time: UnixMs) {
@@ -121,7 +133,8 @@ impl Edit<'_> {
 
     /// For an operator.
     pub(in crate::rules) fn cancel_timer_at(&mut self, timer_key: TimerKey) -> Result<Seq> {
-        let gone = || Problem::not_found("the space has no such timer: it may have fallen due");
+        let fate = if timer_key.0 < HELD { "fallen due" } else { "fallen due, or got a date and a new id" };
+        let gone = || Problem::not_found(format!("the space has no such timer: it may have {fate}"));
         let timer = self.stored.get(&TIMERS, &timer_key)?.ok_or_else(gone)?;
         self.take_name(timer_key, &timer)?;
         self.delete_timer(timer_key)?;
@@ -141,13 +154,17 @@ impl Edit<'_> {
     fn count_deleted_timer(&mut self) {
         self.header.timers = self.header.timers.saturating_sub(1);
         if self.header.timers == 0 {
-            self.header.next_timer = None;
+            (self.header.next_timer, self.header.stopwatch) = (None, None);
         }
     }
 
     /// Fires the timers that are due, and deletes those of removed programs, as far as `budget` goes.
     pub fn fire_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
-        self.take_up_due_timers(now, budget)?;
+        if let Some(floor) = self.header.next_timer {
+            let (due, next) = self.take_timers(floor, now, budget)?;
+            self.header.next_timer = next.filter(|&at| at < HELD);
+            self.take_up(due)?;
+        }
         let mut removed = Vec::new();
         self.stored.scan(&ORPHANS, &Span::all(), |key, row| {
             removed.extend(name_in(key).zip(decode(row)));
@@ -156,27 +173,39 @@ impl Edit<'_> {
         removed.into_iter().try_for_each(|(program, orphans)| self.delete_orphans(&program, orphans, budget))
     }
 
-    /// Fires them, or puts them behind a marker.
-    fn take_up_due_timers(&mut self, now: UnixMs, budget: &mut usize) -> Result<()> {
-        let Some(floor) = self.header.next_timer else { return Ok(()) };
-        let (mut due, mut next) = (Vec::new(), None);
-        self.stored.scan(&TIMERS, &Span::all().from(&floor), |key, row| {
-            next = number_in(key).filter(|&at| at > now || *budget == 0);
+    /// Deletes the rows of the timers that are due from `first` to `last`. Also returns when the next is due.
+    pub(super) fn take_timers(
+        &mut self,
+        first: u64,
+        last: u64,
+        budget: &mut usize,
+    ) -> Result<(Taken, Option<u64>)> {
+        let (mut rows, mut next) = (Vec::new(), None);
+        self.stored.scan(&TIMERS, &Span::all().from(&first), |key, row| {
+            next = number_in(key).filter(|&at| at > last || *budget == 0);
             if next.is_none() {
                 *budget = budget.saturating_sub(1 + row.len() / BYTES_PER_STEP);
-                due.push((key.to_vec(), TIMERS.decode(row)));
+                rows.push((key.to_vec(), TIMERS.decode(row)));
             }
             Ok(next.is_none())
         })?;
-        self.header.next_timer = next;
-        let mut markers = BTreeMap::new();
-        for (place, (key, timer)) in (0..).zip(due) {
+        let mut taken = Vec::new();
+        for (key, timer) in rows {
             self.delete_scanned(&TIMERS, &key);
-            let Some((timer, timer_key)) = timer.ok().zip(pair_in(&key)) else {
+            let Some(timer) = pair_in(&key).zip(timer.ok()) else {
                 self.count_deleted_timer();
                 self.report_loss(TIMERS.kind)?;
                 continue;
             };
+            taken.push(timer);
+        }
+        Ok((taken, next))
+    }
+
+    /// Fires them, or puts them behind a marker.
+    pub(super) fn take_up(&mut self, due: Taken) -> Result<()> {
+        let mut markers = BTreeMap::new();
+        for (place, (timer_key, timer)) in (0..).zip(due) {
             if self.header.pending_events == 0 {
                 self.count_deleted_timer();
                 self.take_name(timer_key, &timer)?;
@@ -211,7 +240,7 @@ impl Edit<'_> {
                 self.report_loss(DUE_TIMERS.kind)?;
                 continue;
             };
-            if self.take_name(timer_key, &timer)? {
+            if self.take_name(timer_key, &timer)?.is_some() {
                 self.fire_timer(timer)?;
             } else {
                 mark!("a timer that is due is cancelled by an earlier event");

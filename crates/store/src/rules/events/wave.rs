@@ -215,8 +215,7 @@ impl Edit<'_> {
                         .map(drop);
                 }
                 let (set_at, key, target) = (self.header.seq, key.clone(), target.clone());
-                let due = self.end_of_delay(cause, *delay_ms);
-                self.set_timer(due, &Timer { set_at, sender, key, target, letter });
+                self.set_timer(cause, *delay_ms, &Timer { set_at, sender, key, target, letter });
                 Ok(())
             }
             Effect::Cancel { key } => self.cancel_timer(cause, key),

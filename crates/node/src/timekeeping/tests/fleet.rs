@@ -1,0 +1,167 @@
+//! Machines whose comparisons talk to each other, under clocks and links that the tests set.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use tidewell_model::cluster::{MapChange, NodeInfo, Role, TimeMessage};
+use tidewell_model::{Doubt, Millis, Name, NodeId, Now};
+
+use crate::clock::{Origin, Reading};
+use crate::timekeeping::comparison::Comparison;
+
+pub const HOUR: i64 = 3_600_000;
+const STEP: Millis = 50;
+const TICK: Millis = crate::timekeeping::TICK.as_millis() as Millis;
+
+#[derive(Default)]
+pub struct Machine {
+    node: Option<Comparison>,
+    mono: Millis,
+    /// How far its wall clock is ahead.
+    pub error: i64,
+    /// How long a message to it takes.
+    pub delay: Millis,
+    /// Its process stands still until then, and its clocks run.
+    pub paused_until: Millis,
+    /// What its node read last.
+    pub last_read: Origin,
+}
+
+pub struct Fleet {
+    /// In the order of their ids. The stores come first.
+    infos: Vec<NodeInfo>,
+    pub machines: Vec<Machine>,
+    /// The right time.
+    pub time: Millis,
+    pub sent: usize,
+    /// Senders, and the receivers that they do not reach.
+    pub cut: BTreeSet<(usize, usize)>,
+    /// With the time of its arrival, and its receiver.
+    in_flight: Vec<(Millis, usize, (NodeId, TimeMessage))>,
+}
+
+impl Fleet {
+    pub fn new(stores: usize, executors: usize) -> Self {
+        let info = |number| NodeInfo {
+            name: Name::new(&format!("node-{number}")).unwrap(),
+            role: Role::Both,
+            machine: format!("machine-{number}").into(),
+            zone: None,
+            address: "".into(),
+            url: "".into(),
+        };
+        let mut infos = Vec::from_iter((0..stores + executors).map(info));
+        infos.sort_by_key(NodeInfo::id);
+        infos[stores..].iter_mut().for_each(|info| info.role = Role::Executor);
+        let machines = Vec::from_iter(infos.iter().map(|_| Machine::default()));
+        Self {
+            infos,
+            machines,
+            time: 1_800_000_000_000,
+            sent: 0,
+            cut: BTreeSet::new(),
+            in_flight: Vec::new(),
+        }
+    }
+
+    pub fn running(stores: usize, executors: usize) -> Self {
+        let mut fleet = Self::new(stores, executors);
+        fleet.start(0..stores + executors);
+        fleet.pass(10_000);
+        fleet
+    }
+
+    pub fn start(&mut self, nodes: Range<usize>) {
+        for node in nodes {
+            (self.machines[node].mono, self.machines[node].paused_until) = (0, 0);
+            self.in_flight.retain(|&(_, to, _)| to != node);
+            let mut comparison =
+                Comparison::new(self.infos[node].clone(), self.reading(node), (self.sent as u64) << 32);
+            comparison.advance(self.reading(node));
+            comparison.on_map(&MapChange { nodes: self.infos.clone(), ..MapChange::default() });
+            self.machines[node].node = Some(comparison);
+        }
+    }
+
+    pub fn kill(&mut self, nodes: Range<usize>) {
+        self.machines[nodes].iter_mut().for_each(|machine| machine.node = None);
+    }
+
+    pub fn set_hours_ahead(&mut self, nodes: Range<usize>, hours: i64) {
+        self.machines[nodes].iter_mut().for_each(|machine| machine.error = hours * HOUR);
+    }
+
+    /// All monotonic clocks stand still for that long, and so do the wall clocks of those that miss it.
+    pub fn suspend(&mut self, span: i64, missed_by: &[usize]) {
+        self.time += span as Millis;
+        missed_by.iter().for_each(|&node| self.machines[node].error -= span);
+    }
+
+    pub fn reading(&self, node: usize) -> Reading {
+        let Machine { mono, error, .. } = self.machines[node];
+        Reading { mono, own: (self.time - mono) as i64 + error }
+    }
+
+    /// `None` if it is down.
+    pub fn now(&self, node: usize) -> Option<Now> {
+        Some(self.reading(node).judged_by(self.machines[node].node.as_ref()?.verdict()))
+    }
+
+    pub fn nows(&self) -> impl Iterator<Item = Now> {
+        (0..self.machines.len()).filter_map(|node| self.now(node))
+    }
+
+    pub fn fires_early(&self, now: Now) -> bool {
+        now.floor() > self.time + Doubt::SLACK
+    }
+
+    /// A timer that is set in a wide doubt is held, and gets no date.
+    pub fn dates_early(&self, now: Now) -> bool {
+        !now.doubt.is_wide() && now.latest() + Doubt::SLACK < self.time
+    }
+
+    pub fn pass(&mut self, span: Millis) {
+        self.pass_checking(span, |_, _| {});
+    }
+
+    /// Checks that no node could make a timer early.
+    pub fn pass_safely(&mut self, span: Millis) {
+        self.pass_checking(span, |fleet, node| {
+            let now = fleet.now(node).unwrap();
+            assert!(!fleet.fires_early(now) && !fleet.dates_early(now), "{node} at {}: {now:?}", fleet.time);
+        });
+    }
+
+    /// `check` is called for a node before and after each of its steps.
+    pub fn pass_checking(&mut self, span: Millis, check: impl Fn(&Self, usize)) {
+        let ids = Vec::from_iter(self.infos.iter().map(NodeInfo::id));
+        for _ in 0..span / STEP {
+            self.time += STEP;
+            self.machines.iter_mut().for_each(|machine| machine.mono += STEP);
+            let is_awake = Vec::from_iter(self.machines.iter().map(|it| it.paused_until <= self.time));
+            let ticks = |&node: &usize| is_awake[node] && self.machines[node].mono.is_multiple_of(TICK);
+            let mut queue = VecDeque::from_iter((0..ids.len()).filter(ticks).map(|node| (node, None)));
+            let arrived = self.in_flight.extract_if(.., |&mut (at, to, _)| at <= self.time && is_awake[to]);
+            queue.extend(arrived.map(|(_, node, mail)| (node, Some(mail))));
+            while let Some((node, mail)) = queue.pop_front() {
+                if self.machines[node].node.is_none() {
+                    continue;
+                }
+                check(self, node);
+                let (reading, comparison) = (self.reading(node), self.machines[node].node.as_mut().unwrap());
+                mail.into_iter().for_each(|(from, message)| comparison.receive(reading, from, message));
+                for (to, message) in comparison.advance(reading) {
+                    self.sent += 1;
+                    let (to, mail) = (ids.binary_search(&to).unwrap(), (ids[node], message));
+                    match self.machines[to].delay {
+                        _ if self.cut.contains(&(node, to)) => {}
+                        0 if is_awake[to] => queue.push_back((to, Some(mail))),
+                        delay => self.in_flight.push((self.time + delay, to, mail)),
+                    }
+                }
+                self.machines[node].last_read = reading.own;
+                check(self, node);
+            }
+        }
+    }
+}

@@ -1,0 +1,295 @@
+mod fleet;
+mod random;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidewell_model::{Doubt, Proven};
+
+use self::fleet::{Fleet, HOUR};
+
+const RIGHT: [i64; 2] = [0, 0];
+
+impl Fleet {
+    /// How many hours ahead the earliest and the latest time are that each running node thinks possible.
+    fn times(&self) -> Vec<[i64; 2]> {
+        let hours = |wall| (wall as i64 - self.time as i64 + HOUR / 2).div_euclid(HOUR);
+        self.nows().map(|now| [now.earliest(), now.latest()].map(hours)).collect()
+    }
+
+    #[track_caller]
+    fn all_are_sure_of(&self, hours: i64) {
+        assert!(self.times().iter().all(|&time| time == [hours; 2]), "{:?}", self.times());
+        assert!(self.nows().all(|now| now.doubt == Doubt::NONE));
+    }
+}
+
+#[test]
+fn the_questions_grow_with_the_number_of_machines_and_not_with_its_square() {
+    for (size, most_a_second) in [(3, 3 * 2 * 2), (40, 40 * 20), (120, 120 * 20)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.set_hours_ahead(size - 1..size, 2);
+        fleet.pass_safely(5_000);
+        fleet.sent = 0;
+        fleet.pass_checking(10_000, |fleet, node| assert_eq!(fleet.now(node).unwrap().doubt, Doubt::NONE));
+        assert!(fleet.sent <= 10 * most_a_second, "{size}: {}", fleet.sent);
+    }
+}
+
+#[test]
+fn others_ask_for_the_many_when_their_helpers_die() {
+    let mut fleet = Fleet::running(40, 0);
+    fleet.kill(0..4);
+    fleet.pass_safely(30_000);
+    fleet.sent = 0;
+    fleet.pass_checking(10_000, |fleet, _| fleet.all_are_sure_of(0));
+    assert!(fleet.sent <= 10 * 40 * 20, "{}", fleet.sent);
+}
+
+#[test]
+fn a_clock_counts_as_right_up_to_a_second_from_the_others() {
+    for (error, shown, beyond_slack) in [(400, 400, 0), (1_000, 1_000, 500), (1_001, 0, 0)] {
+        for sign in [1, -1] {
+            let mut fleet = Fleet::running(3, 0);
+            fleet.machines[0].error = sign * error;
+            fleet.pass_safely(5_000);
+            let now = fleet.now(0).unwrap();
+            assert_eq!(now.wall as i64 - fleet.time as i64, sign * shown);
+            assert_eq!((now.doubt.earlier + now.doubt.later, now.doubt.is_wide()), (beyond_slack, false));
+        }
+    }
+}
+
+#[test]
+fn three_clocks_that_all_differ_yield_to_their_median() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.set_hours_ahead(0..1, -1);
+    fleet.set_hours_ahead(2..3, 2);
+    fleet.pass_safely(2_000);
+    fleet.all_are_sure_of(0);
+}
+
+#[test]
+fn clocks_that_are_split_in_halves_leave_all_in_doubt() {
+    for size in [2, 4] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.set_hours_ahead(0..size / 2, 2);
+        fleet.pass_safely(1_000);
+        fleet.pass_checking(20_000, |fleet, _| assert_eq!(fleet.times(), vec![[0, 2]; size]));
+    }
+}
+
+#[test]
+fn no_minority_of_clocks_that_jump_misleads_a_node() {
+    for (size, hours) in [(3, 2), (4, -2), (5, 2), (7, 2), (7, -2), (21, 2)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.set_hours_ahead(0..(size - 1) / 2, hours);
+        fleet.pass_safely(2_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn a_node_that_starts_among_wrong_clocks_believes_none() {
+    let mut fleet = Fleet::new(21, 0);
+    fleet.set_hours_ahead(0..10, 2);
+    fleet.start(0..21);
+    fleet.pass_safely(1_000);
+    fleet.all_are_sure_of(0);
+}
+
+#[test]
+fn beside_a_dead_machine_a_wrong_clock_raises_a_doubt_and_programs_see_the_agreed_time() {
+    for (hours, restarts) in [(25, true), (25, false), (-1, true), (-1, false)] {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.kill(2..3);
+        fleet.pass(600_000);
+        fleet.set_hours_ahead(1..2, hours);
+        fleet.start(1..1 + usize::from(restarts));
+        fleet.pass_safely(2_000);
+        fleet.pass_checking(600_000, |fleet, _| {
+            assert_eq!(fleet.times(), [[hours.min(0), hours.max(0)]; 2]);
+            assert!(fleet.nows().all(|now| now.wall == fleet.time));
+        });
+    }
+}
+
+#[test]
+fn machines_that_start_with_no_majority_for_any_time_doubt_until_there_is_one() {
+    for (size, hours) in [(3, 25), (3, -1), (5, 25)] {
+        let (mut fleet, wrong) = (Fleet::new(size, 0), size / 2);
+        fleet.set_hours_ahead(0..wrong, hours);
+        fleet.start(0..wrong);
+        fleet.pass_safely(10_000);
+        fleet.start(wrong..wrong + 1);
+        fleet.pass_safely(10_000);
+        assert_eq!(fleet.times(), vec![[hours.min(0), hours.max(0)]; wrong + 1]);
+        fleet.start(wrong + 1..size);
+        fleet.pass_safely(2_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn machines_that_start_with_the_same_wrong_time_and_hear_no_other_prove_nothing() {
+    for size in [5, 11, 21] {
+        let mut fleet = Fleet::new(size, 0);
+        fleet.set_hours_ahead(0..size / 2, 2);
+        fleet.start(0..size / 2);
+        fleet.pass_safely(20_000);
+        assert!(fleet.nows().all(|now| now.doubt.proven == Proven::Neither));
+    }
+}
+
+#[test]
+fn machines_that_lose_the_others_go_on_firing_timers_by_their_last_early_bound() {
+    let mut fleet = Fleet::running(5, 0);
+    fleet.kill(2..5);
+    fleet.pass_safely(60_000);
+    assert!(fleet.nows().all(|now| now.floor() == fleet.time && now.doubt.is_wide()));
+}
+
+#[test]
+fn after_a_suspend_no_node_takes_the_old_time_for_sure() {
+    for (size, dead) in [(1, 0), (3, 0), (3, 1), (12, 1)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(0..dead);
+        fleet.suspend(HOUR, &[]);
+        fleet.pass_safely(2_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn clocks_that_are_set_one_by_one_are_followed_once_they_are_most() {
+    let mut fleet = Fleet::running(7, 0);
+    for node in 0..7 {
+        fleet.set_hours_ahead(node..node + 1, 1);
+        fleet.pass(1_000);
+        fleet.all_are_sure_of(i64::from(node >= 3));
+    }
+}
+
+#[test]
+fn stopped_executors_keep_no_clocks_from_being_followed() {
+    for (stores, pause) in [(3, 0), (3, 3_000), (1, 0)] {
+        let mut fleet = Fleet::running(stores, 3);
+        fleet.kill(stores..stores + 3);
+        for node in 0..stores {
+            fleet.set_hours_ahead(node..node + 1, 1);
+            fleet.pass(pause);
+        }
+        fleet.pass(1_000);
+        fleet.all_are_sure_of(1);
+    }
+}
+
+#[test]
+fn late_news_of_a_jump_moves_no_clock_that_has_been_set() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.machines[2].delay = 600;
+    fleet.suspend(HOUR, &[2]);
+    fleet.pass(500);
+    fleet.set_hours_ahead(2..3, 0);
+    fleet.pass_safely(5_000);
+    assert_eq!(fleet.times(), [RIGHT; 3]);
+}
+
+#[test]
+fn a_clock_that_missed_a_suspend_is_doubted_from_the_first_news_whoever_is_down_or_restarts() {
+    for (size, dead_for) in [(3, 200_000), (3, 0), (4, 0), (5, 0)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(2..size);
+        fleet.pass(dead_for);
+        fleet.suspend(HOUR, &[1]);
+        fleet.pass(250);
+        fleet.pass_safely(30_000);
+        fleet.start(0..1);
+        fleet.pass_safely(30_000);
+        assert_eq!(fleet.times(), [[-1, 0]; 2]);
+        fleet.set_hours_ahead(1..2, 0);
+        fleet.start(2..3);
+        fleet.pass_safely(2_000);
+        fleet.all_are_sure_of(0);
+    }
+}
+
+#[test]
+fn a_time_that_no_clock_shows_is_not_handed_round() {
+    let mut fleet = Fleet::running(5, 0);
+    fleet.kill(2..5);
+    for node in 0..2 {
+        fleet.set_hours_ahead(node..node + 1, -25);
+        fleet.pass(3_000);
+    }
+    fleet.pass(200_000);
+    assert_eq!(fleet.times(), [[-25, -25]; 2]);
+    assert!(fleet.nows().all(|now| now.doubt.is_wide()));
+}
+
+#[test]
+fn a_doubt_ends_when_half_of_the_machines_agree_and_the_rest_are_silent() {
+    for size in [2, 4] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(size / 2..size);
+        fleet.suspend(HOUR, &[]);
+        fleet.pass_safely(5_000);
+        fleet.pass_checking(20_000, |fleet, _| fleet.all_are_sure_of(0));
+    }
+}
+
+#[test]
+fn a_clock_that_jumps_beside_a_cut_link_yields_to_what_another_finds() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.cut = [(0, 2), (2, 0)].into();
+    fleet.set_hours_ahead(0..1, 25);
+    fleet.pass_safely(3_000);
+    fleet.pass_checking(30_000, |fleet, _| fleet.all_are_sure_of(0));
+}
+
+/// Any number of clocks may be wrong here, so nothing is promised until they have been set.
+#[test]
+fn random_steps_delays_and_deaths_invent_no_time_and_leave_no_doubt() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (stores, executors) = (random.random_range(1..12), random.random_range(0..4));
+        let (mut fleet, size) = (Fleet::running(stores, executors), stores + executors);
+        for _ in 0..40 {
+            let node = random.random_range(0..size);
+            match random.random_range(0..8) {
+                0 => fleet.kill(node..node + 1),
+                1 => fleet.start(node..node + 1),
+                2 | 3 => fleet.machines[node].delay = 100 * random.random_range(0..15),
+                _ => fleet.set_hours_ahead(node..node + 1, random.random_range(-1..=1)),
+            }
+            fleet.pass(1_000 * random.random_range(0..3));
+            assert!(fleet.times().as_flattened().iter().all(|hours| hours.abs() <= 1), "seed {seed}");
+        }
+        fleet.machines.iter_mut().for_each(|machine| machine.delay = 100 * random.random_range(0..4));
+        while 2 * (0..stores).filter_map(|node| fleet.now(node)).count() <= stores {
+            let node = random.random_range(0..stores);
+            fleet.start(node..node + 1);
+        }
+        for node in 0..size {
+            fleet.set_hours_ahead(node..node + 1, 0);
+            fleet.pass(1_000 * random.random_range(0..3));
+        }
+        fleet.pass(12_000);
+        assert!(fleet.times().iter().all(|&time| time == RIGHT), "seed {seed}: {:?}", fleet.times());
+        assert!(fleet.nows().all(|now| !now.doubt.is_wide()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_with_no_other_machine_never_doubts() {
+    let mut fleet = Fleet::running(1, 0);
+    fleet.set_hours_ahead(0..1, -3);
+    fleet.all_are_sure_of(-3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a clock that missed a suspend is believed for a moment")]
+fn known_issue_a_clock_that_missed_a_suspend_is_believed_until_it_hears_of_it() {
+    let mut fleet = Fleet::running(3, 0);
+    fleet.suspend(HOUR, &[1]);
+    let is_safe = !fleet.dates_early(fleet.now(1).unwrap());
+    assert!(is_safe, "known issue: a clock that missed a suspend is believed for a moment");
+}
