@@ -58,7 +58,9 @@ impl Server {
                 while stream.read_line(&mut request).unwrap() > 2 {}
                 let length = request.lines().find_map(|line| line.strip_prefix("content-length: "));
                 let length = length.map_or(0, |length| length.parse().unwrap());
-                stream.by_ref().take(length).read_to_string(&mut request).unwrap();
+                let mut body = Vec::new();
+                stream.by_ref().take(length).read_to_end(&mut body).unwrap();
+                request += &String::from_utf8_lossy(&body);
                 // The node was killed as it connected.
                 if request.is_empty() {
                     continue;
