@@ -1,8 +1,6 @@
 # A derived value's trigger passes over states
 
-**Known** from the manual. If commits come faster than a derived value is computed, its `onChange` gets one change for several of them.
-
-**Judged no bug.** The manual of 0.2.0 already said that such a trigger "sees only the values that were computed", and its promise of one event for each commit was for documents. The commit that changes a derived value is the wave that stores it, and each of those is told once. No program is given a wrong value.
+**Known** from the manual. If commits come faster than a derived value is computed, its `onChange` gets one change for several of them. **This is still so.**
 
 **Tried.** Each write was made to wait until the followed values were current, as writes do [after an import](skipped-triggers-fired-for-derived-values.md). The two quick writes of the test were then no longer taken together, since the second was refused. But on the scheduler tests' clock:
 
@@ -17,4 +15,4 @@ It breaks the promise that other programs go on beside a slow load, and no direc
 
 **What holds.** Each change that is told is between two committed states, none is told twice, the last is always told, and steady writes cannot keep the trigger from running.
 
-**Test.** `commits_that_come_faster_than_a_value_is_computed_are_told_as_one_change`.
+**Test.** `known_issue_a_trigger_on_a_derived_value_passes_over_states`.
