@@ -65,6 +65,8 @@ pub(crate) enum Message {
     Repair {
         term: u64,
     },
+    /// Answers a heartbeat, from a copy that is recovering and has forgotten nothing.
+    CatchingUp,
 }
 
 /// The sender has dropped an envelope, since it listens to another start of that store.

@@ -156,12 +156,12 @@ impl<T> Group<T> {
         self.mark_dirty(context);
         match message {
             Message::Raft { term, message } if self.is_active() => self.on_raft(context, from, term, message),
-            Message::Raft { term, message: RaftMessage::Heartbeat { .. } } if self.is_catching_up() => {
+            Message::Raft { message: RaftMessage::Heartbeat { .. }, .. } if self.is_catching_up() => {
                 self.ask_too(context, from);
-                self.send(context, from, Message::Repair { term });
+                self.send(context, from, Message::CatchingUp);
             }
             Message::Raft { .. } => self.ask_too(context, from),
-            Message::Repair { .. } if self.leadership.is_some() => self.excuse_follower(context, from),
+            Message::CatchingUp => self.excuse_follower(context, from),
             Message::Probe(probe) => self.on_probe(context, from, probe),
             Message::Answer(answer) => self.on_answer(context, from, *answer),
             Message::Fetch { nonce, after, window } => {
