@@ -20,6 +20,7 @@ With the smaller load, every phase of seeds 0 to 5 now settles in 11 to 17 s.
 **What is left.** Under the full load (`--full-load`) the machines are about 75% busy, and some stay saturated. Seeds 0 and 2 to 5 then settled within 69 s in each phase, but seed 1 had not after 258 s.
 On later code, seeds 1 and 6 needed up to 245 and 286 s of the 300 allowed. The slow runs show bursts of handshakes, as links break, and moves that go on meanwhile; neither was mended.
 Holding back all moves and handovers while any running copy lags was tried, and undone: seed 1 then needed 212 s in place of 295, but seed 3, which had needed 263 s, did not settle at all. Which seeds are slow changes with any change of a core.
+Seeds 0 to 6 were run before and after voters that catch up came to keep their votes. The slowest phase took over two minutes in three of them before and in five after, and seed 6 then did not settle. That seed had no such voter.
 With the smaller load, two runs of seed 0 print the same, and no phase of seeds 0 to 7 takes over 24 s of the 300 allowed.
 So the full load has a test of its own, `known_issue_a_slow_fleet_under_five_times_that_load_may_stay_short_of_copies`, which fails only for a broken promise.
 
