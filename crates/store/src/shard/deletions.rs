@@ -98,6 +98,7 @@ impl Shard {
         })?;
         if !was_under_way && !is_complete {
             tracing::info!(%space, "deleting a space, as the admin asked");
+            self.restores.stop_waiting(space);
             self.waiters.refuse_all_of(space, &being_deleted(space).into_error(), &mut context.out.held);
             self.channels.close_those_watching(space);
             self.end_turn(context, space);

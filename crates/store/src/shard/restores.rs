@@ -28,6 +28,10 @@ impl Restores {
         };
     }
 
+    pub fn stop_waiting(&mut self, space: &Name) {
+        self.closing.remove(space);
+    }
+
     pub fn has_closed(&self, space: &Name) -> bool {
         self.closed.contains_key(space)
     }

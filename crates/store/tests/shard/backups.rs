@@ -374,3 +374,19 @@ fn a_restore_that_waits_does_not_close_a_space_that_is_being_deleted() {
     assert_eq!(world.ok("a", delete()), Response::Deleted(true));
     assert!(!world.status("a").is_being_restored);
 }
+
+#[test]
+fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &["@p/d"])));
+    // A deletion lasts until the next whole second.
+    world.pass((1_600 - world.now.wall % 1_000) % 1_000);
+    assert_eq!(code_of(world.call("a", put_back(1, PutBack::Close))), ErrorCode::Unavailable);
+    let (late, seen) = (world.wave("a"), world.status("a").seq);
+    let delete = || Request::Delete { seen, key: None };
+    world.ok("a", delete());
+    world.pass(700);
+    assert_eq!(world.ok("a", delete()), Response::Deleted(true));
+    world.ok("a", Request::Wave(late.into()));
+    world.put("a", "doc", "1");
+}
