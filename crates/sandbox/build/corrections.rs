@@ -198,6 +198,25 @@ pub const VALUES: &[(&str, &str)] = &[
     ),
 ];
 
+/// The parser of dates that are not in ISO's form takes any number that fits nowhere else for the year.
+pub const DATES: &[(&str, &str)] = &[
+    // A date has one year, which is not between its other numbers.
+    ("bool has_year = false;", "$0 bool year_is_last = false;"),
+    (
+        "if (p - p_start > 2) {",
+        "bool is_year = p - p_start > 2 || val < 1 || val > 31;
+        if (year_is_last || (is_year && has_year)) return false;
+        year_is_last = is_year && num_index > 0; $0",
+    ),
+    (
+        "fields[0] = val;\n                    has_year = true;\n                }\n            }\n        } else",
+        "if (has_year) return false; $0",
+    ),
+    // Neither the offset after a zone's name nor the tenth digit of a fraction starts a year.
+    ("if (has_time && string_get_tzoffset(", "if ((has_time || !*is_local) && string_get_tzoffset("),
+    ("if (p - p_start == 9)\n                break;", ""),
+];
+
 /// Recursion that the engine's own check misses ends the run, and no `catch` follows.
 pub const STACK: &[(&str, &str)] = &[
     // It measures the stack that is in memory, of which WebAssembly gives a function none unless it needs some.

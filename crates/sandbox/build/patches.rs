@@ -47,6 +47,7 @@ pub fn apply(source: String) -> Result<String> {
         corrections::PARAMETERS,
         corrections::ITERATORS,
         corrections::VALUES,
+        corrections::DATES,
         corrections::STACK,
         CLOCK,
         short_cuts::ENGINE,
