@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
-import { dirname, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { after, test } from "node:test";
 import { Client } from "tidewell";
 import { BINARY, eventually, ROOT, reservePorts, run, Service, scratchFolder } from "./support.js";
@@ -126,6 +126,33 @@ test("saving an imported text deploys it, and a deleted space is deployed again"
   await tidewell("programs", "--space", "post", "remove", "mail");
   write("unrelated.ts", " ");
   await dev.prints(/Deployed post\/mail/);
+});
+
+test("a save counts in a hidden or linked folder, under any name, and after an error", async () => {
+  const runs = (result: number) =>
+    eventually(`version ${result}`, async () => (await tidewell("post", "any/p/v")) === `${result}`);
+  const program = (result: string) => `export default { on: { v: () => ${result} } };`;
+  write(".hidden/p.ts", program("1"));
+  write("tidewell.json", '{ "space": "team", "programs": { "any/p": { "source": ".hidden/p.ts" } } }');
+  await dev.prints(/Deployed any\/p/);
+  write(".hidden/p.ts", program("2"));
+  await runs(2);
+
+  symlinkSync(scratchFolder(), join(folder, "linked"));
+  for (const [at, file] of [".settings.json", "linked/a.json", "rules.geojson"].entries()) {
+    write(file, "{");
+    write(".hidden/p.ts", `import v from "../${file}" with { type: "json" };\n${program("v")}`);
+    await dev.prints(new RegExp(`${basename(file)}.*:1:1:`));
+    for (const version of [10 + at, 20 + at]) {
+      write(file, `${version}`);
+      await runs(version);
+    }
+  }
+
+  write(".hidden/p.ts", `import v from "./later";\n${program("v")}`);
+  await dev.prints(/Could not resolve ".\/later"/);
+  write(".hidden/later.ts", "export default 3;");
+  await runs(3);
 });
 
 test("what is taken out of the project file is gone, and mistakes in it are named", async () => {

@@ -8,12 +8,10 @@ use std::time::SystemTime;
 use anyhow::Result;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::project::Bundler;
+use crate::project::inputs::{self, EXTENSIONS};
 
 /// npm writes it when it has changed the packages, which are too many to look at.
 const PACKAGES_MARK: &str = "node_modules/.package-lock.json";
-const EXTENSIONS: [&str; 12] =
-    ["ts", "tsx", "mts", "cts", "js", "jsx", "mjs", "cjs", "json", "html", "css", "svg"];
 
 /// Where files never come to rest, a change counts after this many looks.
 const MOST_RESTLESS_LOOKS: u32 = 20;
@@ -73,21 +71,15 @@ impl Files {
     }
 
     fn list(&self, paths: &[PathBuf]) -> Listing {
-        let is_source = |path: &&PathBuf| {
-            path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e))
-                || Bundler::has_imported(path)
-        };
+        let is_source =
+            |path: &&PathBuf| path.extension().is_some_and(|it| EXTENSIONS.iter().any(|e| it == *e));
         let stamp = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((path, metadata.len(), metadata.modified().ok()?))
         };
-        paths
-            .iter()
-            .filter(is_source)
-            .cloned()
-            .chain([self.root.join(PACKAGES_MARK)])
-            .filter_map(stamp)
-            .collect()
+        let mut watched = inputs::all();
+        watched.extend(paths.iter().filter(is_source).cloned().chain([self.root.join(PACKAGES_MARK)]));
+        watched.into_iter().filter_map(stamp).collect()
     }
 }
 

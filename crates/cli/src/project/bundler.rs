@@ -1,13 +1,13 @@
 //! The project's own esbuild.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use serde::Deserialize;
 
+use super::inputs::{note, note_complaint, own_file};
 use crate::input;
 
 /// Packages are resolved as for a browser, which like the sandbox has none of Node's modules.
@@ -21,9 +21,6 @@ const COMMON_FLAGS: [&str; 6] = [
 ];
 /// Where npm has not run esbuild's install script, a wrapper adds a stack of its own to each error.
 const WRAPPER_STACK: &str = "\nnode:child_process:";
-
-/// The user's files that have gone into any bundle.
-static IMPORTED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 pub struct Bundler {
     esbuild: PathBuf,
@@ -40,10 +37,6 @@ impl Bundler {
              `tidewell init`, or else `npm install --save-dev esbuild`",
         )?;
         Ok(Self { esbuild, entry })
-    }
-
-    pub fn has_imported(path: &Path) -> bool {
-        IMPORTED.lock().contains(path)
     }
 
     /// One module that imports only "tidewell", with a map back to its files.
@@ -74,7 +67,7 @@ impl Bundler {
         self.esbuild(&[flags, &files.each_ref().map(String::as_str)].concat())?;
         let Metafile { inputs } = serde_json::from_str(&input::text(&metafile)?)?;
         let own: Vec<_> = inputs.iter().filter_map(|(name, input)| Some((own_file(name)?, input))).collect();
-        IMPORTED.lock().extend(own.iter().flat_map(|(path, _)| path.canonicalize()));
+        own.iter().for_each(|(path, _)| note(path));
         let mut texts = own.iter().filter(|(_, input)| input.with.get("type").is_none_or(|it| it != "bytes"));
         texts.try_for_each(|(path, _)| input::require_utf_8(path))?;
         Ok(bundle)
@@ -86,15 +79,8 @@ impl Bundler {
         let output = command.output().with_context(|| format!("cannot run {}", self.esbuild.display()))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         let complaint = complaint.split(WRAPPER_STACK).next().unwrap_or_default();
+        note_complaint(complaint);
         ensure!(output.status.success(), "esbuild failed:\n{}", complaint.trim());
         Ok(String::from_utf8(output.stdout)?)
     }
-}
-
-/// The file behind one of esbuild's names, which may end in `?raw` or ` with { … }`.
-/// A package's files are left out, since Node.js reads them as esbuild does.
-fn own_file(name: &str) -> Option<&Path> {
-    let ends = [name.len()].into_iter().chain(name.rmatch_indices(['?', '#', ' ']).map(|(at, _)| at));
-    let path = ends.map(|end| Path::new(&name[..end])).find(|path| path.is_file())?;
-    path.iter().all(|part| part != "node_modules").then_some(path)
 }

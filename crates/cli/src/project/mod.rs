@@ -2,6 +2,7 @@
 
 mod bundler;
 pub mod init;
+pub mod inputs;
 mod program;
 mod settings;
 mod source;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 
 use super::bundler::Bundler;
+use super::inputs;
 use crate::client::Refusal;
 use crate::input;
 
@@ -40,6 +41,7 @@ impl Source {
     }
 
     fn text(&self) -> Result<String> {
+        inputs::note(&self.path);
         let text = input::text(&self.path)?;
         let last_line = text.trim_end().lines().next_back().unwrap_or_default();
         let names_itself =
