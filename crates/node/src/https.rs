@@ -16,7 +16,7 @@ pub fn install_cryptography() {
     let _ = cryptography().install_default();
 }
 
-fn cryptography() -> CryptoProvider {
+pub(crate) fn cryptography() -> CryptoProvider {
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs no further C library")]
     rustls::crypto::ring::default_provider()
 }

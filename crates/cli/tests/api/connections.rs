@@ -82,6 +82,32 @@ fn an_answer_may_take_longer_than_a_silence() {
 }
 
 #[test]
+fn interim_answers_are_no_silence() {
+    let space = request_to("http", Path::new("/dev/null"), |mut stream, number| {
+        read_head(&stream);
+        for _ in (0..32).filter(|_| number == 0) {
+            std::thread::sleep(Duration::from_secs(1));
+            let _ = stream.write_all(b"HTTP/1.1 102 Processing\r\n\r\n");
+        }
+        let _ = stream.write_all(&response("200 OK", number.to_string()));
+    });
+    assert_eq!(body_of_reply(&space), "0");
+}
+
+#[test]
+fn an_attempt_whose_server_falls_silent_is_made_again() {
+    let space = request_to("http", Path::new("/dev/null"), |mut stream, number| {
+        read_head(&stream);
+        stream.write_all(&response("200 OK", number.to_string())).unwrap();
+        if number == 0 {
+            // Until the node hangs up.
+            let _ = stream.read(&mut [0]);
+        }
+    });
+    assert_eq!(body_of_reply(&space), "1");
+}
+
+#[test]
 fn a_close_without_tls_s_notice_ends_a_body_unless_more_was_announced() {
     let dir = tempfile::tempdir().unwrap();
     let answers = vec![

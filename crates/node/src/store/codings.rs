@@ -1,4 +1,4 @@
-//! Undoes the compression of a response's body. reqwest's own would stop at gzip's first member.
+//! Undoes the compression of a response's body.
 
 use std::io::{self, Read};
 

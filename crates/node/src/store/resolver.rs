@@ -8,10 +8,13 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
+use futures_util::future::BoxFuture;
+use hyper_util::client::legacy::connect::dns::Name;
 use parking_lot::Mutex;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::broadcast;
+use tower_service::Service;
 
 type Found = Result<Vec<SocketAddr>, Arc<io::Error>>;
 
@@ -43,10 +46,18 @@ impl Resolver {
     }
 }
 
-impl Resolve for Resolver {
-    fn resolve(&self, name: Name) -> Resolving {
+impl Service<Name> for Resolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = anyhow::Error;
+    type Future = BoxFuture<'static, anyhow::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<anyhow::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
         let receiver = self.join_or_start(name.as_str());
-        Box::pin(async move { Ok(Box::new(receiver?.recv().await??.into_iter()) as Addrs) })
+        Box::pin(async move { Ok(receiver?.recv().await??.into_iter()) })
     }
 }
 
@@ -72,7 +83,7 @@ mod tests {
             _ => Err(io::Error::other("no such name")),
         };
         let resolver = Resolver { look_up, under_way: Arc::default() };
-        let resolve = |name: &str| resolver.resolve(name.parse().unwrap());
+        let resolve = |name: &str| resolver.clone().call(name.parse().unwrap());
         let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         runtime.block_on(async {
             let slow: Vec<_> = (0..1_000).map(|_| resolve("slow.test")).collect();

@@ -2,27 +2,34 @@
 //!
 //! A URL or a header may hold a secret, so no message made here quotes either.
 
+mod connections;
+
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use http::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_LENGTH, HeaderValue};
+use http::{Method, Request};
+use http_body_util::Full;
 use parking_lot::Mutex;
-use reqwest::header::{ACCEPT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue};
-use reqwest::{Client, Method, Url, redirect};
+use percent_encoding::percent_decode_str;
 use tidewell_model::Millis;
 use tidewell_store::{HttpJob, HttpResult, Places};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
+use tokio::time::timeout_at;
+use url::Url;
 
+use self::connections::{Client, new_client};
 use super::inbox::{Input, StoreInbox};
-use super::resolver::Resolver;
 use super::{codings, responses};
 
-const SILENCE: Duration = Duration::from_secs(30);
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(10 * 60);
 /// For all shards, beside their reserves. One host, or one space, gets half of them at most.
 const PLACES: usize = 2_048;
-const RESPONSE_HEADERS: usize = 1_000;
 
 /// A host, on one port or on any.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,7 +95,7 @@ impl Requester {
         };
         let (requester, inbox) = (self.clone(), inbox.clone());
         self.runtime.spawn(async move {
-            let result = requester.attempt(&job).await.unwrap_or_else(responses::missing);
+            let result = requester.attempt(&job).await;
             requester.places.lock().give_back(&job.ticket.space, host, place, &result, requester.now());
             inbox.mailbox.put(Input::HttpDone(Box::new((job.ticket, result))));
         });
@@ -98,65 +105,63 @@ impl Requester {
         self.born.elapsed().as_millis() as Millis
     }
 
-    async fn attempt(&self, job: &HttpJob) -> reqwest::Result<HttpResult> {
+    async fn attempt(&self, job: &HttpJob) -> HttpResult {
+        let deadline = (Instant::now() + LONGEST_ATTEMPT).into();
         let (Ok(url), Ok(method)) = (Url::parse(&job.url.0), Method::from_str(&job.method)) else {
-            return Ok(HttpResult::Refused("the request's URL or method is not valid".into()));
+            return HttpResult::Refused("the request's URL or method is not valid".into());
         };
         if !self.allowed.iter().any(|host| host.allows(&url)) {
-            return Ok(HttpResult::Refused("the URL's host is not among the nodes' --allow-host".into()));
+            return HttpResult::Refused("the URL's host is not among the nodes' --allow-host".into());
         }
-        let expects_body = [Method::POST, Method::PUT, Method::PATCH].contains(&method);
         let is_secure = url.scheme() == "https";
+        let request = match request_for(job, method, url) {
+            Ok(request) => request,
+            Err(error) => return HttpResult::Refused(format!("{error:#}")),
+        };
         let client = if is_secure { &self.secure } else { &self.plain };
-        let mut request = match client.get_or_try_init(async || new_client(is_secure)).await {
-            Ok(client) => client.request(method, url),
+        let client = match client.get_or_try_init(async || new_client(is_secure)).await {
+            Ok(client) => client,
             Err(error) => {
-                let cause = format!("the node cannot make requests: {:#}", anyhow::Error::new(error));
+                let cause = format!("the node cannot make requests: {error}");
                 tracing::warn!("{cause}");
-                return Ok(HttpResult::Failed(cause));
+                return HttpResult::Failed(cause);
             }
         };
-        for (name, value) in &job.headers {
-            // These would let a program reach another site at the same address, or smuggle a request.
-            if ["host", "content-length", "transfer-encoding"]
-                .iter()
-                .any(|own| name.eq_ignore_ascii_case(own))
-            {
-                return Ok(HttpResult::Refused(format!("a program cannot set the header {name}")));
-            }
-            // As bytes, since a string may hold only ASCII.
-            request = request.header(name.as_str(), value.0.as_bytes());
+        match timeout_at(deadline, client.request(request)).await {
+            Ok(Ok(response)) => responses::read(response, deadline).await,
+            Ok(Err(error)) => responses::missing(error.into()),
+            Err(_) => HttpResult::Failed(responses::TOO_LONG.into()),
         }
-        match job.body.as_ref().filter(|body| !body.is_empty()) {
-            Some(body) => request = request.body(body.clone()),
-            // hyper would give no length at all, which some servers refuse with 411.
-            None if expects_body => request = request.header(CONTENT_LENGTH, 0),
-            None => {}
-        }
-        Ok(responses::read(request.send().await?).await)
     }
 }
 
-fn new_client(is_secure: bool) -> reqwest::Result<Client> {
-    crate::install_cryptography();
-    let builder = if is_secure { Client::builder() } else { Client::builder().tls_certs_only([]) };
-    builder
-        .redirect(redirect::Policy::none())
-        .no_proxy()
-        .http1_only()
-        .read_timeout(SILENCE)
-        .timeout(LONGEST_ATTEMPT)
-        .default_headers(HeaderMap::from_iter([(
-            ACCEPT_ENCODING,
-            HeaderValue::from_static(codings::ACCEPTED),
-        )]))
-        .dns_resolver(Resolver::of_the_system())
-        // A head that cannot be read is final, so take all that browsers do.
-        .http1_max_headers(RESPONSE_HEADERS)
-        .http1_allow_obsolete_multiline_headers_in_responses(true)
-        .http1_allow_spaces_after_header_name_in_responses(true)
-        .http1_ignore_invalid_headers_in_responses(true)
-        .build()
+fn request_for(job: &HttpJob, method: Method, mut url: Url) -> anyhow::Result<Request<Full<Bytes>>> {
+    let body = job.body.clone().unwrap_or_default();
+    let mut request = Request::builder();
+    if !url.username().is_empty() || url.password().is_some() {
+        let pair = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        let encoded = BASE64_STANDARD.encode(&*percent_decode_str(&pair).decode_utf8_lossy());
+        request = request.header(AUTHORIZATION, format!("Basic {encoded}"));
+        url.set_username("").and(url.set_password(None)).expect("an allowed URL has a host");
+    }
+    for (name, value) in &job.headers {
+        // These would let a program reach another site at the same address, or smuggle a request.
+        if ["host", "content-length", "transfer-encoding"].iter().any(|own| name.eq_ignore_ascii_case(own)) {
+            bail!("a program cannot set the header {name}");
+        }
+        // As bytes, since a string may hold only ASCII.
+        request = request.header(name.as_str(), value.0.as_bytes());
+    }
+    // hyper would give no length at all, which some servers refuse with 411.
+    if body.is_empty() && [Method::POST, Method::PUT, Method::PATCH].contains(&method) {
+        request = request.header(CONTENT_LENGTH, 0);
+    }
+    let request = request.method(method).uri(url.as_str()).body(Full::from(body));
+    let mut request = request.context("the request is not valid")?;
+    for (name, value) in [(ACCEPT, "*/*"), (ACCEPT_ENCODING, codings::ACCEPTED)] {
+        request.headers_mut().try_entry(name)?.or_try_insert(HeaderValue::from_static(value))?;
+    }
+    Ok(request)
 }
 
 #[cfg(test)]
