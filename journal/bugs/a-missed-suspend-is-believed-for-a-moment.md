@@ -6,7 +6,7 @@
 
 **Cause.** Nothing on that machine shows the suspend. Until a message comes, it is in the same state as a machine that never slept.
 
-**What was done.** [Rounds](timekeeping-kept-old-times-as-proof.md) end the belief with the first news: another store's report of its own jump, or the next round's answers. That takes about a second, or 5 s among more than eight other stores, and 3 s more if nobody answers. A dead store no longer adds to it. Timers whose handlers commit during the doubt that follows are held, and so are right.
+**What was done.** [Rounds](timekeeping-kept-old-times-as-proof.md) end the belief with the first news: another store's report of its own jump, or the next round's answers. That takes about a second, or 5 s among more than eight other stores, and 3 s more if nobody answers. A dead store no longer adds to it. Also holding the timers of earlier events during the doubt that follows was tried and undone: after an ordinary outage, it let events cancel timers that had been due before them.
 
 **Why it stays.** An event's time is fixed when it is accepted, and a later leader cannot tell a wrong one from that of an event which has waited through an outage. So there are two complete fixes, and neither was built:
 

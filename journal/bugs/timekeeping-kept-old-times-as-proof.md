@@ -16,8 +16,8 @@ Round trips count towards the bounds, and a timer's two readings may each be hal
 
 - With over half of the stores' machines down and not removed, deletions get 503. Timers that have a date wait under a leader that has restarted since. That includes the time between `cluster recover` and the first new store. Fenced stores still count, since one can join again under its name.
 - Beside a dead store, a clock that is behind makes dated timers late by as much, until it is set or the store returns.
-- A held timer takes a second write, and a new id. Its delay counts from its handler's commit.
+- A held timer takes a second write, and a new id. Its delay counts from its handler's commit, and an event can cancel it until it fires. Answers that take over half a second also move the last moment for a cancel.
 - A small cluster asks every second instead of every 5 s. In a large one, about four stores ask all others twice a second, and all nodes link to three of them. That has run with 120 machines in the model, and not on a real fleet.
 - One byte in each header and each pending event.
 
-**Tests.** `node/src/timekeeping/tests/random.rs` asserts that no timer is early and no doubt outlasts the faults, under wrong, jumping and suspended clocks, pauses, restarts, deaths, cut links and late messages. The former rules fail it in 997 of 1,000 seeds, and these passed 20,000. It excuses only [the moment after a missed suspend](a-missed-suspend-is-believed-for-a-moment.md). The other tests of that folder, and the last four of `store/tests/shard/timers.rs`, show single cases.
+**Tests.** `node/src/timekeeping/tests/random.rs` asserts that no timer is early and no doubt outlasts the faults, under wrong, jumping and suspended clocks, pauses, restarts, deaths, cut links and late messages. The former rules fail it in 997 of 1,000 seeds, and these passed 20,000. It excuses only [the moment after a missed suspend](a-missed-suspend-is-believed-for-a-moment.md). The other tests of that folder, and the last five of `store/tests/shard/timers.rs`, show single cases.

@@ -112,11 +112,11 @@ impl Comparison {
         self.verdict().is_some_and(|it| it.proven != Proven::Both || !is_tight(it.bounds))
     }
 
-    /// For a node that has shown itself, if its clock is missed.
+    /// For a node that can be reached, if its clock is missed. An answer that waited for the link says too little.
     pub fn question_for(&self, node: NodeId, now: Millis) -> Option<TimeMessage> {
         let info = &self.peers.get(&node)?.info;
         let stamp = QuestionStamp { round: self.round.number, asked_at: now };
-        (info.role.stores() && !self.round.clocks.contains_key(&info.machine))
+        (info.role.stores() && !self.round.clocks.get(&info.machine).copied().is_some_and(is_tight))
             .then_some(TimeMessage::Question { stamp, wants_finding: false })
     }
 
@@ -163,7 +163,11 @@ impl Comparison {
             }
             TimeMessage::Answer { stamp, own, agreed } if self.is_of_round(stamp) => {
                 self.agreed = self.agreed.or(agreed.map(|wall| wall as i64 - mono as i64));
-                self.hear(from, between(stamp.asked_at, own, own));
+                let clock = between(stamp.asked_at, own, own);
+                self.hear(from, clock);
+                if !is_tight(clock) && self.stage != Stage::Over {
+                    self.outgoing.extend(self.question_for(from, mono).map(|question| (from, question)));
+                }
             }
             TimeMessage::Finding { stamp, held, earliest, latest } if self.is_of_round(stamp) => {
                 self.round.take_finding(between(

@@ -307,3 +307,17 @@ fn a_time_that_too_few_clocks_vouch_for_fires_no_timer_and_starts_no_delay() {
     world.pass(300);
     assert_eq!(sent(world), ["1", "2"]);
 }
+
+#[test]
+fn a_doubt_after_an_events_acceptance_lets_no_late_event_cancel_its_timer() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.post("a");
+    world.pass(200);
+    world.post("a");
+    world.now.doubt.proven = Proven::Earliest;
+    run_next(world, vec![send_later("1", 100, Some("k"))]);
+    run_next(world, vec![cancel()]);
+    world.pass(200);
+    assert_eq!(sent(world), ["1"]);
+}

@@ -293,3 +293,12 @@ fn known_issue_a_clock_that_missed_a_suspend_is_believed_until_it_hears_of_it() 
     let is_safe = !fleet.dates_early(fleet.now(1).unwrap());
     assert!(is_safe, "known issue: a clock that missed a suspend is believed for a moment");
 }
+
+#[test]
+fn answers_that_waited_for_their_link_raise_no_doubt() {
+    for outage in (1_000..2_800).step_by(100) {
+        let mut fleet = Fleet::running(3, 0);
+        fleet.machines[1..].iter_mut().for_each(|machine| machine.paused_until = fleet.time + outage);
+        fleet.pass_checking(8_000, |fleet, _| assert_eq!(fleet.now(0).unwrap().doubt, Doubt::NONE));
+    }
+}

@@ -33,7 +33,7 @@ impl Edit<'_> {
     /// It falls due once `delay` has surely passed since `cause` was accepted.
     pub(in crate::rules) fn set_timer(&mut self, cause: &Event, delay: Millis, timer: &Timer) {
         let (now, Event { doubt, accepted_at, .. }) = (self.setting.now, cause);
-        let due = if now.doubt.is_wide() {
+        let due = if doubt.is_wide() && now.doubt.is_wide() {
             self.hold_for(delay)
         } else {
             // It was accepted before now, which may be better known by this time.
