@@ -33,6 +33,8 @@ refuses all later writes. Without such a compaction the file would have stayed, 
 So one bad block costs a store the rows of all its copies, and of that one twice. A node now starts itself again after writing `DAMAGED`, so the repair
 needs no supervisor. That resets its counters, and hence the gauge of folders that are set aside. If all three stores of a group do it within the same seconds, the group waits, and its rows are in their `corrupt-N/`.
 
+The last row has since changed: [a compaction no longer stops the store, and stores take turns](bugs/a-compaction-cost-every-state.md).
+
 ## The log
 
 Entries are read as a follower's request would read them, and each file as a start would, after dropping it from the page cache.

@@ -11,7 +11,8 @@
 - A listener clears the error of a compaction that could not read a file. All other errors stay fatal. Turning off the paranoid checks would also have hidden failed writes of compactions, and files that cannot be opened.
 - Adding a file reads one block of each older file in its range, and failed at a bad one too. The write is repeated behind a new file with one tombstone, which ends that search.
 - Each envelope between stores says whether all of the sender's copies are whole, and whether it means to give up its state. The lowest id goes first, and the next waits until that store is whole again.
-- The scrub reports a group's rows once for as long as there is a bad file. Scans of the new rows can still run into the block, and at first the store replaced its copies for ever.
+- The scrub reports rows once for as long as there is a bad file. Scans of the new rows can still run into the block, and at first the store replaced its copies for ever.
+- A compaction may still find the block in its cache, and replace the file. The state then stays.
 
 Three leads were true and are mended with it. A read that failed with EIO listed no file. A store with a bad file and no copies stayed unready. One whose copy had been demoted was ready in spite of its bad file.
 

@@ -6,8 +6,12 @@
 
 **Cause.** What was to be compacted was known only in memory.
 
-**Tried, and undone.** A start cut the documents' key space into pieces, and compacted those that were large on disk and nearly empty when read. A tester of that fix gave a single store a bad block too. Each start's compaction then met the block, and the store stopped within a second, too soon for an export. That is worse than a disk that is freed late.
+**Fix.** A start cuts the documents' key space into pieces of at most a 32nd of the store, or one space, and compacts those that are large on disk and nearly empty when read. It does so only if the result fits on the disk.
 
-**Still open.** A start would have to know that the last one's compaction had failed, and RocksDB reports that only at the next write. A mark on the disk would do; it was not built.
+**What failed.** This was undone once: a single store with a bad block stopped within a second of each start, as that compaction met the block. It came back when [such a compaction no longer stopped a store](a-compaction-cost-every-state.md).
 
-**Test.** `known_issue_a_restart_between_a_deletion_and_its_compaction_frees_no_disk`.
+**What it cost.** Each start reads up to 1 MiB of each piece in the background, which is some tens of MiB.
+
+**What is left.** Deleted rows that share their piece with live ones wait for an ordinary compaction. The check for room has no test.
+
+**Test.** `a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk`.

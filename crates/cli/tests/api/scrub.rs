@@ -1,5 +1,6 @@
 //! Damage to files that nothing reads.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -79,14 +80,15 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
         wait_for_passes(&space, node, 2);
         assert_eq!(metric(&space, node, FINDINGS), 0, "{}", log_of(&space, node));
         let (folders, starts) =
-            (metric(&space, node, FOLDERS), log_of(&space, node).matches("started").count());
-        damage(&space.cluster.nodes[node].data.join("state"), "sst", text, 50_000);
-        eventually("the store to start anew", || {
-            (log_of(&space, node).matches("started").count() > starts).then_some(())
-        });
+            (metric(&space, node, FOLDERS), log_of(&space, node).matches("starting again").count());
+        let file = damage(&space.cluster.nodes[node].data.join("state"), "sst", text, 50_000);
+        eventually("the bad file to go", || (!file.exists()).then_some(()));
+        // A file's first block may be in the cache, from which a compaction can then replace the file.
+        let is_set_aside = log_of(&space, node).matches("starting again").count() > starts;
+        assert!(is_set_aside || text == "<999><999>");
         space = Space::once_ready(space.into_cluster(), "cold");
         wait_until_whole(&space, node);
-        assert_eq!(metric(&space, node, FOLDERS), folders + 1);
+        assert_eq!(metric(&space, node, FOLDERS), folders + u64::from(is_set_aside));
     }
     assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
     assert!(small(&space).get("docs/doc").text == value(999));
@@ -213,7 +215,9 @@ fn stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn() 
         (0..).map(|number| format!("small-{number}")).find(is_inside).unwrap()
     });
     for (node, name) in names.iter().enumerate() {
-        (0..9).for_each(|id| _ = on(name).put(&id.to_string(), value(990 + node)));
+        // In one commit, and so in one file.
+        let set = BTreeMap::from_iter((0..9).map(|id| (id, format!("<99{node}>").repeat(20_000))));
+        on(name).send("POST commit", json!({ "set": set })).is(200);
     }
     let doomed = on("doomed");
     (0..2 * DOCS).for_each(|number| _ = doomed.put(&format!("{number:03}"), value(500 + number)));

@@ -64,7 +64,9 @@ impl DiskEngine {
         let buffers = vec![Arc::new(SharedBuffer::new(spares.take(&[]).0))];
         let base = Arc::new(rocks.snapshot());
         Ok(DiskEngine {
-            bases: VecDeque::from([(Arc::downgrade(&base), Shrinkage::default())]),
+            // The first stands for those of earlier processes.
+            bases: [(Weak::new(), Shrinkage::default()), (Arc::downgrade(&base), Shrinkage::unknown())]
+                .into(),
             top: Layer::new(buffers[0].clone(), Below::Rocks(base)),
             buffers,
             spares,
@@ -219,8 +221,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the deleted rows keep their disk")]
-    fn known_issue_a_restart_between_a_deletion_and_its_compaction_frees_no_disk() {
+    fn a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk() {
         let (table, key) = (Table::Data, |space: u64, row: u64| [space, row].map(u64::to_be_bytes).concat());
         let keys = Vec::from_iter((0..100).map(|row| key(7, row)));
         let each_row = Vec::from_iter(keys.iter().map(|key| EngineWrite::Delete { table, key }));
@@ -244,7 +245,7 @@ mod tests {
             engine.compact_unread();
             // That waits for its threads.
             drop(engine);
-            assert!(rocks.size(HashRange::ALL) < 4 << 20, "known issue: the deleted rows keep their disk");
+            assert!((2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)));
         }
     }
 

@@ -39,6 +39,10 @@ pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
 pub use wipe::{Wipe, Wiper};
 
+use self::rocks::Rocks;
+use self::tuning::Budget;
+use crate::{EngineWrite, records_without_rows};
+
 /// The folder stays locked for as long as either part lives.
 pub struct Disk {
     pub log: Arc<DiskLog>,
@@ -79,7 +83,13 @@ impl Disk {
     /// The log holds all that the store has promised. So any number of stores may do this at once, while one has the rows.
     fn reset_state(folder: &Arc<DataFolder>, memory_bytes: usize) -> Result<(), OpenError> {
         folder.raise_format()?;
-        let kept_in = folder.set_state_aside(|| DiskEngine::open(folder, true, memory_bytes).map(drop))?;
+        // Without its record a copy recovers too, but waits for all voters.
+        let records = records_without_rows(rocks::read_records(folder));
+        let kept_in = folder.set_state_aside(|| {
+            let rocks = Rocks::open(folder, true, &Budget::of(memory_bytes))?;
+            let writes = records.iter().map(|(group, record)| EngineWrite::Record { group: *group, record });
+            Ok(rocks.write(writes).map_err(std::io::Error::other)?)
+        })?;
         tracing::error!(kept_in = %kept_in.display(), "the state is corrupt, and will be fetched from the other copies");
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! the damaged file to `give_up.rs`.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -47,9 +47,9 @@ pub struct Scrubber {
     /// By group, where its log ended when it was reported. A new copy keeps those entries until they are cut, but
     /// does not need them.
     reported: BTreeMap<ShardId, u64>,
-    /// The groups whose rows have been reported since there is a bad file. A scan of the new rows may still run into it,
-    /// and a store that replaced copies for ever would never give up its state.
-    reported_rows: BTreeSet<ShardId>,
+    /// Since there is a bad file. Scans of new rows and of other groups may run into it too, and a store that kept
+    /// replacing copies would never give up its state.
+    has_reported_rows: bool,
 }
 
 impl Scrubber {
@@ -59,7 +59,7 @@ impl Scrubber {
             rocks: disk.engine.rocks.clone(),
             counts,
             reported: BTreeMap::new(),
-            reported_rows: BTreeSet::new(),
+            has_reported_rows: false,
         }
     }
 
@@ -151,15 +151,13 @@ impl Scrubber {
 
     fn scrub_state(&mut self, copies: &impl Copies, pace: &impl Fn(u64)) {
         let (mut listed, mut rereader) = (copies.list(), Rereader::new(self.rocks.clone()));
-        if self.rocks.bad_file().is_none() {
-            self.reported_rows.clear();
-        }
+        self.has_reported_rows &= self.rocks.bad_file().is_some();
         // A store that is restarted often still comes to each copy.
         listed.shuffle(&mut rand::rng());
         for copy in listed.iter().filter(|copy| copy.has_state && !copy.damaged) {
             if let Some(route) = &copy.route
                 && let Err(error) = rereader.reread(Territory::of(copy.group, route.range), pace)
-                && self.reported_rows.insert(copy.group)
+                && (copy.voters.len() <= 1 || !std::mem::replace(&mut self.has_reported_rows, true))
             {
                 self.report(copies, copy, &error);
             }

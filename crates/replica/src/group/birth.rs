@@ -12,6 +12,7 @@ use super::{Election, Group, MAX_APPENDS_IN_FLIGHT, Phase};
 use crate::context::{Birth, Context};
 use crate::group_log::{GroupLog, LogState};
 use crate::layout::{Contents, Layout, Position, Record, decode_stored, raft_id};
+use crate::refetch::note_lost_rows;
 use crate::tickets::{Recall, Ticket};
 use crate::{Config, Log, LogWrite, StoredGroup};
 
@@ -55,6 +56,7 @@ impl<T> Group<T> {
             None if group.claim().is_none() => return Ok(group),
             None => (LogState { lost: true, ..LogState::default() }, 0),
         };
+        note_lost_rows(&mut context.tickets, id, &group.record, &state);
         if let Some(Recall::Whole(boot) | Recall::WholeSince(boot, _) | Recall::Lagging(boot, _)) =
             context.tickets.own(id)
         {

@@ -218,6 +218,10 @@ impl<E: Engine, T> Replicas<E, T> {
     /// Tells the other stores.
     pub fn announce(&mut self, intent: Intent) {
         self.context.peers.own_condition().intent = intent;
+        if intent == Intent::AskForTurn {
+            // So that a copy which has lately split off or joined has a record to keep.
+            self.want_engine_flush();
+        }
     }
 
     /// The node's process is believed to have ended. If that is wrong, it costs an election at most.

@@ -216,6 +216,7 @@ impl Chaos {
                 cluster.found(node);
             }
             2 => cluster.restart_with(node, Disk { log: old.log, ..present }),
+            9 => cluster.restart_without_rows(node),
             3 => cluster.restart_with(node, Disk { engine: old.engine, ..present }),
             4 => {
                 cluster.crash(node);

@@ -10,7 +10,7 @@ use tidewell_model::routing::Route;
 use tidewell_model::storage::HashRange;
 use tidewell_model::{BootId, Millis, NodeId, ShardId};
 use tidewell_replica::memory::{MemoryEngine, MemoryLog};
-use tidewell_replica::{Config, GroupStatus, Marker, Ousted, Replicas, Role};
+use tidewell_replica::{Config, Engine, EngineWrite, GroupStatus, Marker, Ousted, Replicas, Role};
 
 use crate::history::{History, Op};
 
@@ -194,6 +194,18 @@ impl Cluster {
     pub fn restart_with(&mut self, node: usize, disk: Disk) {
         self.crash(node);
         self.nodes[node].disk = disk;
+        self.start(node);
+    }
+
+    /// As a store does that gives up its state.
+    pub fn restart_without_rows(&mut self, node: usize) {
+        self.crash(node);
+        let old = std::mem::take(&mut self.nodes[node].disk.engine);
+        let engine = &mut self.nodes[node].disk.engine;
+        for (group, record) in &tidewell_replica::records_without_rows(old.records().unwrap()) {
+            engine.write(&[EngineWrite::Record { group: *group, record }]).unwrap();
+        }
+        engine.flush();
         self.start(node);
     }
 

@@ -404,7 +404,7 @@ fn a_disk_that_is_emptied_just_as_its_group_goes_quiet_is_refilled() {
 /// That is what two stores do whose scrubs find damage at the same time.
 #[test]
 fn two_stores_that_give_up_their_states_at_once_and_keep_their_logs_lose_nothing() {
-    for seed in 0..60 {
+    for seed in 0..120 {
         let mut cluster = Cluster::new(seed, 3, 2, if seed % 4 < 3 { tiny } else { usual });
         (cluster.has_power, cluster.weather.max_sync_ms) = (seed % 5 > 0, seed % 3 * 10);
         (0..seed % 7).for_each(|_| cluster.write_everywhere());
@@ -415,7 +415,8 @@ fn two_stores_that_give_up_their_states_at_once_and_keep_their_logs_lose_nothing
         for node in (0..3).filter(|&node| node != seed as usize % 3) {
             cluster.run(seed % 6 * 20);
             let disk = Disk { engine: Default::default(), ..cluster.nodes[node].disk.clone() };
-            cluster.restart_with(node, disk);
+            // A store keeps its records only if it can read them.
+            if seed < 60 { cluster.restart_with(node, disk) } else { cluster.restart_without_rows(node) }
         }
         cluster.check();
     }

@@ -1,6 +1,6 @@
 //! Restarts beside a voter that stays away: those that need not wait for it, and those that must.
 
-use tidewell_replica::{LogBatch, LogWrite, Marker, Role};
+use tidewell_replica::{Intent, LogBatch, LogWrite, Marker, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
@@ -391,15 +391,22 @@ fn a_copy_that_missed_the_restore_of_a_backup_restarts_beside_a_dead_voter() {
     cluster.check();
 }
 
-/// Its log is current, but only a copy with a state takes the proof of that.
 #[test]
-#[should_panic(expected = "known issue: the copy waits for the dead voter")]
-fn known_issue_a_store_without_its_state_waits_for_a_dead_voter() {
-    let mut cluster = with_power(1);
-    cluster.crash(1);
-    cluster.crash(2);
-    cluster.nodes[2].disk.engine = Disk::default().engine;
-    cluster.start(2);
-    cluster.run(60_000);
-    assert!(cluster.leader(1).is_some(), "known issue: the copy waits for the dead voter");
+fn a_store_that_has_given_up_its_state_goes_on_beside_a_dead_voter() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, 3, 1, if seed % 2 == 0 { tiny } else { usual });
+        (cluster.has_power, cluster.weather.max_sync_ms) = (true, seed % 4 * 10);
+        cluster.core(0).split(1, hash(8), 2).unwrap();
+        cluster.write_everywhere();
+        cluster.await_that("the split", |cluster| cluster.is_whole());
+        let (dead, emptied) = (seed as usize % 3, (seed as usize + 1 + seed as usize / 3 % 2) % 3);
+        cluster.core(emptied).announce(Intent::AskForTurn);
+        cluster.run(3_000);
+        cluster.write_everywhere();
+        cluster.crash(dead);
+        cluster.restart_without_rows(emptied);
+        cluster.write_everywhere();
+        cluster.start(dead);
+        cluster.check();
+    }
 }

@@ -17,6 +17,8 @@ const LEAST_BYTES: u64 = 4 << 20;
 const LEAST_SHARE: u64 = 100;
 /// A space of which more is left has not been emptied.
 const MOST_BYTES_LEFT: usize = 1 << 20;
+/// A start looks for deleted rows in pieces of up to this part of the store, and reads a little of each.
+const PIECES: u64 = 32;
 
 /// What one batch deletes.
 #[derive(Default)]
@@ -25,9 +27,15 @@ pub struct Shrinkage {
     spaces: BTreeMap<SpaceHash, i64>,
     /// The deleted ranges of stored keys that are worth a compaction.
     ranges: Vec<(Vec<u8>, Vec<u8>)>,
+    is_unknown: bool,
 }
 
 impl Shrinkage {
+    /// What an earlier process may have deleted, and not lived to compact.
+    pub fn unknown() -> Self {
+        Self { is_unknown: true, ..Self::default() }
+    }
+
     /// Call it before `rocks` has the batch. A space's rows come together, so one that has only grown needs no entry.
     pub fn count(&mut self, rocks: &Rocks, write: &EngineWrite<'_>) {
         let hash_in = |key: &[u8]| key.first_chunk().copied().map(SpaceHash::from_be_bytes);
@@ -54,13 +62,14 @@ impl Shrinkage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty() && self.shrunk_spaces().next().is_none()
+        !self.is_unknown && self.ranges.is_empty() && self.shrunk_spaces().next().is_none()
     }
 }
 
-fn span(table: Table, hash: SpaceHash) -> (Vec<u8>, Vec<u8>) {
-    let end = [hash.to_be_bytes(), [0xff; 8]].concat();
-    (row_key(table, &hash.to_be_bytes()).to_vec(), row_key(table, &end).to_vec())
+/// The stored keys of these spaces' documents.
+fn span(spaces: HashRange) -> (Vec<u8>, Vec<u8>) {
+    let end = [spaces.last.to_be_bytes(), [0xff; 8]].concat();
+    (row_key(Table::Data, &spaces.first.to_be_bytes()).to_vec(), row_key(Table::Data, &end).to_vec())
 }
 
 impl Rocks {
@@ -70,15 +79,17 @@ impl Rocks {
         if self.bad_file().is_some() {
             return;
         }
-        let size = |hash: SpaceHash| self.measure(HashRange { first: hash, last: hash });
-        let sized = shrinkage.shrunk_spaces().map(|hash| (hash, size(hash)));
-        let emptied =
-            sized.filter(|&(hash, bytes)| bytes > 2 * MOST_BYTES_LEFT as u64 && self.is_nearly_empty(hash));
+        let shrunk = shrinkage.shrunk_spaces().map(|hash| HashRange { first: hash, last: hash });
+        let pieces = if shrinkage.is_unknown { self.pieces() } else { Vec::new() };
+        let sized = shrunk.map(|space| (space, self.measure(space))).chain(pieces);
+        let emptied = sized
+            .filter(|&(spaces, bytes)| bytes > 2 * MOST_BYTES_LEFT as u64 && self.is_nearly_empty(spaces));
         let (emptied, sizes): (Vec<_>, Vec<u64>) = emptied.unzip();
-        let mut ranges = shrinkage.ranges;
-        if self.is_worth_compacting(sizes.iter().sum()) {
-            tracing::info!(spaces = emptied.len(), "compacting the rows of emptied spaces");
-            ranges.extend(emptied.into_iter().map(|hash| span(Table::Data, hash)));
+        let (mut ranges, bytes) = (shrinkage.ranges, sizes.iter().sum());
+        // A compaction that fills the disk can stop the store, and must not do so again at every start.
+        if self.is_worth_compacting(bytes) && (!shrinkage.is_unknown || self.has_room_to_drop(bytes)) {
+            tracing::info!(bytes, "compacting the rows of emptied spaces");
+            ranges.extend(emptied.into_iter().map(span));
         }
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
@@ -87,12 +98,40 @@ impl Rocks {
         }
     }
 
+    /// All spaces, in ranges that are small or have one hash, each with the bytes of its documents.
+    fn pieces(&self) -> Vec<(HashRange, u64)> {
+        let most = LEAST_BYTES.max(self.size(HashRange::ALL) / PIECES);
+        let (mut pieces, mut left) = (Vec::new(), vec![HashRange::ALL]);
+        while let Some(spaces @ HashRange { first, last }) = left.pop() {
+            let (start, end) = span(spaces);
+            let bytes = self.db.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)])[0];
+            if bytes <= most || first == last {
+                pieces.push((spaces, bytes));
+            } else {
+                let middle = first.midpoint(last);
+                left.extend([HashRange { first: middle + 1, last }, HashRange { first, last: middle }]);
+            }
+        }
+        pieces
+    }
+
+    /// Whether the disk takes what is written when the first level joins the next, and `deleted` bytes are left out.
+    fn has_room_to_drop(&self, deleted: u64) -> bool {
+        let (Ok(files), Ok(volume)) = (self.db.live_files(), rustix::fs::statvfs(self.folder.path())) else {
+            return false;
+        };
+        let next = files.iter().map(|file| file.level).filter(|&level| level > 0).min().unwrap_or(0);
+        let down_to = |level| files.iter().filter(move |it| it.level <= level).map(|it| it.size as u64);
+        let kept = down_to(i32::MAX).sum::<u64>().saturating_sub(deleted);
+        kept.min(down_to(next).sum()) < volume.f_bavail * volume.f_frsize
+    }
+
     fn is_worth_compacting(&self, bytes: u64) -> bool {
         bytes >= LEAST_BYTES && bytes >= self.size(HashRange::ALL) / LEAST_SHARE
     }
 
-    fn is_nearly_empty(&self, hash: SpaceHash) -> bool {
-        let (start, end) = span(Table::Data, hash);
+    fn is_nearly_empty(&self, spaces: HashRange) -> bool {
+        let (start, end) = span(spaces);
         let mut options = bounded(ReadOptions::default(), &start, &end);
         options.fill_cache(false);
         let (mut rows, mut bytes) = (self.db.raw_iterator_opt(options), 0);

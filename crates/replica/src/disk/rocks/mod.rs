@@ -30,7 +30,7 @@ use self::bad_files::BadFileList;
 pub use self::emptied::Shrinkage;
 use self::keys::{NO_ROW, RECORDS, bounded, end_key, row_key};
 use self::new_file::{is_empty_range, read_into_page_cache, write_file};
-pub use self::scrub::Rereader;
+pub use self::scrub::{Rereader, read_records};
 use super::leisure::Leisure;
 use super::tuning::{self, Budget};
 use super::{DataFolder, OpenError};
@@ -88,7 +88,7 @@ impl Rocks {
             is_obstructed: false.into(),
         };
         // Other copies can stand in for a damaged row, but no group starts without its record.
-        rocks.record_rows().try_for_each(|row| row.map(drop)).map_err(open_error)?;
+        record_rows(&rocks.db).try_for_each(|row| row.map(drop)).map_err(open_error)?;
         Ok(rocks)
     }
 
@@ -221,19 +221,14 @@ impl Rocks {
     }
 
     pub fn records(&self) -> Result<Vec<(ShardId, Bytes)>, ReadError> {
-        self.record_rows()
+        record_rows(&self.db)
             .map(|row| {
                 let (key, record) = row.map_err(|error| self.read_error(error))?;
                 let group =
-                    key[1..].try_into().map_err(|_| ReadError("a record has a malformed key".into()))?;
-                Ok((ShardId::from_be_bytes(group), record.into()))
+                    group_of_record(&key).ok_or_else(|| ReadError("a record has a malformed key".into()))?;
+                Ok((group, record.into()))
             })
             .collect()
-    }
-
-    fn record_rows(&self) -> rocksdb::DBIterator<'_> {
-        let options = bounded(ReadOptions::default(), &[RECORDS], &[RECORDS + 1]);
-        self.db.iterator_opt(rocksdb::IteratorMode::Start, options)
     }
 
     /// Counts what has left the buffers.
@@ -306,6 +301,15 @@ impl View for RocksSnapshot {
         // An iterator that fails just looks exhausted.
         rows.status().map_err(|error| self.borrow_owner().read_error(error))
     }
+}
+
+fn record_rows(db: &DB) -> rocksdb::DBIterator<'_> {
+    let options = bounded(ReadOptions::default(), &[RECORDS], &[RECORDS + 1]);
+    db.iterator_opt(rocksdb::IteratorMode::Start, options)
+}
+
+fn group_of_record(key: &[u8]) -> Option<ShardId> {
+    key[1..].try_into().ok().map(ShardId::from_be_bytes)
 }
 
 fn write_error(error: rocksdb::Error) -> WriteError {

@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, ReadOptions};
+use tidewell_model::ShardId;
 use tidewell_model::storage::ReadError;
 
-use super::Rocks;
 use super::keys::{bounded, end_key, row_key};
+use super::{Rocks, group_of_record, record_rows};
 use crate::command::Territory;
+use crate::disk::DataFolder;
 use crate::disk::tuning::{self, Budget};
 
 const STEP_BYTES: u64 = 256 << 10;
@@ -20,6 +23,15 @@ const BYTES_PER_OPENING: u64 = 64 << 20;
 const OPEN_FILES: i32 = 128;
 const ATTEMPTS: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// All the records of a state that is not open, or none if one cannot be read.
+pub fn read_records(folder: &DataFolder) -> Vec<(ShardId, Bytes)> {
+    let read = |db: DB| {
+        let decode = |(key, record): (Box<[u8]>, Box<[u8]>)| Some((group_of_record(&key)?, record.into()));
+        record_rows(&db).map(|row| decode(row.ok()?)).collect()
+    };
+    open(folder, false).ok().and_then(read).unwrap_or_default()
+}
 
 pub struct Rereader {
     rocks: Arc<Rocks>,
@@ -69,7 +81,8 @@ impl Rereader {
         end: &[u8],
         pace: &impl Fn(u64),
     ) -> Result<bool, rocksdb::Error> {
-        let (db, mut bytes) = self.opened.take().map_or_else(|| self.open().map(|db| (db, 0)), Ok)?;
+        let (db, mut bytes) =
+            self.opened.take().map_or_else(|| open(&self.rocks.folder, true).map(|db| (db, 0)), Ok)?;
         let mut options = bounded(ReadOptions::default(), next, end);
         options.fill_cache(false);
         let (mut rows, mut paced) = (db.raw_iterator_opt(options), bytes);
@@ -91,15 +104,15 @@ impl Rereader {
         self.opened = Some((db, bytes));
         Ok(true)
     }
+}
 
-    fn open(&self) -> Result<DB, rocksdb::Error> {
-        let mut options = tuning::database(&Budget::of(0), false);
-        options.set_use_direct_reads(true);
-        options.set_max_open_files(OPEN_FILES);
-        // So that a damaged file fails the reads that need it, and not those of every copy.
-        options.set_paranoid_checks(false);
-        DB::open_for_read_only(&options, self.rocks.folder.state_path(), false)
-    }
+fn open(folder: &DataFolder, is_direct: bool) -> Result<DB, rocksdb::Error> {
+    let mut options = tuning::database(&Budget::of(0), false);
+    options.set_use_direct_reads(is_direct);
+    options.set_max_open_files(OPEN_FILES);
+    // So that a damaged file fails the reads that need it, and not those of every copy.
+    options.set_paranoid_checks(false);
+    DB::open_for_read_only(&options, folder.state_path(), false)
 }
 
 /// As against a lack of memory or of file descriptors.

@@ -295,3 +295,28 @@ fn a_store_that_has_stalled_waits_anew_before_it_gives_up_its_state() {
     assert!(last_asked_at.get() > 2 && store.0.get() >= last_asked_at.get() + 12);
     assert!(DataFolder::is_noted_as_damaged(dir.path()));
 }
+
+#[test]
+fn a_state_that_is_set_aside_leaves_its_records_behind() {
+    use crate::disk::Disk;
+    use crate::layout::{Contents, Position, Record, encode_stored};
+
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let record = |contents| encode_stored(&Record { contents, applied: Position::BIRTH, ..Record::BLANK });
+    let disk = Disk::open(&folder, 64 << 20).unwrap();
+    write_a_bad_block(&disk.engine.rocks);
+    for (group, contents) in [(1, Contents::Whole), (2, Contents::Damaged), (3, Contents::Absent)] {
+        disk.engine
+            .rocks
+            .write([EngineWrite::Record { group, record: &record(contents) }].into_iter())
+            .unwrap();
+    }
+    disk.engine.rocks.give_up("a file");
+    drop(disk);
+
+    let rocks = Disk::open_or_reset(&folder, 64 << 20).unwrap().engine.rocks;
+    let kept = [(1, Contents::Partial), (2, Contents::Partial), (3, Contents::Absent)];
+    assert_eq!(rocks.records().unwrap(), kept.map(|(group, contents)| (group, record(contents))));
+    assert_eq!(rocks.size(HashRange::ALL), 0);
+}
