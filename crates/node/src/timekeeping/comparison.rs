@@ -232,7 +232,7 @@ impl Comparison {
             _ => INTERVAL,
         };
         match self.stage {
-            Stage::Due if age >= INTERVAL_AFTER_A_JUMP => self.begin_round(now),
+            Stage::Due if age >= INTERVAL_AFTER_A_JUMP || self.round.began_at == 0 => self.begin_round(now),
             Stage::Over if age >= interval => self.begin_round(now),
             // Its helpers may be waiting for it.
             Stage::Asked if !self.next_requests.is_empty() && !self.asks_all() => self.begin_round(now),

@@ -321,3 +321,16 @@ fn a_doubt_after_an_events_acceptance_lets_no_late_event_cancel_its_timer() {
     world.pass(200);
     assert_eq!(sent(world), ["1"]);
 }
+
+#[test]
+fn a_leader_that_has_heard_no_clock_yet_lets_no_late_event_cancel() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 100, Some("k"))]);
+    world.now.doubt.proven = Proven::Neither;
+    world.pass(200);
+    world.emit("a", vec![cancel()]);
+    world.now.doubt = Doubt::NONE;
+    world.pass(10);
+    assert_eq!(sent(world), ["1"]);
+}

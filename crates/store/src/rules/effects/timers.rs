@@ -61,7 +61,7 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        if cause.doubt.floor(cause.accepted_at) <= due {
+        if cause.doubt.earliest(cause.accepted_at) <= due {
             return self.delete_timer(timer_key);
         }
         self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);
