@@ -36,10 +36,13 @@ enum Subject {
 struct Kept {
     pin: Pin,
     subject: Subject,
-    view: SharedView,
+    /// Once it is gone the entry stays, so that a late repeat of the cut is never read in its place.
+    view: Option<SharedView>,
     /// It keeps a write buffer in memory.
     is_heavy: bool,
     has_been_read: bool,
+    /// Its last page has been served, but that answer may have been lost.
+    is_finished: bool,
     read_at: Millis,
     ends_at: Millis,
 }
@@ -82,9 +85,10 @@ impl Pins {
         let kept = |pin, subject, view| Kept {
             pin,
             subject,
-            view,
+            view: Some(view),
             is_heavy: true,
             has_been_read: false,
+            is_finished: false,
             read_at: now.mono,
             ends_at: Millis::MAX,
         };
@@ -94,8 +98,12 @@ impl Pins {
                 Ok(Response::Pinned(pin))
             }
             PinnedRead::Rows(cursor) => {
-                let view = self.find(cursor.pin, &Subject::Shard(cursor.range), now.mono)?;
-                rows::page(&*view, cursor).map(|page| Response::Rows(Box::new(page)))
+                let shard = Subject::Shard(cursor.range);
+                let page = rows::page(&*self.find(cursor.pin, &shard, now.mono)?, cursor)?;
+                for kept in self.lock().iter_mut().filter(|it| it.pin == cursor.pin && it.subject == shard) {
+                    kept.is_finished |= page.next.is_none();
+                }
+                Ok(Response::Rows(Box::new(page)))
             }
             PinnedRead::FirstDocs(selection) => {
                 let id = xxhash_rust::xxh3::xxh3_64(format!("{:?}", job.id).as_bytes());
@@ -122,8 +130,10 @@ impl Pins {
     }
 
     /// A cut that fails is tried again and again, and nobody reads its snapshots. So only the last two stay.
+    /// Those that have been read to their end go too.
     fn keep_for_backup(&self, new: Kept) {
         let mut all = self.lock();
+        all.iter_mut().filter(|kept| kept.is_finished).for_each(|kept| kept.view = None);
         let is_unread = |kept: &Kept| matches!(kept.subject, Subject::Shard(_)) && !kept.has_been_read;
         let other = all.iter().rfind(|kept| is_unread(kept) && kept.pin != new.pin).map(|kept| kept.pin);
         all.retain(|kept| !is_unread(kept) || kept.pin == new.pin || Some(kept.pin) == other);
@@ -163,7 +173,7 @@ impl Pins {
             .filter(|kept| kept.pin == pin)
             .for_each(|kept| (kept.read_at, kept.has_been_read) = (now, true));
         let found = all.iter().find(|kept| kept.pin == pin && kept.subject == *subject);
-        found.map(|kept| kept.view.clone()).ok_or_else(|| Problem::Refused(snapshot_has_ended()))
+        found.and_then(|kept| kept.view.clone()).ok_or_else(|| Problem::Refused(snapshot_has_ended()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Vec<Kept>> {

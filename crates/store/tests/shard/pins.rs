@@ -37,6 +37,8 @@ fn few_exports_keep_a_write_buffer_and_no_space_has_all_of_them() {
 fn cuts_that_fail_leave_two_snapshots_and_spare_a_backup_that_is_being_read() {
     let (world, pins, range) = (&mut World::new(Mode::Warm), &Pins::new(STORE), HashRange::ALL);
     let pin = |id| Pin { node: STORE, id };
+    // More than a page, so that no reader gets to the end.
+    (0..2).for_each(|doc| _ = world.put("a", &doc.to_string(), &format!("{:?}", "x".repeat(900_000))));
     let reads = |world: &mut World, id| {
         ask(world, pins, None, PinnedRead::Rows(Cursor { pin: pin(id), range, after: None })).is_ok()
     };
@@ -45,4 +47,26 @@ fn cuts_that_fail_leave_two_snapshots_and_spare_a_backup_that_is_being_read() {
         assert!(reads(world, 0));
     }
     assert_eq!([1, 2, 3, 4].map(|id| reads(world, id)), [false, false, true, true]);
+}
+
+#[test]
+fn a_snapshot_that_has_been_read_to_its_end_repeats_its_last_page_only_until_the_next_backup() {
+    let (world, pins, range) = (&mut World::new(Mode::Warm), &Pins::new(STORE), HashRange::ALL);
+    let pin = |id| Pin { node: STORE, id };
+    let read = |id| PinnedRead::Rows(Cursor { pin: pin(id), range, after: None });
+    let views = [0, 1, 2].map(|id| {
+        let (view, keep) = (Arc::new(world.disk.tables.clone()), PinnedRead::KeepShard(pin(id), range));
+        pins.serve(
+            &ReadJob::pinned(CLIENT, world.call_id(), None, keep.clone()),
+            &keep,
+            view.clone(),
+            world.now,
+        );
+        (0..2).for_each(|_| _ = ask(world, pins, None, read(id)).unwrap());
+        view
+    });
+    assert_eq!(views.each_ref().map(Arc::strong_count), [1, 1, 2]);
+    // A late repeat of the cut is of a later state.
+    ask(world, pins, None, PinnedRead::KeepShard(pin(0), range)).unwrap();
+    assert_eq!(code_of(ask(world, pins, None, read(0))), ErrorCode::NotFound);
 }
