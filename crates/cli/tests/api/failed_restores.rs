@@ -2,15 +2,20 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::Command;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
-use serde_json::json;
+use serde_json::{Value, json};
+use tidewell_model::backup::VALUES_ARE_CATCHING_UP;
 use tidewell_model::backup::{PutBack, RestoreBatch, RestoreStep};
+use tidewell_store::Kind;
 
 use crate::backups::{back_up, new_space};
-use crate::command_links::address_of;
+use crate::command_links::{address_of, command_at};
 use crate::requests::response;
-use crate::support::{BINARY, assert_contains, stderr};
+use crate::support::{BINARY, assert_contains, stderr, stdout};
 
 fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
     let (mut stream, mut head, mut body) = (BufReader::new(stream), String::new(), Vec::new());
@@ -43,8 +48,10 @@ fn a_failed_restore_says_what_it_has_left_and_what_to_do() {
     let backup = back_up(&space);
     let alone = ["--space", "team"];
     let is_documents = |step: &_| matches!(step, Put(PutBack::Documents { .. }));
+    let is_inspection = |step: &_| matches!(step, Put(PutBack::Inspect { .. }));
     for (flags, node, advice) in [
         (&alone[..], node(0, |step| *step == Put(PutBack::Close), "not_found"), "nothing was restored"),
+        (&alone, node(0, is_inspection, "load_failed"), "nothing was restored"),
         (&alone, node(0, is_documents, "load_failed"), "closed and only partly restored"),
         (&alone, node(0, is_documents, "not_found"), "no longer in its hands"),
         (&alone, node(0, |step| *step == Put(PutBack::Open), "internal"), "all was restored"),
@@ -57,4 +64,59 @@ fn a_failed_restore_says_what_it_has_left_and_what_to_do() {
         command.args(["restore", "--from"]).arg(backup.path()).args(flags);
         assert_contains(stderr(&command.output().unwrap()), advice);
     }
+}
+
+/// Runs the command against a node that answers each request's body with a status and JSON.
+fn restore_at(
+    flags: &[&str],
+    backup: &Path,
+    answer: impl Fn(&[u8]) -> (u16, Value) + Send + 'static,
+) -> Output {
+    let node = address_of(move |mut stream, _| {
+        let (status, body) = answer(&read_request(&stream).1);
+        stream.write_all(&response(&format!("{status} -\r\nconnection: close"), body.to_string())).unwrap();
+    });
+    command_at(&format!("http://{node}"), &["restore", "--from"]).arg(backup).args(flags).output().unwrap()
+}
+
+#[test]
+fn a_restore_that_is_run_again_after_its_seal_checks_the_secrets_and_not_the_open_spaces() {
+    let space = new_space();
+    space.send("PUT secrets/api", json!("hunter2")).is(200);
+    let backup = back_up(&space);
+    let manifest = std::fs::read_to_string(backup.path().join("manifest.json")).unwrap();
+    let digits = manifest.split_once("\"id\":").unwrap().1.trim_start().split(',').next().unwrap();
+    let sealed = json!({ "spaces": 1, "restoring": { "Sealed": digits.parse::<u64>().unwrap() } });
+    let answer = move |body: &[u8]| match postcard::from_bytes::<RestoreBatch>(body) {
+        Err(_) => (200, sealed.clone()),
+        Ok(batch) => match &batch.steps[0].1 {
+            RestoreStep::Check(rows) => {
+                let message = format!(
+                    "secrets: {:?}",
+                    Vec::from_iter(rows.iter().map(|row| Kind::of(row) == Kind::Secret))
+                );
+                (400, json!({ "error": { "code": "bad_request", "message": message } }))
+            }
+            _ => (200, json!(null)),
+        },
+    };
+    assert_contains(stderr(&restore_at(&[], backup.path(), answer.clone())), "secrets: [true]");
+    assert_contains(stdout(&restore_at(&["--accept-lost-secrets"], backup.path(), answer)), "Restored 1");
+}
+
+#[test]
+fn closing_a_space_waits_for_derived_values_for_longer_than_for_any_other_answer() {
+    let space = new_space();
+    space.put("doc", 1);
+    let (backup, first_try) = (back_up(&space), OnceLock::new());
+    drop(space);
+    let output = restore_at(&["--space", "team"], backup.path(), move |body| {
+        let RestoreBatch { steps, .. } = postcard::from_bytes(body).unwrap();
+        let closes = steps[0].1 == RestoreStep::PutBack(PutBack::Close);
+        match closes && first_try.get_or_init(Instant::now).elapsed() < Duration::from_secs(32) {
+            true => (503, json!({ "error": { "code": "unavailable", "message": VALUES_ARE_CATCHING_UP } })),
+            false => (200, json!(null)),
+        }
+    });
+    assert_contains(stdout(&output), "Restored 1 documents");
 }

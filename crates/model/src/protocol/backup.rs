@@ -144,6 +144,10 @@ pub enum Restoring {
     Sealed(u64),
 }
 
+/// Why a space cannot be closed yet. The command waits for longer on this answer.
+pub const VALUES_ARE_CATCHING_UP: &str =
+    "triggers cannot be skipped while derived values catch up with other writes";
+
 pub fn being_restored(space: &Name) -> ApiError {
     let message = format!("the space {space:?} is being restored; if that was interrupted, run it again");
     ApiError::new(ErrorCode::Unavailable, message)
@@ -185,6 +189,10 @@ pub enum PutBack {
     },
     Program(SavedProgram),
     Open,
+    /// Comes before `Close`, and only reads documents: one that cannot be read cannot be replaced.
+    Inspect {
+        after: Option<DocId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -192,3 +192,14 @@ fn a_page_of_programs_is_unreadable_only_if_no_copy_can_read_it() {
     set_followers(world, &healthy, [Some("fragile"); 2]);
     assert_eq!(world.load_one("a", Load::Programs { after: None }), Loaded::Unreadable);
 }
+
+#[test]
+fn an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space_open() {
+    use tidewell_model::backup::{PutBack, RestoreStep};
+    let world = &mut with_documents();
+    let inspect = Request::Restore(7, RestoreStep::PutBack(PutBack::Inspect { after: None }));
+    assert_eq!(world.call("a", inspect.clone()), Ok(Response::Restored(None)));
+    world.disk.unreadable = Some("doc-y");
+    assert!(world.call("a", inspect).is_err());
+    assert_eq!(world.get("a", "doc-x").as_deref(), Some("1"));
+}

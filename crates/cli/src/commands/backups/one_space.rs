@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow};
+use tidewell_model::backup::{Piece, PutBack, RestoreStep, StoredRow, VALUES_ARE_CATCHING_UP};
 use tidewell_model::{DocId, Json, Name};
 use tidewell_store::Contents;
 
 use super::{BYTES_IN_A_STEP, NOTHING, batches, steps_of, take_all, take_steps};
-use crate::client::{Client, NoAnswer, is_refusal};
+use crate::client::{Client, NoAnswer, Refusal, is_refusal};
 use crate::commands::connection::InSpace;
 use crate::output;
 
 const DOCUMENTS_IN_A_STEP: usize = 1_000;
+const LONGEST_CLOSING: Duration = Duration::from_secs(600);
 // What a failure leaves, and what the operator is to do.
 const MAY_BE_CLOSED: &str =
     "nothing was restored, but the space may have been closed; run the command again, which also opens it";
@@ -35,7 +37,8 @@ pub fn restore(place: &InSpace, contents: Contents, accepts_lost_secrets: bool) 
     if !accepts_lost_secrets {
         run.send_rows(contents.secrets.values(), RestoreStep::Check).context(NOTHING)?;
     }
-    run.step(PutBack::Close).map_err(|error| {
+    run.inspect().context(NOTHING)?;
+    run.close().map_err(|error| {
         let outcome = if error.is::<NoAnswer>() { MAY_BE_CLOSED } else { NOTHING };
         error.context(outcome)
     })?;
@@ -65,6 +68,31 @@ impl Run<'_> {
     /// Returns where the store has stopped, if it has not taken the whole step.
     fn step(&self, step: PutBack) -> Result<Option<String>> {
         take_steps(&self.client, self.id, vec![(self.space.clone(), RestoreStep::PutBack(step))])
+    }
+
+    fn inspect(&self) -> Result<()> {
+        let mut after = None;
+        while let Some(stopped_at) = self.step(PutBack::Inspect { after })? {
+            after = Some(DocId::new(&stopped_at)?);
+        }
+        Ok(())
+    }
+
+    /// Writers are kept off only while it asks, so a later run would begin the wait anew.
+    fn close(&self) -> Result<()> {
+        let began = Instant::now();
+        let is_catching_up = |refusal: &Refusal| refusal.message == VALUES_ARE_CATCHING_UP;
+        loop {
+            match self.step(PutBack::Close) {
+                Err(error)
+                    if error.downcast_ref().is_some_and(is_catching_up)
+                        && began.elapsed() < LONGEST_CLOSING =>
+                {
+                    eprintln!("Waiting for the space's derived values to catch up");
+                }
+                result => return result.map(drop),
+            }
+        }
     }
 
     fn send_rows<'a>(

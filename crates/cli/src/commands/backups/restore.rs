@@ -93,7 +93,7 @@ impl Run<'_> {
     fn prepare(&self, accepts_lost_secrets: bool) -> Result<(Vec<(Name, StoredRow)>, bool)> {
         self.check_has_room(Request::new(Method::GET, "/v1/restore"))?;
         let is_header = |row: &StoredRow| row.table == Table::Spaces;
-        let pieces = check(self.archive, self.manifest, |_, row| {
+        let mut pieces = check(self.archive, self.manifest, |_, row| {
             is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
         })?;
         let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
@@ -101,9 +101,11 @@ impl Run<'_> {
         // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
         let restoring = self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").repeatable())?;
         let is_written = matches!(restoring, Some(Restoring::Sealed(_)));
-        if !is_written {
-            self.take(steps_of(pieces, RestoreStep::Check))?;
+        if is_written {
+            // Some spaces may be open already.
+            pieces.iter_mut().for_each(|piece| piece.rows.retain(|row| !is_header(row)));
         }
+        self.take(steps_of(pieces, RestoreStep::Check))?;
         Ok((headers, is_written))
     }
 

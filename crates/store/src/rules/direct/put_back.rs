@@ -21,6 +21,24 @@ use crate::rules::{Cache, Edit, being_deleted};
 const ROWS_PER_STEP: usize = 2_000;
 const BYTES_PER_STEP: usize = 2 << 20;
 
+/// What a step has read.
+#[derive(Default)]
+struct Effort {
+    rows: usize,
+    bytes: usize,
+}
+
+impl Effort {
+    fn is_spent_by(&mut self, row: &[u8]) -> bool {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + row.len());
+        self.rows >= ROWS_PER_STEP || self.bytes >= BYTES_PER_STEP
+    }
+}
+
+fn document_id(key: &[u8]) -> Result<DocId> {
+    str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())
+}
+
 impl Edit<'_> {
     /// Returns the last document or name that it has dealt with, if the step has more.
     pub(in crate::rules) fn put_back(&mut self, run: u64, step: PutBack) -> Result<Option<Text>> {
@@ -34,6 +52,7 @@ impl Edit<'_> {
             self.check_disk()?;
         }
         match step {
+            PutBack::Inspect { after } => return self.inspect_documents(after),
             PutBack::Close => self.once(run, "close", |edit| edit.close(run))?,
             PutBack::Open => self.once(run, "open", |edit| {
                 if !is_ours {
@@ -143,6 +162,16 @@ impl Edit<'_> {
         }
     }
 
+    fn inspect_documents(&self, after: Option<DocId>) -> Result<Option<Text>> {
+        let (mut effort, mut stopped_at) = (Effort::default(), None);
+        self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
+            let id = document_id(key)?;
+            stopped_at = effort.is_spent_by(row).then(|| id.as_str().into());
+            Ok(stopped_at.is_none())
+        })?;
+        Ok(stopped_at)
+    }
+
     /// Writes only what differs, so the other documents keep their versions.
     fn replace_documents(
         &mut self,
@@ -152,9 +181,9 @@ impl Edit<'_> {
     ) -> Result<Option<Text>> {
         let through = saved.last().filter(|_| !is_last).map(|(id, _)| id.clone());
         let mut writes = BTreeMap::from_iter(saved.into_iter().map(|(id, value)| (id, Some(value))));
-        let (mut rows, mut bytes, mut stopped_at) = (0, 0, None);
+        let (mut effort, mut stopped_at) = (Effort::default(), None);
         self.stored.scan(&DOCS, &Span::all().after(after.as_ref()), |key, row| {
-            let id = str::from_utf8(key).ok().and_then(|id| DocId::new(id).ok()).ok_or(DOCS.malformed())?;
+            let id = document_id(key)?;
             if through.as_ref().is_some_and(|through| id > *through) {
                 return Ok(false);
             }
@@ -163,8 +192,7 @@ impl Edit<'_> {
             if saved.is_some() && *saved == now {
                 writes.remove(&id);
             }
-            (rows, bytes) = (rows + 1, bytes + row.len());
-            stopped_at = (rows >= ROWS_PER_STEP || bytes >= BYTES_PER_STEP).then_some(id);
+            stopped_at = effort.is_spent_by(row).then_some(id);
             Ok(stopped_at.is_none())
         })?;
         writes.retain(|id, _| stopped_at.as_ref().is_none_or(|last| id <= last));

@@ -14,7 +14,7 @@ use crate::rules::Edit;
 
 pub fn values_are_behind(skips_triggers: bool) -> Problem {
     let message = if skips_triggers {
-        "triggers cannot be skipped while derived values catch up with other writes"
+        tidewell_model::backup::VALUES_ARE_CATCHING_UP
     } else {
         "derived values are catching up with writes that skipped triggers"
     };
