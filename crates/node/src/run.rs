@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use tidewell_gateway::{Gateway, TokenKey};
 use tidewell_model::cluster::{NodeInfo, Role};
 use tidewell_model::{BootId, limits, wire};
-use tidewell_net::Transport;
+use tidewell_net::{Handler, Transport};
 use tidewell_replica::WriteError;
 use tidewell_replica::disk::{DataFolder, Disk, OpenError};
 use tidewell_sandbox::Sandbox;
@@ -27,6 +27,7 @@ use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
 use crate::mailbox::Room;
 use crate::membership::MembershipTask;
+use crate::membership::fenced::stop_if_fenced;
 use crate::membership::saved::Saved;
 use crate::metrics::NodeMetrics;
 use crate::pacing::keep_pace;
@@ -110,6 +111,10 @@ impl Node {
             certificate.map(|(chain, key)| https::server_config(chain, key)).transpose()?.map(Into::into);
         let sandbox = self.start_sandbox()?;
         let saved = options.role.stores().then(|| self.lock_folder()).transpose()?;
+        if let Some(saved) = &saved {
+            let start_transport = |badge, handler| self.start_transport(badge, handler);
+            stop_if_fenced(&self.info, self.boot, &options.seeds, saved, start_transport).await?;
+        }
         let duty = self.start_duty(&stop, &sandbox, saved.as_ref())?;
         let listener =
             self.listen_for_clients().with_context(|| format!("cannot listen on {}", options.http))?;
@@ -117,7 +122,7 @@ impl Node {
         let (membership, membership_task) =
             MembershipTask::new(self.info.clone(), self.boot, &options.seeds, saved, holds_copies)?;
         let gateway = self.new_gateway(sandbox);
-        let transport = self.start_transport(membership.badge().to_bytes())?;
+        let transport = self.start_transport(membership.badge().to_bytes(), switchboard.clone())?;
         let timekeeper = Timekeeper::new(self.info.clone(), self.clock);
         switchboard.plug_in(Parts { transport, gateway: gateway.clone(), membership, duty, timekeeper });
 
@@ -279,7 +284,11 @@ impl Node {
         Gateway::new(config, Arc::new(backend), registry)
     }
 
-    fn start_transport(&self, badge: Vec<u8>) -> Result<Transport, tidewell_net::Error> {
+    fn start_transport(
+        &self,
+        badge: Vec<u8>,
+        handler: Arc<dyn Handler>,
+    ) -> Result<Transport, tidewell_net::Error> {
         let config = tidewell_net::Config {
             id: self.info.id().0,
             boot: self.boot,
@@ -290,6 +299,6 @@ impl Node {
             badge,
             max_message_bytes: limits::MESSAGE_BYTES,
         };
-        Transport::start(config, self.switchboard.clone())
+        Transport::start(config, handler)
     }
 }

@@ -49,8 +49,27 @@ async fn find_space(client: &Client, is_on_first: bool) -> Result<String> {
     anyhow::bail!("there is no such space")
 }
 
+/// As 0.2.0 left it: the flag at the end of the map is set, and the fence itself is missing.
+fn note_fence_as_of_old(cluster: &LocalCluster, store: &str) -> Result<()> {
+    let file = cluster.node(store).data.join("map");
+    let mut map = std::fs::read(&file)?;
+    map.truncate(map.len() - size_of::<bool>() - size_of::<u64>());
+    map.push(1);
+    map.extend(xxhash_rust::xxh3::xxh3_64(&map).to_le_bytes());
+    Ok(std::fs::write(file, map)?)
+}
+
 #[tokio::test]
 async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_else_does() -> Result<()> {
+    bring_a_shard_back(|_, _| Ok(())).await
+}
+
+#[tokio::test]
+async fn a_store_that_an_earlier_release_has_fenced_is_salvaged_at_the_first_try() -> Result<()> {
+    bring_a_shard_back(note_fence_as_of_old).await
+}
+
+async fn bring_a_shard_back(prepare: fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
     let mut cluster = start(4, &[]).await?;
     let client = client_of(&cluster, "node-1")?;
     until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
@@ -65,6 +84,7 @@ async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_el
     put(&client, &survived, "after").await?;
 
     ensure!(salvage(&cluster, &returning, &shards)?.contains("is not fenced"));
+    prepare(&cluster, &returning)?;
     cluster.restart(&returning)?;
     await_exit(&mut cluster, &returning).await?;
     ensure!(salvage(&cluster, &returning, "99")?.contains("no whole copy of shard 99"));
@@ -80,5 +100,38 @@ async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_el
         client.get(&stranded, "note").await? == "before" && client.get(&survived, "note").await? == "after"
     );
     put(&client, &stranded, "after").await?;
+    cluster.check_health()
+}
+
+#[tokio::test]
+async fn the_command_sees_what_a_survivor_waits_for_after_a_restart_just_after_its_takeover() -> Result<()> {
+    let mut cluster = start(3, &[]).await?;
+    let (client, lost) = (client_of(&cluster, "node-1")?, ["node-2", "node-3"]);
+    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
+    lost.iter().try_for_each(|store| cluster.kill(store))?;
+    let request = |acts: bool| {
+        Request::new(Method::POST, "/v1/cluster/recover")
+            .json(&json!({ "lost": lost, "acceptDataLoss": acts }))
+    };
+    let finds_any =
+        async |acts| anyhow::Ok(client.call::<Value>(&request(acts)).await?["groups"] != json!([]));
+    until("all groups to lack a leader", async || {
+        Ok(client.call::<Value>(&request(false)).await?["groups"]
+            .as_array()
+            .is_some_and(|all| all.len() == 7))
+    })
+    .await?;
+    ensure!(finds_any(true).await?);
+    put(&client, "shop", "after").await?;
+    cluster.kill("node-1")?;
+    cluster.restart("node-1")?;
+    // The first survey may be over before a slow machine's roll call has named anyone.
+    let is_waiting: bool = finds_any(false).await? | finds_any(false).await?;
+    if !is_waiting {
+        let has_status = async || Ok(client.send(0, &Request::get("/v1/cluster")).await?.status == 200);
+        until("the control group, which was said to need nothing", has_status).await?;
+    }
+    recover(&client, &lost).await?;
+    ensure!(client.get("shop", "note").await? == "after");
     cluster.check_health()
 }

@@ -76,7 +76,9 @@ impl Member {
         let (me, badge) = (self.info.id(), self.badge());
         if fences.iter().any(|fence| badge.is_barred_by(me, fence)) {
             self.atlas.is_fenced = true;
-            self.atlas.fences.extend(fences.iter().filter(|fence| badge.is_barred_by(me, fence)).cloned());
+            let is_new = |fence: &&Fence| badge.is_barred_by(me, fence) && !self.atlas.fences.contains(fence);
+            let new = Vec::from_iter(fences.iter().filter(is_new).cloned());
+            self.atlas.fences.extend(new);
             self.actions.extend([MemberAction::Save, MemberAction::Fenced]);
             return;
         }

@@ -189,8 +189,7 @@ impl Member {
         }
         let mut salvage = self.salvage.take().filter(|old| old.is_same(&new)).unwrap_or(new);
         salvage.number = number;
-        let requests =
-            salvage.unheard(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
+        let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
         self.actions.extend(requests);
         self.salvage = Some(salvage);
     }

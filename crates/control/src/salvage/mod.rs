@@ -61,13 +61,19 @@ impl Salvage {
         (&self.lost, self.remedy, self.acts) == (&other.lost, other.remedy, other.acts)
     }
 
-    /// The stores that have yet to answer. Lost ones are asked too, in case they are not.
-    pub fn unheard<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
-        atlas.stores().filter(|store| !self.holdings.contains_key(store))
+    /// The stores that have yet to answer. Lost ones are asked too, in case they are not. So are the control
+    /// group's again, since one that has just started cannot tell yet whom its roll call waits for.
+    pub fn to_ask<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = NodeId> {
+        atlas.stores().filter(|store| !self.holdings.contains_key(store)).chain(self.control_copies())
     }
 
+    /// A later answer only tells of the roll call: between answers of different moments, a leader could be missed.
     pub fn hear(&mut self, store: NodeId, holdings: Vec<Holding>) {
-        self.holdings.insert(store, holdings);
+        let absent = Vec::from_iter(holdings.iter().flat_map(|copy| copy.absent.iter().copied()));
+        let first = self.holdings.entry(store).or_insert(holdings);
+        if let Some(copy) = first.iter_mut().find(|copy| copy.route.shard == CONTROL_GROUP) {
+            copy.absent = absent;
+        }
     }
 
     pub fn is_over(&self, now: Millis) -> bool {
@@ -186,26 +192,34 @@ mod tests {
 
     use super::*;
 
-    /// Three copies of a shard agree with the map, know no leader, and have heard of a generation that is
-    /// `ahead` of theirs. That one is on a fourth store.
-    fn heirs(ahead: u64, does_fourth_answer: bool) -> usize {
-        let stores = ["a", "b", "c", "d"].map(|name| {
+    fn stores() -> [NodeInfo; 4] {
+        ["a", "b", "c", "d"].map(|name| {
             let (name, machine) = (name.parse().unwrap(), name.into());
             NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() }
-        });
-        let atlas = crate::genesis::lay_out(&stores, None);
-        let route = Route { generation: 7, ..atlas.routes().next().unwrap().clone() };
-        let fourth = stores.iter().map(NodeInfo::id).find(|it| !route.replicas.contains(it)).unwrap();
-        let copy = Holding {
+        })
+    }
+
+    fn copy_of(route: &Route) -> Holding {
+        Holding {
             route: route.clone(),
             voters: route.replicas.clone(),
-            rumour: (route.generation + ahead, vec![fourth]),
+            rumour: Default::default(),
             leads: false,
             is_recovering: false,
             absent: Vec::new(),
             seems_sound: true,
             boot: 1,
-        };
+        }
+    }
+
+    /// Three copies of a shard agree with the map, know no leader, and have heard of a generation that is
+    /// `ahead` of theirs. That one is on a fourth store.
+    fn heirs(ahead: u64, does_fourth_answer: bool) -> usize {
+        let stores = stores();
+        let atlas = crate::genesis::lay_out(&stores, None);
+        let route = Route { generation: 7, ..atlas.routes().next().unwrap().clone() };
+        let fourth = stores.iter().map(NodeInfo::id).find(|it| !route.replicas.contains(it)).unwrap();
+        let copy = Holding { rumour: (route.generation + ahead, vec![fourth]), ..copy_of(&route) };
         let (mut salvage, mut heirs) = (Salvage::new(0, 1, &[], Remedy::TakeOver, true), Vec::new());
         route.replicas.iter().for_each(|&store| salvage.hear(store, vec![copy.clone()]));
         if does_fourth_answer {
@@ -220,5 +234,18 @@ mod tests {
         assert_eq!(heirs(2, true), 1);
         assert_eq!(heirs(0, true), 0);
         assert_eq!(heirs(2, false), 0);
+    }
+
+    #[test]
+    fn a_roll_call_that_begins_during_the_survey_is_heard_of() {
+        let (name, survivor) = ("lost".parse().unwrap(), NodeId(1));
+        let atlas = crate::genesis::lay_out(&stores(), None);
+        let route = Route { shard: CONTROL_GROUP, ..atlas.routes().next().unwrap().clone() };
+        let copy = Holding { leads: true, ..copy_of(&route) };
+        let mut salvage = Salvage::new(0, 1, std::slice::from_ref(&name), Remedy::TakeOver, true);
+        salvage.hear(survivor, vec![copy.clone()]);
+        assert!(!salvage.ends_roll_call() && salvage.to_ask(&atlas).any(|store| store == survivor));
+        salvage.hear(survivor, vec![Holding { absent: vec![NodeId::of(&name)], leads: false, ..copy }]);
+        assert!(salvage.ends_roll_call() && salvage.holdings[&survivor][0].leads);
     }
 }

@@ -138,7 +138,11 @@ impl Steering {
         let holdings =
             || groups.status().into_iter().filter(|copy| copy.has_state).filter_map(holding).collect();
         match self.foreman.receive(now, bytes, holdings) {
-            Some(Errand::Reply(message)) => self.outgoing.push((from, *message)),
+            Some(Errand::Reply(message)) => {
+                self.outgoing.push((from, *message));
+                // Only the attempt to open it begins a roll call, and beats may still go to former members.
+                self.with_controller(groups, now, |_, _| {});
+            }
             Some(Errand::Absent(stores)) => self.roll_call.absent = stores,
             Some(Errand::Census(census)) => {
                 groups.note_roll_call(Some((census.control.0, &census.control.1)));

@@ -1,5 +1,6 @@
 //! Drives this node's [`Member`]: finds the seeds, saves the map and hands it to the other parts.
 
+pub mod fenced;
 pub mod inbox;
 pub mod saved;
 mod seeds;
@@ -23,8 +24,9 @@ use crate::switchboard::Switchboard;
 /// Follows its name in the last words of such a node.
 pub const RETIRED: &str = "has been retired; only a node with a new name can join";
 const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
-    without its data, which must never serve again; retire it with `tidewell cluster remove`, or start it with an \
-    empty --data folder";
+    without its data; if that command lists shards with no copy left, keep this folder and see `tidewell cluster \
+    salvage --help`; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
+    start it with an empty --data folder";
 
 const FORKED: &str = "the other stores were restored from snapshots of a time when this one was down, and have gone on \
     without its later data; start it with an empty --data folder, or restore all stores again and start them together";
