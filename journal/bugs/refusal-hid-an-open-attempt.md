@@ -10,4 +10,4 @@ A later reading found that a call looked at the open keys only when it began. On
 
 **Test.** "a repeat under the key of an unknown outcome is not said to have changed nothing" and "a key that is left open during another call …" in `sdk/test/mishaps.test.ts`.
 
-A tester of the clients saw a twin by reading: `deleteSpace` threw an `AuthError` if its token ran out after the deletion had begun. That is now an `UnavailableError`, which "a deletion that has begun …" in `sdk/test/admin.test.ts` shows.
+A tester of the clients saw a twin by reading: `deleteSpace` threw an `AuthError` if its token ran out after the deletion had begun. A tester of that fix added the error of a token function. Each is now an `UnavailableError`, which "a deletion that has begun …" in `sdk/test/admin.test.ts` shows.

@@ -3,7 +3,7 @@ import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
 import type { ClientOptions } from "./client.js";
 import type { Untyped } from "./context.js";
-import { RequestError, UnavailableError } from "./errors.js";
+import { UnavailableError } from "./errors.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { Tokens } from "./tokens.js";
@@ -75,8 +75,8 @@ export class Admin {
     try {
       while (status !== "deleted") ({ status } = await ask());
     } catch (error) {
-      // A refusal would say that nothing has changed, but the deletion goes on.
-      throw error instanceof RequestError ? new UnavailableError(request.key, error) : error;
+      // Any other error would say that nothing has changed, but the deletion goes on.
+      throw error instanceof UnavailableError ? error : new UnavailableError(request.key, error);
     }
   }
 

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { UnsecuredJWT } from "jose";
 import { Admin } from "tidewell/server";
 import { Cluster, scratchFolder } from "./support.js";
 
@@ -54,9 +55,13 @@ test("an admin lists spaces, cancels a timer and deletes a space", async (t) => 
 });
 
 test("a deletion that has begun is not said to have changed nothing when its token runs out", async () => {
-  const answers = [Response.json({ seq: 5 }), Response.json({ status: "deleting" }, { status: 202 })];
-  const expired = { error: { code: "unauthorized", message: "the token has expired", retryable: false } };
-  const fetch = async () => answers.shift() ?? Response.json(expired, { status: 401 });
-  const admin = new Admin({ url: "http://127.0.0.1:1", token: "token", fetch });
-  await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
+  const signed = new UnsecuredJWT({}).encode();
+  for (const canRenew of [true, false]) {
+    const answers = [Response.json({ seq: 5 }), Response.json({ status: "deleting" }, { status: 202 })];
+    const expired = { error: { code: "unauthorized", message: "the token has expired", retryable: false } };
+    const fetch = async () => answers.shift() ?? Response.json(expired, { status: 401 });
+    const token = () => (canRenew || answers.length > 0 ? signed : Promise.reject(new Error("no token")));
+    const admin = new Admin({ url: "http://127.0.0.1:1", token, fetch });
+    await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
+  }
 });

@@ -10,7 +10,7 @@ use tidewell_model::caller::Call;
 use tidewell_model::request::{Request, Response};
 use tidewell_model::roster::{Figures, Filter, Listed, Surveyed};
 use tidewell_model::wire::LaneId;
-use tidewell_model::{ApiError, Millis, Name, SpaceHash};
+use tidewell_model::{ApiError, ErrorCode, Millis, Name, SpaceHash};
 
 use super::{Answer, Scope, ok};
 use crate::Gateway;
@@ -113,7 +113,8 @@ pub async fn delete(scope: &Scope<'_>) -> Answer {
     // The seq that the request names is before any deletion that it joins or begins, so asking again begins no other.
     let seen = if status.is_being_deleted { 0 } else { status.seq.min(seen_by_client.unwrap_or(u64::MAX)) };
     loop {
-        match scope.ask(Request::Delete { seen, key: key.clone() }).await? {
+        let answer = scope.ask(Request::Delete { seen, key: key.clone() }).await;
+        match answer.map_err(|error| retryable_unless(seen_by_client.is_some(), error))? {
             Response::Deleted(true) => return Ok(ok(&json!({ "status": "deleted" }))),
             Response::Deleted(false) if now() < until => tokio::time::sleep(DELETION_POLL).await,
             Response::Deleted(false) => {
@@ -121,5 +122,13 @@ pub async fn delete(scope: &Scope<'_>) -> Answer {
             }
             _ => return Err(wrong_response()),
         }
+    }
+}
+
+/// A deletion that names no tenant goes through when it is repeated, also if the space's first write overtook it.
+fn retryable_unless(names_tenant: bool, error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::VersionMismatch if !names_tenant => ApiError { code: ErrorCode::Unavailable, ..error },
+        _ => error,
     }
 }

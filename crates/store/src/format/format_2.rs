@@ -94,6 +94,7 @@ pub fn header(bytes: &[u8]) -> Option<Header> {
         secrets: old.secrets,
         restoring: old.restoring.map(Restoring::Begun),
         is_in_use: old.is_in_use,
+        vacant_until: 0,
         listed_failures: old.listed_failures,
         derived_errors: old.derived_errors,
         failures_uncounted: old.failures_uncounted,

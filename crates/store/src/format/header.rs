@@ -72,6 +72,8 @@ pub struct Header {
 
     /// It has been given something to store since it was last deleted.
     pub is_in_use: bool,
+    /// While it is in use: its last seq before that.
+    pub vacant_until: Seq,
     pub listed_failures: u64,
     pub derived_errors: u64,
     /// Format 1 kept neither count.

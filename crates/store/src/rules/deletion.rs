@@ -52,6 +52,12 @@ impl Edit<'_> {
                            to delete its present tenant, send a new Idempotency-Key";
             return Err(Problem::refused(ErrorCode::BadRequest, message));
         }
+        let Header { is_in_use, vacant_until, seq, .. } = self.header;
+        if joined.is_none() && is_in_use && seen <= vacant_until && seen < seq {
+            let message =
+                "the space was empty when this deletion was asked for, and has been written to since";
+            return Err(Problem::refused(ErrorCode::VersionMismatch, message));
+        }
         // Its time parts the tenants' tokens, so one that is off either way lets in or bars the wrong ones.
         if joined.is_none() && self.setting.now.doubt.is_wide() {
             return Err(Problem::time_in_doubt());

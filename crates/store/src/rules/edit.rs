@@ -172,6 +172,12 @@ impl<'a> Edit<'a> {
         self.header.seq
     }
 
+    pub(super) fn take_into_use(&mut self) {
+        if !self.header.is_in_use {
+            (self.header.is_in_use, self.header.vacant_until) = (true, self.before.seq);
+        }
+    }
+
     pub(super) fn has_raised_seq(&self) -> bool {
         self.header.seq > self.before.seq
     }

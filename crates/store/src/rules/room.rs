@@ -80,7 +80,7 @@ impl Edit<'_> {
             let message = "the disk of a store that holds the space is nearly full, so it takes no new data";
             return Err(Problem::refused(ErrorCode::Overloaded, message));
         }
-        self.header.is_in_use = true;
+        self.take_into_use();
         // A restore may shrink the space, and must not stop half-way.
         if self.header.restoring.is_some() || !self.is_full()? {
             return Ok(());

@@ -47,3 +47,21 @@ fn a_deletion_waits_for_the_outbox_and_leaves_only_a_tombstone_through_any_chang
         assert_eq!(world.get("gone", "doc").as_deref(), Some("2"), "a late copy spares the next tenant");
     });
 }
+
+#[test]
+fn a_deletion_that_saw_an_empty_space_spares_its_next_tenant() {
+    in_every_mode(|world| {
+        // At first the name has never been used, and then it has a tombstone.
+        for key in ["first", "second"] {
+            let late =
+                Request::Delete { seen: world.status("a").seq, key: Some(format!("late {key}").into()) };
+            world.put("a", "doc", "1");
+            world.change_leader();
+            assert_eq!(code_of(world.call("a", late)), ErrorCode::VersionMismatch);
+            assert!(!world.status("a").is_being_deleted);
+            assert!(!crate::keys::delete(world, "a", key));
+            world.pass(5_000);
+            assert!(crate::keys::delete(world, "a", key));
+        }
+    });
+}

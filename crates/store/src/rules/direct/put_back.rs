@@ -110,7 +110,8 @@ impl Edit<'_> {
             // The triggers that earlier writes still owe must not be skipped with the restore's.
             self.check_followed_values(true)?;
         }
-        (self.header.restoring, self.header.is_in_use) = (Some(Restoring::PutBack(run)), true);
+        self.take_into_use();
+        self.header.restoring = Some(Restoring::PutBack(run));
         self.next_seq();
         self.end_lease("its space is being restored")?;
         *self.cache = Cache::default();
