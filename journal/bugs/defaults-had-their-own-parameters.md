@@ -10,4 +10,6 @@
 
 **Cost.** In a function with defaults, each use of a parameter checks that it has a value, as that of a `let` does.
 
-**Tests.** `a_body_shares_its_parameters_with_their_defaults` and `sloppy_code_can_declare_arguments_anew`.
+**What failed.** A tester of this fix compared random functions with Node.js, and found that a generator made the copy for a `var` at its first `next()`, since only then does it enter its body. It now makes it at the call. The tester also found an older fault: `function (a = class b {}, b) {}` was refused, because the search for duplicate parameters met the class's inner name. It now keeps to the parameters' scope.
+
+**Tests.** `a_body_shares_its_parameters_with_their_defaults`, `sloppy_code_can_declare_arguments_anew`, `a_generator_copies_a_redeclared_parameter_at_its_call` and `a_class_among_the_parameters_may_have_the_name_of_one`.

@@ -54,7 +54,17 @@ pub const PARAMETERS: &[(&str, &str)] = &[
     ("/* recompute scope linkage */", "if (settle_parameters(ctx, fd)) goto fail;"),
     (
         "/* add the hoisted functions in arguments and local variables */",
-        "copy_redeclared_parameters(ctx, s, bc);",
+        "if (!(s->func_kind & JS_FUNC_GENERATOR)) copy_redeclared_parameters(ctx, s, bc);",
+    ),
+    // A generator enters its body only at the first `next()`.
+    (
+        "case OP_enter_scope:\n            {",
+        "case OP_initial_yield: copy_redeclared_parameters(ctx, s, &bc_out); goto no_change; $0",
+    ),
+    // The inner name of a class in a default is no parameter.
+    (
+        "if (fd->vars[i].var_name == name)\n            goto duplicate;",
+        "if (fd->vars[i].scope_level == fd->scope_level) $0",
     ),
     // The body finds them, and so do its functions and its `eval`.
     (
@@ -115,6 +125,40 @@ pub const PARAMETERS: &[(&str, &str)] = &[
     (
         "is_var_in_arg_scope(vd)) {\n                    capture_var(",
         "(is_var_in_arg_scope(vd) || (fd->has_arguments_binding && i == fd->arguments_var_idx))) { capture_var(",
+    ),
+];
+
+/// What only sloppy code can do, as from `new Function`.
+pub const SLOPPY: &[(&str, &str)] = &[
+    // Inside a `with`, too, a variable cannot be assigned before its declaration.
+    (
+        "set_value(ctx, pr->u.var_ref->pvalue, val);",
+        "if (JS_IsUninitialized(*pr->u.var_ref->pvalue)) {
+            JS_ThrowReferenceErrorUninitialized(ctx, prop);
+            goto fail;
+        } $0",
+    ),
+    // An `eval` declares its variables past that of a `catch`, and keeps the value of one that it declares again.
+    (
+        "if (cv->var_name == hf->var_name) {\n                has_closure = 2;",
+        "if (cv->var_kind == JS_VAR_CATCH) continue; $0",
+    ),
+    (
+        "if (cv->var_name == hf->var_name) {\n                if (s->eval_type == JS_EVAL_TYPE_DIRECT &&",
+        "if (cv->var_kind == JS_VAR_CATCH) continue; $0",
+    ),
+    (
+        "} else {\n                dbuf_putc(bc, OP_undefined);\n            }\n            if (has_closure == 2) {",
+        "} else if (has_closure == 1) {
+            dbuf_putc(bc, OP_get_field2);
+            dbuf_put_u32(bc, JS_DupAtom(ctx, hf->var_name)); $0",
+    ),
+    // Assigning to a function's own name throws if the assignment is strict, whatever the function is.
+    (
+        "s->closure_var[idx].is_const) {\n                dbuf_putc(bc, OP_throw_error);",
+        "s->closure_var[idx].is_const ||
+        (op == OP_scope_put_var && s->is_strict_mode && s->closure_var[idx].var_kind == JS_VAR_FUNCTION_NAME)) {
+            dbuf_putc(bc, OP_throw_error);",
     ),
 ];
 

@@ -45,6 +45,7 @@ pub fn apply(source: String) -> Result<String> {
     let mut source = [
         corrections::SCOPES,
         corrections::PARAMETERS,
+        corrections::SLOPPY,
         corrections::ITERATORS,
         corrections::VALUES,
         corrections::DATES,

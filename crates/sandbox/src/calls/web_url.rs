@@ -1,4 +1,4 @@
-//! Where the `url` crate departs from the standard in the paths of URLs other than `file:`.
+//! Where the `url` crate departs from the standard in the paths and hosts of URLs other than `file:`.
 //!
 //! It lets no `..` remove a segment such as `C:`, as if every URL named a file.
 //! So a path is resolved a second time, with a zero after each such segment. What only looks like one, a host with
@@ -63,13 +63,28 @@ pub fn set_pathname(url: &mut Url, value: &str) {
     if url.cannot_be_a_base() {
         return;
     }
-    // Without a host, the crate mistakes a path that starts with two slashes.
-    let mut changed =
-        if url.has_authority() { url.clone() } else { Url::parse("x://host").expect("it is a URL") };
+    // Without a host, the crate mistakes an empty path, and one that starts with two slashes.
+    let mut changed = if url.has_host() { url.clone() } else { Url::parse("x://host").expect("it is a URL") };
     let value = without_line_breaks(value);
     quirks::set_pathname(
         &mut changed,
         &disguised(if value.is_empty() && !url.has_authority() { "/" } else { &value }),
     );
     with_path_of(url.clone(), &changed).into_iter().for_each(|plain| *url = plain);
+}
+
+pub fn set_host(url: &mut Url, value: &str, set: fn(&mut Url, &str) -> Result<(), ()>) {
+    // The crate takes what stands before this port for an empty host.
+    if without_line_breaks(value).starts_with(':') {
+        return;
+    }
+    if url.has_authority() || !url.path().starts_with("//") {
+        _ = set(url, value);
+    } else if let Some(mut changed) = with_path(url, "/")
+        && set(&mut changed, value).is_ok()
+        // Beside a host, such a path loses the `/.` before it.
+        && let Some(changed) = with_path(&changed, url.path())
+    {
+        *url = changed;
+    }
 }

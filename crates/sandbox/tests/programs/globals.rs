@@ -51,6 +51,11 @@ fn two_dots_remove_a_segment_like_a_drive_from_a_web_url() {
 }
 
 #[test]
+fn urls_without_a_host_are_as_in_node() {
+    agrees_with_node("hostless");
+}
+
+#[test]
 fn bytes_are_as_in_node() {
     agrees_with_node("bytes");
 }

@@ -131,3 +131,85 @@ fn sloppy_code_can_declare_arguments_anew() {
         assert_eq!(Space::new().result(&format!("return new Function({parts})(7)")), "7", "{parts}");
     }
 }
+
+#[test]
+fn a_generator_copies_a_redeclared_parameter_at_its_call() {
+    for kind in ["function*", "async function*"] {
+        let code = format!(
+            "let set, seen;
+            const it = ({kind} (a, b = set = (value) => a = value) {{ var a; seen = a }})(7);
+            set(1); it.next(); return seen"
+        );
+        assert_eq!(Space::new().result(&code), "7", "{kind}");
+    }
+}
+
+/// The body of a sloppy function gives this, or throws an error of this name.
+fn sloppy(body: &str) -> String {
+    let code = format!("try {{ return new Function({body:?})() }} catch (error) {{ return error.name }}");
+    Space::new().result(&code).trim_matches('"').into()
+}
+
+#[test]
+fn a_class_among_the_parameters_may_have_the_name_of_one() {
+    for (list, expected) in [
+        ("a = class b { static y = 1 }, b", "7"),
+        ("a = class b {}, { b = 7 }", "7"),
+        ("{ [class b {}]: a }, ...[b]", "7"),
+        ("b = class b {}, b", "SyntaxError"),
+        ("[b] = class b {}, { b }", "SyntaxError"),
+        ("[b], { b }", "SyntaxError"),
+    ] {
+        assert_eq!(sloppy(&format!("return (function ({list}) {{ return b }})(1, 7)")), expected, "{list}");
+    }
+}
+
+#[test]
+fn with_assigns_to_no_variable_before_its_declaration() {
+    for assignment in ["a = 1", "[a] = [1]", "(() => a = 1)()"] {
+        assert_eq!(sloppy(&format!("with ({{}}) {assignment}; let a")), "ReferenceError", "{assignment}");
+    }
+    assert_eq!(sloppy("let a; with ({}) a = 7; return a"), "7");
+}
+
+#[test]
+fn an_eval_declares_its_variables_in_the_function() {
+    for (body, expected) in [
+        ("try { throw 1 } catch (f) { eval('var f = 2') } return f === undefined", "true"),
+        ("try { throw 1 } catch (f) { eval('var f = 7'); return f }", "7"),
+        ("try { throw 7 } catch (f) { eval('function f() {}'); return f }", "7"),
+        ("let f; try { throw 1 } catch (f) { eval('var f') }", "SyntaxError"),
+        ("eval('var f = 7'); eval('var f'); return f", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+}
+
+#[test]
+fn strict_code_cannot_assign_to_the_name_of_a_sloppy_function() {
+    for (code, expected) in [
+        ("(class { static { f = 1 } })", "TypeError"),
+        ("(() => { 'use strict'; [f] = [1] })()", "TypeError"),
+        ("eval('\"use strict\"; f++')", "TypeError"),
+        ("(class { static { f ||= 1 } })", "function"),
+        ("(() => f = 1)()", "function"),
+    ] {
+        assert_eq!(
+            sloppy(&format!("return (function f() {{ {code}; return typeof f }})()")),
+            expected,
+            "{code}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = r#"known issue: ["7", "7", "TypeError"]"#)]
+fn known_issue_sloppy_code_throws_for_just_the_assignments_that_it_must() {
+    let outcomes = [
+        "(class { [f = 1]() {} })",
+        "with ({}) (() => { 'use strict'; f = 1 })()",
+        "const a = 1; with ({}) a ||= 2",
+    ]
+    .map(|code| sloppy(&format!("(function f() {{ {code} }})(); return 7")));
+    assert!(outcomes == ["TypeError", "TypeError", "7"], "known issue: {outcomes:?}");
+}
