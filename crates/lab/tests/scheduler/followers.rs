@@ -434,3 +434,30 @@ fn known_issue_a_trigger_on_a_derived_value_passes_over_states() {
         "known issue: a trigger is not told of a state that a derived value was never computed for"
     );
 }
+
+#[test]
+fn a_new_trigger_hears_nothing_of_an_earlier_import() {
+    for bits in 0..16 {
+        let [others_are_followed, is_indirect, writes, pauses] = [1, 2, 4, 8].map(|it| bits & it > 0);
+        let mut world = World::default();
+        let sum = vec![get("imported"), get("slow")];
+        let v = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
+        let triggers = &["@p/other"][..usize::from(others_are_followed)];
+        world.deploy_following("p", triggers, vec![("inner", sum), ("v", v), ("other", vec![])]);
+        world.settle();
+        world.fault("slow", LoadFault::Delay(500));
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        if writes {
+            write(&mut world, "unrelated", false);
+        }
+        world.run_for(if pauses { 200 } else { 0 });
+        let call = world.deploy_following("ear", &["@p/v"], vec![]);
+        world.answer(call).unwrap();
+        world.settle();
+        world.put("imported", 101);
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))], "{bits}");
+        world.finish();
+    }
+}

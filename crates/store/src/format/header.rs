@@ -86,6 +86,7 @@ pub struct Header {
     /// The age at which it last forgot keys, and how far back those reached that it kept.
     pub keys_forgotten: Option<(Millis, Millis)>,
     /// While followed values are muted: one that was stale before this seq may be behind other writes, and is not.
+    /// It stays set until all values, followed or not, have caught up.
     pub muted_since: Seq,
     /// How many rows of the graph are muted. Writes are noted while there are any.
     pub muted_marks: u64,

@@ -1,9 +1,9 @@
 //! Commits that skip triggers beside other writers, where a trigger follows a derived value.
 
-use tidewell_model::ErrorCode;
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
+use tidewell_model::{CodeHash, ErrorCode};
 
 use crate::shorthand::*;
 use crate::world::*;
@@ -251,4 +251,56 @@ fn a_change_that_waits_does_not_outlast_its_space() {
     let call = world.send("a", change(true));
     world.ok("a", Request::Delete { seen, key: None });
     assert!(world.replies[&call].is_err());
+}
+
+fn unfollowed() -> World {
+    let mut world = World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("source", &["d"], &[])));
+    world.ok("a", deploy("q", code("plain", &[], &[])));
+    world.commit_wave("a", |wave| wave.derived.push(derived("@p/d", "1")));
+    world
+}
+
+fn mark(world: &mut World, stale: bool) {
+    world.commit_wave("a", |wave| {
+        wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale });
+        wave.stale_count = stale.into();
+    });
+}
+
+#[test]
+fn a_deploy_or_upgrade_that_follows_a_new_value_waits_until_that_has_caught_up_with_an_import() {
+    let ear = || code("ear", &[], &["@p/"]);
+    for follow in [deploy("q", ear()), Request::Upgrade { from: CodeHash::of("plain"), to: ear() }] {
+        let world = &mut unfollowed();
+        world.ok("a", change(true));
+        let call = world.send("a", follow);
+        mark(world, true);
+        assert!(world.replies.is_empty());
+        mark(world, false);
+        assert!(is_taken(world, call));
+    }
+}
+
+#[test]
+fn a_new_follower_does_not_wait_for_other_values_or_for_those_that_have_caught_up_once() {
+    let world = &mut unfollowed();
+    world.ok("a", change(true));
+    mark(world, true);
+    world.ok("a", deploy("r", code("other", &[], &["@r/"])));
+    mark(world, false);
+    world.ok("a", change(false));
+    mark(world, true);
+    world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
+}
+
+#[test]
+fn a_new_follower_is_refused_if_its_value_stays_behind_an_import() {
+    let world = &mut unfollowed();
+    world.ok("a", change(true));
+    mark(world, true);
+    let calls = [deploy("q", code("ear", &[], &["@p/"])), change(false)].map(|it| world.send("a", it));
+    world.pass(8_000);
+    assert_eq!(code_of(world.replies.remove(&calls[0]).unwrap()), ErrorCode::Unavailable);
+    assert!(is_taken(world, calls[1]));
 }

@@ -62,6 +62,7 @@ impl Edit<'_> {
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
         };
+        self.check_newly_followed(&manifest)?;
         let program = Program {
             code: hash,
             manifest,
@@ -92,6 +93,7 @@ impl Edit<'_> {
             return Ok(self.header.seq);
         }
         self.check_room()?;
+        self.check_newly_followed(&to.manifest)?;
         self.store_code(to)?;
         self.change_programs(true, |edit, version| {
             // Once for all, since each count is written with the manifest.

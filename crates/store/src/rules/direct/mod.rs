@@ -6,6 +6,7 @@ mod commit;
 pub mod deploy;
 mod faults;
 mod fingerprints;
+mod following;
 mod guarded;
 mod muting;
 mod put_back;

@@ -222,7 +222,7 @@ impl Edit<'_> {
         Ok(ids)
     }
 
-    pub(super) fn is_followed(&mut self, id: &DocId) -> Result<bool> {
+    pub(super) fn is_followed(&mut self, id: &str) -> Result<bool> {
         Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
     }
 

@@ -111,6 +111,7 @@ impl Edit<'_> {
         }
         self.note_wave(wave, seq)?;
         self.advance_derived_values(wave)?;
+        self.forget_skipping_if_caught_up()?;
         for (handled, event) in wave.handled.iter().zip(events) {
             self.commit_run(handled, event, seq)?;
             if wave.handled.len() > 1 {
