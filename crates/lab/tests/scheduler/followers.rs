@@ -461,3 +461,40 @@ fn a_new_trigger_hears_nothing_of_an_earlier_import() {
         world.finish();
     }
 }
+
+/// How often a program is told of its first value, which waits for a load while the documents are written.
+fn first_values_told(reads: Op, written: impl Iterator<Item = String>) -> usize {
+    let mut world = World::default();
+    world.fault("slow", LoadFault::Delay(2_000));
+    world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow"), reads])]);
+    world.put_all(written.map(|doc| (doc, Json::of(&1))));
+    world.settle();
+    let count = told(&world).len();
+    world.finish();
+    count
+}
+
+#[test]
+fn a_wide_first_value_fires_its_own_program_only_if_it_holds_a_change() {
+    for (doc, changes) in [("other", 0), ("in/7", 1)] {
+        let reads = Op::Many((0..1_100).map(|n| id(&format!("in/{n}"))).collect());
+        assert_eq!(first_values_told(reads, [doc.into()].into_iter()), changes, "{doc}");
+    }
+}
+
+#[test]
+fn a_first_value_is_told_apart_from_many_writes_to_other_documents() {
+    for (doc, changes) in [("b/1", 0), ("m/1", 1)] {
+        for reads in [get("m/1"), list("m/")] {
+            let others = (0..17_000).map(|n| format!("{}/{n}", ["a", "z"][n % 2]));
+            assert_eq!(first_values_told(reads, [doc.into()].into_iter().chain(others)), changes, "{doc}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a write to a neighbour fired")]
+fn known_issue_a_first_value_fires_if_its_input_lies_among_very_many_written_ids() {
+    let others = (10_000..27_000).filter(|n| *n != 25_005).map(|n| format!("a/{n}"));
+    assert_eq!(first_values_told(get("a/25005"), others), 0, "a write to a neighbour fired");
+}

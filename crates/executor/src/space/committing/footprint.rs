@@ -45,17 +45,23 @@ impl Touched {
 
 impl Footprint {
     pub fn of(attempt: &mut Attempt, cache: &mut Cache) -> Self {
-        let footprint = Self::behind(std::mem::take(&mut attempt.programs), &attempt.reads, cache);
+        let footprint =
+            Self::behind(std::mem::take(&mut attempt.programs), &attempt.reads, cache, EDGES_FOLLOWED);
         footprint.docs.iter().for_each(|ix| cache.pin(*ix));
         footprint
     }
 
     /// What clean derived values rest on. It pins nothing, so it is good only for the present step.
     pub fn of_values(values: impl Iterator<Item = CellIx>, cache: &Cache) -> Self {
-        Self::behind(Vec::new(), &Vec::from_iter(values.map(Edge::Cell)), cache)
+        Self::behind(Vec::new(), &Vec::from_iter(values.map(Edge::Cell)), cache, EDGES_FOLLOWED)
     }
 
-    fn behind(programs: Vec<Name>, reads: &[Edge], cache: &Cache) -> Self {
+    /// The same with no bound, for where more than the truth would change an answer.
+    pub fn exactly_of(value: CellIx, cache: &Cache) -> Self {
+        Self::behind(Vec::new(), &[Edge::Cell(value)], cache, usize::MAX)
+    }
+
+    fn behind(programs: Vec<Name>, reads: &[Edge], cache: &Cache, most_edges: usize) -> Self {
         let mut footprint = Self { programs, ..Self::default() };
         let mut derived = Vec::new();
         reads.iter().for_each(|edge| footprint.add(edge, cache, &mut derived));
@@ -63,7 +69,7 @@ impl Footprint {
         while let Some(ix) = derived.pop() {
             let Some(node) = cache[ix].node.as_ref().filter(|_| seen.insert(ix)) else { continue };
             followed += node.inputs.len();
-            if followed > EDGES_FOLLOWED {
+            if followed > most_edges {
                 return Self {
                     ranges: vec![Arc::new(IdRange::under(""))],
                     all_programs: true,

@@ -1,7 +1,8 @@
 //! Vouches that nothing which a derived value reads has changed since some seq. In doubt it does not.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::ops::Bound::{self, Included, Unbounded};
+use std::ops::RangeBounds;
 
 use tidewell_model::{DocId, Name, Seq};
 
@@ -9,26 +10,51 @@ use crate::cache::span::Span;
 use crate::cache::{Cache, CellIx};
 use crate::space::committing::footprint::Footprint;
 
-const CHANGES_KEPT: usize = 16_384;
+const STRETCHES_KEPT: usize = 16_384;
 
 #[derive(Default)]
 pub struct Witness {
     /// The values that it watches, each since a seq.
     pub(super) values: BTreeMap<DocId, Seq>,
-    /// The last changes, while there are any such values.
-    written: BTreeMap<DocId, Seq>,
+    /// The changes, while there are any such values. Stretches of ids do not overlap, and each is under its first.
+    written: BTreeMap<DocId, Stretch>,
     deployed: BTreeMap<Name, Seq>,
+}
+
+struct Stretch {
+    last: DocId,
+    seq: Seq,
 }
 
 impl Witness {
     pub fn on_write(&mut self, id: &DocId, seq: Seq) {
-        if self.has_room() {
-            self.written.insert(id.clone(), seq);
+        if self.values.is_empty() {
+            return;
+        }
+        match self.written.range_mut::<DocId, _>(..=id).next_back().filter(|(_, it)| it.last >= *id) {
+            Some((_, stretch)) => stretch.seq = stretch.seq.max(seq),
+            None => _ = self.written.insert(id.clone(), Stretch { last: id.clone(), seq }),
+        }
+        if self.written.len() > STRETCHES_KEPT {
+            self.join_closest_stretches();
+        }
+    }
+
+    /// Halves their number. The more two ids have in common, the less likely a value reads one between them.
+    fn join_closest_stretches(&mut self) {
+        let shared = |a: &DocId, b: &DocId| a.bytes().zip(b.bytes()).take_while(|(a, b)| a == b).count();
+        let pairs = self.written.values().zip(self.written.keys().skip(1));
+        let mut gaps = Vec::from_iter(pairs.map(|(before, id)| (shared(&before.last, id), id.clone())));
+        gaps.sort_unstable();
+        for (_, id) in gaps.split_off(gaps.len() / 2) {
+            let Stretch { last, seq } = self.written.remove(&id).expect("each gap ends at another stretch");
+            let (_, before) = self.written.range_mut(..id).next_back().expect("the first one stays");
+            *before = Stretch { last, seq: seq.max(before.seq) };
         }
     }
 
     pub(super) fn on_deploy(&mut self, name: &Name, seq: Seq) {
-        if self.has_room() {
+        if !self.values.is_empty() {
             self.deployed.insert(name.clone(), seq);
         }
     }
@@ -39,23 +65,22 @@ impl Witness {
         }
     }
 
-    fn has_room(&mut self) -> bool {
-        if self.written.len() + self.deployed.len() >= CHANGES_KEPT {
-            *self = Self::default();
-        }
-        !self.values.is_empty()
-    }
-
     /// For a clean node.
     pub fn vouches_for(&self, ix: CellIx, cache: &Cache) -> bool {
-        let Self { values, written, deployed } = self;
-        let Some(since) = values.get(&cache[ix].id) else { return false };
-        let footprint = Footprint::of_values([ix].into_iter(), cache);
-        let spans = Vec::from_iter(footprint.ranges().iter().map(Arc::as_ref).map(Span::of));
-        let in_ranges =
-            spans.iter().flat_map(|span| written.range::<str, _>(span.bounds())).map(|(_, seq)| seq);
-        let of_docs = footprint.docs(cache).filter_map(|id| written.get(id));
-        of_docs.chain(in_ranges).all(|seq| seq <= since)
-            && !deployed.iter().any(|(program, seq)| seq > since && footprint.rests_on(program))
+        let Some(&since) = self.values.get(&cache[ix].id) else { return false };
+        if self.written.is_empty() && self.deployed.values().all(|seq| *seq <= since) {
+            return true;
+        }
+        let footprint = Footprint::exactly_of(ix, cache);
+        !(footprint.docs(cache).any(|id| self.is_written((Included(id), Included(id)), since))
+            || footprint.ranges().iter().any(|range| self.is_written(Span::of(range).bounds(), since))
+            || self.deployed.iter().any(|(program, seq)| *seq > since && footprint.rests_on(program)))
+    }
+
+    fn is_written(&self, (start, end): (Bound<&str>, Bound<&str>), since: Seq) -> bool {
+        let before_end = self.written.range::<str, _>((Unbounded, end)).rev().map(|(_, stretch)| stretch);
+        before_end
+            .take_while(|it| RangeBounds::<str>::contains(&(start, Unbounded), it.last.as_str()))
+            .any(|it| it.seq > since)
     }
 }
