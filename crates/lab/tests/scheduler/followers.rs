@@ -498,3 +498,26 @@ fn known_issue_a_first_value_fires_if_its_input_lies_among_very_many_written_ids
     let others = (10_000..27_000).filter(|n| *n != 25_005).map(|n| format!("a/{n}"));
     assert_eq!(first_values_told(get("a/25005"), others), 0, "a write to a neighbour fired");
 }
+
+#[test]
+fn a_handler_that_reads_seconds_of_followed_values_ends_while_their_input_keeps_changing() {
+    let mut world = World::new(Setup { steps_per_ms: 1, ..Setup::default() });
+    let names = Vec::from_iter((0..100).map(|n| format!("v{n}")));
+    let values = names.iter().map(|name| (name.as_str(), vec![get("hot"), Op::Spin(50)]));
+    world.deploy_following("ear", &["@p/"], Vec::new());
+    world.deploy("p", values.collect());
+    world.deploy_plain(&["reader"]);
+    world.settle();
+    let mut count = 0;
+    for _ in 0..3 {
+        let (event, until) = (world.post("reader", vec![list("@p/"), set("report")]), world.now + 120_000);
+        while !world.is_done(&event) {
+            assert!(world.now < until, "the handler starves");
+            count += 1;
+            let call = world.put("hot", count);
+            world.answer(call).unwrap();
+            world.run_for(100);
+        }
+    }
+    world.finish();
+}

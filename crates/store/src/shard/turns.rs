@@ -15,7 +15,8 @@ use crate::context::Asker;
 use crate::problem::{Problem, Result};
 
 const FIRST_TURN: Millis = 2_000;
-const MAX_DOUBLINGS: u32 = 3;
+/// Only keeps the length from overflowing. On a crowded thread a run may take any time.
+const MAX_DOUBLINGS: u32 = 32;
 /// How long the end of a turn bears on the next.
 const MEMORY: Millis = 30_000;
 /// For one space, and for all of a shard's.

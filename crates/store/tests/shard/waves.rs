@@ -191,7 +191,7 @@ fn an_unused_turn_lapses_and_the_next_is_longer() {
     let world = &mut World::new(Mode::Warm);
     world.install("a");
     world.post("a");
-    for length in [2_000, 4_000] {
+    for length in [2_000, 4_000, 8_000, 16_000, 32_000, 64_000] {
         take_turn(world);
         let writer = direct_write(world);
         world.pass(length - 10);

@@ -350,6 +350,11 @@ impl Space {
         })
     }
 
+    /// A wave without that handler would use the turn up, and the next would be a short one again.
+    pub(in crate::space) fn turn_awaits_a_handler(&self) -> bool {
+        self.contention.holds_turn() && self.awaited_jobs().any(|id| self.jobs[&id].is_writer())
+    }
+
     fn awaits_loads(&self) -> bool {
         self.contention.awaits_loads_until.is_some()
             && self.awaited_jobs().any(|id| self.jobs[&id].has_waited)

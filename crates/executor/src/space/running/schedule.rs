@@ -271,7 +271,7 @@ impl Space {
     pub(in crate::space) fn handlers_must_wait(&self) -> bool {
         self.journal.is_full()
             || self.followers.must_catch_up.is_some()
-            || self.followers.has_a_value_to_catch
+            || self.followers.has_a_value_to_catch && !self.turn_awaits_a_handler()
     }
 
     fn may_derive_now(&self, cx: &Context) -> bool {
