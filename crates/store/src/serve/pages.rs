@@ -8,7 +8,7 @@ use tidewell_model::{DocId, Name};
 
 use super::Snapshot;
 use crate::format::rows::PROGRAMS;
-use crate::format::{Family, Span};
+use crate::format::{Family, Span, encoded_size};
 use crate::problem::Result;
 
 /// For a page, or a reply of several.
@@ -32,13 +32,24 @@ impl Snapshot<'_> {
         limit: u32,
         mut item: impl FnMut(&[u8], &[u8]) -> Result<Option<T>>,
     ) -> Result<Page<T>> {
+        self.weighed_page(family, span, limit, |key, row| Ok(item(key, row)?.map(|item| (item, row.len()))))
+    }
+
+    /// `item` also says how many bytes the item counts for.
+    fn weighed_page<K, R, T>(
+        &self,
+        family: &Family<K, R>,
+        span: &Span,
+        limit: u32,
+        mut item: impl FnMut(&[u8], &[u8]) -> Result<Option<(T, usize)>>,
+    ) -> Result<Page<T>> {
         let (mut page, mut bytes) = (Page { items: Vec::new(), more: false }, 0);
         self.rows.scan(family, span, |key, row| {
             page.more = self.is_full(&page, bytes, limit);
             if !page.more
-                && let Some(item) = item(key, row)?
+                && let Some((item, weight)) = item(key, row)?
             {
-                bytes += key.len() + row.len();
+                bytes += key.len() + weight;
                 page.items.push(item);
             }
             Ok(!page.more)
@@ -61,8 +72,12 @@ impl Snapshot<'_> {
 
     /// A malformed program is left out, so its events fail and the other programs run.
     pub(super) fn programs(&self, after: Option<&Name>, limit: u32) -> Result<Page<(Name, Program)>> {
-        self.page(&PROGRAMS, &Span::all().after(after), limit, |key, row| {
-            Ok(self.rows.scanned_program(key, row)?.map(|(name, row)| (name, row.program)))
+        self.weighed_page(&PROGRAMS, &Span::all().after(after), limit, |key, row| {
+            Ok(self.rows.scanned_program(key, row)?.map(|(name, installed)| {
+                // After an upgrade its manifest is not the row's.
+                let weight = encoded_size(&installed);
+                ((name, installed.program), weight)
+            }))
         })
     }
 }

@@ -181,3 +181,14 @@ fn an_upgrade_keeps_the_config_and_lasts_until_the_next_deploy() {
         assert!(['c', 'p', 'q'].iter().all(|&tag| world.keys(Table::Data, "a", tag).is_empty()));
     });
 }
+
+#[test]
+fn a_page_of_programs_counts_the_manifests_that_an_upgrade_gave_them() {
+    let world = &mut World::new(Mode::Warm);
+    (0..100).for_each(|n| _ = world.ok("a", deploy(&format!("p{n}"), code("plain", &[], &[]))));
+    let prefixes = Vec::from_iter((0..500).map(|n| format!("{n:0100}")));
+    let to = code("wide", &[], &Vec::from_iter(prefixes.iter().map(String::as_str)));
+    world.ok("a", Request::Upgrade { from: CodeHash::of("plain"), to });
+    let page = expect!(Response::Programs, world.ok("a", Request::Programs { after: None, limit: 1_000 }));
+    assert!(page.more && page.items.len() <= 42, "{} programs of 50 kB", page.items.len());
+}
