@@ -23,9 +23,11 @@ if damaged voters began by themselves, two of them would stop their group for th
 At first only the leader that had ordered the repair spared it, and the next one demoted it after 8 s. Now a copy that has forgotten nothing answers any leader's heartbeats by saying that it is catching up. That keeps its vote, and counts for no quorum.
 It also holds for a voter that only lags, and after a restart in the repair. A copy whose disk was emptied is still demoted, and could not have recovered beside a dead voter anyway.
 
+A tester of that fix retired a store while one voter fetched over a slow link. The shard stayed at four voters, and one death stopped it. So a voter is now spared only if the quorum would be no smaller without it.
+
 **What it cost.** Two more messages. A voter that lags beyond the log keeps fetching at a voter's full speed, where it used to slow down once it heard of its demotion.
 
-**Tests.** `either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair`, `either_sound_voter_may_fail_after_a_handover_during_a_repair` and `two_damaged_followers_are_repaired_in_turn_under_one_leader`.
+**Tests.** `either_sound_voter_may_fail_at_any_moment_of_a_damaged_copys_repair`, `either_sound_voter_may_fail_after_a_handover_during_a_repair`, `a_voter_that_is_catching_up_does_not_raise_…` and `two_damaged_followers_are_repaired_in_turn_under_one_leader`.
 
 ## A copy that missed three changes of members
 

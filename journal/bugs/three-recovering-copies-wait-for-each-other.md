@@ -13,7 +13,8 @@ This takes two damaged copies at once, so it is beyond the fault model. With one
 `cluster recover` without `--lost` already took such a shard over.
 
 **Fix.** The fault was that nothing said so. Each copy now logs `no copy has a state that leads up to the newest log`, and the manual gives both remedies. The simulator plays the operator in just this case: after a restore,
-a copy has no state, and all others of its group are recovering and behind it. The seed then passes.
+the simulator itself has taken a copy's state, and all others of its group are recovering and behind it. The seed then passed.
+A second reader agreed that the old test was wrong, and had the first of those conditions added, so that a copy which drops its state by itself is not rescued. Later changes have led the seed elsewhere.
 
 The simulator also mended a whole disk when one shard's only newest copy was corrupt, which could have hidden another shard that did not repair itself. It now mends that copy's rows alone.
 

@@ -191,7 +191,11 @@ impl<T> Group<T> {
     }
 
     /// A voter that is catching up keeps its vote, since promoting it again would take a quorum that may be gone by then.
+    /// But not if the others would need a smaller quorum without it, as during a move.
     pub(super) fn excuse_follower(&mut self, context: &Context<T>, node: NodeId) {
+        if self.record.layout.with(node, None).quorum() < self.record.layout.quorum() {
+            return;
+        }
         if let Some(follower) = self.leadership.as_mut().and_then(|it| it.follower_mut(node)) {
             follower.excused_at = context.now;
         }

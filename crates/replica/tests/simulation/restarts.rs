@@ -228,6 +228,20 @@ fn either_sound_voter_may_fail_after_a_handover_during_a_repair() {
 }
 
 #[test]
+fn a_voter_that_is_catching_up_does_not_raise_the_quorum_of_a_move() {
+    let mut cluster = with_slow_repairs(1);
+    cluster.nodes.resize_with(4, Default::default);
+    cluster.markers.resize_with(4, Default::default);
+    cluster.start(3);
+    cluster.set_members(1, &[0, 1, 2, 3]);
+    cluster.core(2).report_corrupt(1);
+    cluster.run(15_000);
+    cluster.crash(1);
+    cluster.write(0);
+    assert_eq!(cluster.role(2, 1), Some(Role::Recovering), "the write has waited for the repair");
+}
+
+#[test]
 fn a_voter_that_dies_during_its_repair_is_demoted() {
     let mut cluster = with_slow_repairs(1);
     cluster.core(2).report_corrupt(1);

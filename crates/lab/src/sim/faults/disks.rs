@@ -85,7 +85,7 @@ impl Injector {
         let disk = &mut self.machines[store].disk;
         match self.rng.random_range(0..10) {
             0 => disk.log = other.log,
-            1 => disk.engine = other.engine,
+            1 => (disk.engine, self.robbed) = (other.engine, self.are_all_old.then_some(store)),
             2 => (disk.log, disk.engine) = (other.log, other.engine),
             _ => *disk = other,
         }

@@ -103,7 +103,7 @@ impl Injector {
             Ok(self.world.elapsed() > whole_since + WHOLE_FOR)
         });
         whole.await.with_context(|| self.describe_copies())?;
-        self.are_all_old = false;
+        (self.are_all_old, self.robbed) = (false, None);
         Ok(())
     }
 
@@ -113,12 +113,13 @@ impl Injector {
         let stores = self.copies();
         let mut is_any_stateless = false;
         for (node, copy) in only_newest_copies(&stores) {
-            is_any_stateless |= !copy.has_state;
+            is_any_stateless |= !copy.has_state && self.robbed == Some(self.index_of(node));
             if let Some(route) = copy.route.as_ref().filter(|_| copy.damaged) {
                 self.machines[self.index_of(node)].disk.engine.mend_copy(route.shard, route.range);
             }
         }
         if is_any_stateless {
+            self.count("Restore, and then the newest copy lost its state".into());
             self.run_cluster_recover().await;
         }
     }

@@ -43,6 +43,8 @@ pub struct Injector {
     damaged: Option<usize>,
     /// All stores have been restored, and have not caught up since. A shard's newest copy may be its only one.
     are_all_old: bool,
+    /// The store whose state has been replaced meanwhile, beside its own log.
+    robbed: Option<usize>,
     /// The nodes whose retirement has been asked for.
     leaving: BTreeSet<usize>,
     /// No packet that is still under way was held back.
@@ -70,6 +72,7 @@ impl Injector {
             backups,
             damaged,
             are_all_old: false,
+            robbed: None,
             leaving,
             calm_at,
             clock_settings: Vec::new(),
