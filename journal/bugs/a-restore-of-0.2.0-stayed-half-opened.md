@@ -7,3 +7,5 @@
 **Not fixed in code.** No data is lost. The backup restores whole into another cluster, and the opened spaces serve, so `tidewell export` gets what was written to them since. Both were tried. The changelog has the step.
 
 **What a fix would take.** Rows in any closed space prove that all spaces were begun, and so that the open ones were opened by the restore. No step of a restore can ask for that today.
+
+**Test.** `known_issue_a_whole_restore_that_an_earlier_release_left_half_opened_cannot_be_finished`.

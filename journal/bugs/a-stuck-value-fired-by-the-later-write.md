@@ -10,6 +10,8 @@
 
 **Cost.** A stale mark is up to 10 bytes longer, and a muted wave reads the graph's row of each value that it changes. While a muted value cannot be computed, each id that is written takes one small row, which counts towards the space's size. Later waves delete them.
 
-**Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed. It also fires if its wave has no room for the nodes that it read.
+**Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed.
+
+**Still open.** It also fires if its wave has no room for all its marks, or for the nodes that it read, since the store then cannot follow its inputs. To mute it in that doubt would lose ordinary writes' triggers. The executor would have to hold the value back until all that it rests on is stored, which could starve it under steady writes, and was not built. `known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire` shows both.
 
 **Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.

@@ -424,3 +424,44 @@ fn a_store_that_has_given_up_its_state_goes_on_beside_a_dead_voter() {
         cluster.check();
     }
 }
+
+/// Node 0 dies, and node 1 restarts without its state, as `restart` has it.
+fn goes_on_without_a_state(mut cluster: Cluster, restart: impl FnOnce(&mut Cluster)) -> bool {
+    cluster.core(1).announce(Intent::AskForTurn);
+    cluster.run(1_000);
+    cluster.crash(0);
+    restart(&mut cluster);
+    cluster.cuts.clear();
+    cluster.run(60_000);
+    let goes_on = cluster.leader(1).is_some();
+    cluster.start(0);
+    cluster.check();
+    goes_on
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy waits for the dead voter")]
+fn known_issue_a_store_without_its_state_waits_for_a_dead_voter_in_three_cases() {
+    let keeping_records = |cluster: &mut Cluster| cluster.restart_without_rows(1);
+    let without_records = goes_on_without_a_state(with_power(1), |cluster| {
+        let disk = Disk { engine: Default::default(), ..cluster.nodes[1].disk.clone() };
+        cluster.restart_with(1, disk);
+    });
+    let after_a_reboot = goes_on_without_a_state(Cluster::new(1, 3, 1, usual), keeping_records);
+
+    let [beside_the_same_term, beside_an_older_term] = [0, 1].map(|leader| {
+        let mut cluster = with_power(1);
+        cluster.await_that("node 0 to lead", |cluster| cluster.is_whole() && cluster.leader(1) == Some(0));
+        cluster.isolate(2);
+        if leader == 1 {
+            cluster.core(0).transfer(1, id(1)).unwrap();
+        }
+        cluster.await_that("a leader", |cluster| cluster.leader(1) == Some(leader));
+        goes_on_without_a_state(cluster, keeping_records)
+    });
+    assert!(beside_the_same_term);
+
+    let goes_on = [without_records, after_a_reboot, beside_an_older_term];
+    assert!(goes_on != [false; 3], "known issue: the copy waits for the dead voter");
+    assert_eq!(goes_on, [true; 3]);
+}

@@ -2,7 +2,7 @@
 
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::storage::Table;
-use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Input, Verdict, Wave};
 use tidewell_model::{CodeHash, ErrorCode};
 
 use crate::shorthand::*;
@@ -303,4 +303,51 @@ fn a_new_follower_is_refused_if_its_value_stays_behind_an_import() {
     world.pass(8_000);
     assert_eq!(code_of(world.replies.remove(&calls[0]).unwrap()), ErrorCode::Unavailable);
     assert!(is_taken(world, calls[1]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the correction stays muted")]
+fn known_issue_a_wave_without_room_for_its_marks_leaves_a_correction_muted() {
+    let fired = [true, false].map(|has_room| {
+        let world = &mut upgraded(true);
+        world.commit_wave("a", |wave| {
+            (wave.stale_count, wave.untouched) = (if has_room { 1 } else { ALL_STALE }, vec![id("@p/d")]);
+            wave.derived.extend(has_room.then(|| DerivedUpdate::Mark { id: id("@p/d"), stale: true }));
+        });
+        correct(world, &[]);
+        world.pending("a").len()
+    });
+    assert!(fired != [1, 0], "known issue: the correction stays muted");
+    assert_eq!(fired, [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the value fires for the import")]
+fn known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire() {
+    let reading_inner = |value| {
+        let mut update = derived("@p/d", value);
+        if let DerivedUpdate::Set { node: Some(node), .. } = &mut update {
+            node.inputs.push(Input::Doc(id("@p/inner")));
+        }
+        update
+    };
+    let fired = [(0, false), (ALL_STALE, false), (1, true)].map(|(stale_count, postpones_input)| {
+        let world = &mut following();
+        world.commit_wave("a", |wave| wave.derived = vec![derived("@p/inner", "1"), reading_inner("1")]);
+        world.ok("a", change(true));
+        // The value cannot be computed, so nobody waits for it.
+        world.commit_wave("a", |wave| {
+            (wave.stale_count, wave.followed_are_current) = (1, true);
+            wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
+        });
+        world.put("a", "unrelated", "1");
+        world.commit_wave("a", |wave| {
+            let postponed = DerivedUpdate::Mark { id: id("@p/inner"), stale: true };
+            let inner = if postpones_input { postponed } else { derived("@p/inner", "2") };
+            (wave.stale_count, wave.derived) = (stale_count, vec![reading_inner("2"), inner]);
+        });
+        world.pending("a").len()
+    });
+    assert!(fired != [0, 1, 1], "known issue: the value fires for the import");
+    assert_eq!(fired, [0; 3]);
 }

@@ -1,4 +1,6 @@
-use tidewell_model::backup::{Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow};
+use tidewell_model::backup::{
+    Cursor, CutStep, Pin, PinnedRead, PutBack, RestoreStep, StoredRow, being_restored,
+};
 use tidewell_model::request::{Commit, Expect, Refusal, Request, Response};
 use tidewell_model::storage::{HashRange, Table};
 use tidewell_model::wave::{Verdict, Wave};
@@ -389,4 +391,49 @@ fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
     assert_eq!(world.ok("a", delete()), Response::Deleted(true));
     world.ok("a", Request::Wave(late.into()));
     world.put("a", "doc", "1");
+}
+
+/// 0.2.0 opened spaces without a seal, and its closed ones are read as merely begun.
+#[test]
+#[should_panic(expected = "known issue: the space stays closed")]
+fn known_issue_a_whole_restore_that_an_earlier_release_left_half_opened_cannot_be_finished() {
+    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
+    old.put("a", "doc", "1");
+    let steps = steps_for(rows_of(old)).map(|step| Request::Restore(7, step));
+    for (space, taken) in [("opened", 4), ("closed", 2)] {
+        steps[..taken].iter().for_each(|step| _ = new.ok(space, step.clone()));
+    }
+    // The command takes each step in all spaces before the next, and stops at a refusal.
+    let again = steps.iter().try_for_each(|step| {
+        ["opened", "closed"].into_iter().try_for_each(|space| new.call(space, step.clone()).map(drop))
+    });
+    assert_eq!(new.get("opened", "doc").as_deref(), Some("1"));
+    assert!(!new.status("closed").is_being_restored, "known issue: the space stays closed: {again:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the readable documents stay closed too")]
+fn known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed() {
+    let stays_closed = [None, Some("fragile-doc"), Some("fragile-program")].map(|unreadable| {
+        let world = &mut World::new(Mode::Uncached);
+        world.ok("a", deploy("fragile-program", code("source", &[], &[])));
+        world.put("a", "fragile-doc", "1");
+        world.ok("a", put_back(1, PutBack::Inspect { after: None }));
+        world.ok("a", put_back(1, PutBack::Close));
+        world.disk.unreadable = unreadable;
+        let steps = [
+            PutBack::Close,
+            PutBack::KeepOnly { programs: Default::default(), secrets: Default::default() },
+            PutBack::Documents { after: None, documents: vec![(id("sound"), json("1"))], is_last: true },
+            PutBack::Open,
+        ];
+        for run in 1..3 {
+            _ = steps.iter().try_for_each(|step| world.call("a", put_back(run, step.clone())).map(drop));
+        }
+        world
+            .call("a", read(&["sound"]))
+            .is_err_and(|refusal| refusal == Refusal::Error(being_restored(&name("a"))))
+    });
+    assert!(stays_closed != [false, true, true], "known issue: the readable documents stay closed too");
+    assert_eq!(stays_closed, [false; 3]);
 }

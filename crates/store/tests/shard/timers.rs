@@ -334,3 +334,33 @@ fn a_leader_that_has_heard_no_clock_yet_lets_no_late_event_cancel() {
     world.pass(10);
     assert_eq!(sent(world), ["1"]);
 }
+
+/// What a timer of a second sends, if its cancel is accepted at once by a leader whose unproven clock is an hour ahead.
+fn sent_after_a_cancel_under_a_fast_clock(runs_after_proof: bool) -> Vec<String> {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    world.emit("a", vec![send_later("1", 1_000, Some("k")), send_later("2", 1_000, None)]);
+    let right = world.now;
+    (world.now.wall, world.now.doubt.proven) = (right.wall + HOUR, Proven::Neither);
+    world.post("a");
+    if runs_after_proof {
+        world.now = right;
+    }
+    run_next(world, vec![cancel()]);
+    (world.now.wall, world.now.doubt) = (right.wall, right.doubt);
+    world.pass(2_000);
+    sent(world)
+}
+
+#[test]
+fn a_cancel_that_surely_runs_before_its_timer_is_due_counts_whatever_clock_accepted_it() {
+    assert_eq!(sent_after_a_cancel_under_a_fast_clock(true), ["2"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the cancelled timer has fired")]
+fn known_issue_a_cancel_misses_its_timer_under_a_few_clocks_that_are_all_ahead() {
+    let sent = sent_after_a_cancel_under_a_fast_clock(false);
+    assert!(sent != ["1", "2"], "known issue: the cancelled timer has fired");
+    assert_eq!(sent, ["2"]);
+}
