@@ -10,4 +10,6 @@
 
 **Rejected.** To let a salvaged store accept the first fence that it meets: that one may be of a later takeover of the shards that it kept.
 
+**What failed.** At first this check read the label before the folder was opened, so a store with a damaged label never started. `a_corrupt_disk_loses_nothing` caught that.
+
 **Test.** `a_store_that_an_earlier_release_has_fenced_is_salvaged_at_the_first_try`.
