@@ -1,8 +1,8 @@
 //! Clients' direct writes against runs that have not committed.
 
-use tidewell_model::Message;
 use tidewell_model::event::EventId;
 use tidewell_model::request::{LoadFault, Request};
+use tidewell_model::{Message, Millis};
 
 use crate::language::{Op, get, increment, list, padded, set};
 use crate::world::{Setup, World};
@@ -286,4 +286,66 @@ fn other_programs_commit_during_a_turn_that_waits_for_loads() {
         world.run("other", increment("count"));
         assert!(world.now - began < 300, "{} ms", world.now - began);
     }));
+}
+
+/// Posts a handler whose loads follow `rate`. It makes them itself, or reads a derived value that does.
+fn post_a_chase(loads: usize, delay: Millis, is_derived: bool) -> (World, EventId) {
+    let mut world = World::default();
+    let chase = (0..loads).map(|n| Op::Follow(format!("cold/{n}/").leak()));
+    let large = ["a", "b", "c", "d"];
+    let ops = Vec::from_iter(large.into_iter().chain(["rate"]).map(get).chain(chase));
+    world.deploy_plain(&["slow"]);
+    // After so much, no neighbours are loaded ahead.
+    world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
+    world.fault("cold/", LoadFault::Delay(delay));
+    if is_derived {
+        world.deploy("d", vec![("chase", ops.clone())]);
+    }
+    let event = world.post("slow", if is_derived { vec![get("@d/chase")] } else { ops });
+    (world, event)
+}
+
+/// Writes `rate` until the event is done or the time has come. Returns the longest wait of a write.
+fn write_rate_until(world: &mut World, event: &EventId, until: Millis) -> Millis {
+    let mut longest = 0;
+    while !world.is_done(event) && world.now < until {
+        let (began, write) = (world.now, world.put("rate", world.now));
+        while !world.answers.contains_key(&write) && world.now < until {
+            world.step();
+        }
+        longest = longest.max(world.now - began);
+        world.run_for(100);
+    }
+    longest
+}
+
+#[test]
+fn a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_load() {
+    for (loads, delay, is_derived) in [(45, 400, true), (1, 11_000, false), (1, 11_000, true)] {
+        let (mut world, event) = post_a_chase(loads, delay, is_derived);
+        write_rate_until(&mut world, &event, 300_000);
+        assert!(world.is_done(&event), "it starves: {loads} {delay} {is_derived}");
+        world.finish();
+    }
+}
+
+#[test]
+fn an_outage_in_a_starved_handlers_turn_lets_writers_go_on() {
+    for is_derived in [false, true] {
+        let (mut world, event) = post_a_chase(150, 400, is_derived);
+        // The outage begins in a turn that would last for another 10 s, and the turns after it for longer.
+        loop {
+            let (until, write) = (world.now + 15_000, world.put("rate", world.now));
+            world.run_until("the write ends", |it| it.answers.contains_key(&write) || it.now >= until);
+            if world.now >= until {
+                break;
+            }
+            assert!(world.now < 200_000, "the turns do not grow");
+            world.run_for(100);
+        }
+        world.fault("cold/", LoadFault::Flaky(100_000));
+        let until = world.now + 60_000;
+        let longest = write_rate_until(&mut world, &event, until);
+        assert!(!world.is_done(&event) && longest < 21_000, "{longest} ms");
+    }
 }

@@ -80,6 +80,26 @@ fn a_query_that_cannot_end_even_in_a_turn_leaves_writers_most_of_the_time() {
 }
 
 #[test]
+fn two_callers_of_a_query_that_cannot_end_leave_writers_most_of_the_time() {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    world.fault("far/", LoadFault::Delay(2_000));
+    let loads = ["far/a/", "far/b/", "far/c/"].map(Op::Follow);
+    let chase = query(&world, [get("pointer")].into_iter().chain(loads).collect(), None);
+    let mut prompt_writes = 0;
+    for round in 0..800 {
+        if round % 26 == 0 {
+            world.start_read_within(SPACE, chase.clone(), PATIENCE);
+        }
+        let write = world.put("pointer", world.now);
+        world.run_for(100);
+        prompt_writes += usize::from(world.answers.contains_key(&write));
+    }
+    assert!(prompt_writes > 600, "{prompt_writes} of 800 writes");
+    world.finish();
+}
+
+#[test]
 fn reads_that_wait_for_one_value_leave_room_for_a_read_of_another() {
     let mut world = World::default();
     world.fault("slow", LoadFault::Flaky(600_000));

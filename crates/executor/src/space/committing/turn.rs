@@ -6,6 +6,7 @@
 //! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss.
 //! A handler's has that long for each of its loads, up to a total that doubles too. So slow loads hold others up for a
 //! bounded time, and the job still gets through in the end. A turn waits as long as the shields that it began with.
+//! A derived value that a handler waits for is treated like that handler.
 //! Once it has waited a while for loads, other programs' runs commit in waves that do not end it.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
@@ -172,15 +173,19 @@ impl Space {
         }
     }
 
-    /// How long the job's shield waits for one load.
+    /// How long the job's shield waits for one load. Only loads that have ended raise the bound, so one that never does
+    /// holds nobody for long.
     fn patience_of(&self, id: JobId) -> Millis {
-        backoff(FIRST_SHIELD, MAX_SHIELD, self.jobs[&id].losses.count.saturating_sub(LOSSES_ALLOWED))
+        let job = &self.jobs[&id];
+        let most =
+            if self.works_for_a_handler(id) { MAX_SHIELD.max(2 * job.slowest_load) } else { MAX_SHIELD };
+        backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED))
     }
 
     /// How long it waits for all of them.
     fn time_for_loads(&self, id: JobId) -> Millis {
         let job = &self.jobs[&id];
-        let most = if job.is_writer() { Millis::MAX } else { MAX_SHIELD };
+        let most = if self.works_for_a_handler(id) { Millis::MAX } else { MAX_SHIELD };
         backoff(FIRST_SHIELD, most, job.losses.count.saturating_sub(LOSSES_ALLOWED)).max(LEAST_FOR_LOADS)
     }
 
@@ -248,7 +253,10 @@ impl Space {
             let job = &self.jobs[&id];
             if self.ready_for(id).is_some() {
                 self.shield(id, now + FIRST_SHIELD);
-            } else if job.is_writer() && now < job.shield_limit && self.progress_of(id) != job.progress {
+            } else if self.works_for_a_handler(id)
+                && now < job.shield_limit
+                && self.progress_of(id) != job.progress
+            {
                 self.shield(id, job.shield_limit.min(now + self.patience_of(id)));
             } else {
                 self.lift_shield(id);
@@ -345,14 +353,14 @@ impl Space {
 
     fn awaited_jobs(&self) -> impl Iterator<Item = JobId> + '_ {
         self.contention.shields.iter().map(|(_, id)| *id).filter(|id| {
-            (self.jobs[id].is_writer() || self.contention.favourite == Some(*id))
+            (self.works_for_a_handler(*id) || self.contention.favourite == Some(*id))
                 && self.is_worth_the_wait(*id)
         })
     }
 
     /// A wave without that handler would use the turn up, and the next would be a short one again.
     pub(in crate::space) fn turn_awaits_a_handler(&self) -> bool {
-        self.contention.holds_turn() && self.awaited_jobs().any(|id| self.jobs[&id].is_writer())
+        self.contention.holds_turn() && self.awaited_jobs().any(|id| self.works_for_a_handler(id))
     }
 
     fn awaits_loads(&self) -> bool {

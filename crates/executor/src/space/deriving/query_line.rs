@@ -43,7 +43,7 @@ pub struct QueryLine {
     deadlines: BTreeSet<(Millis, JobId)>,
     leader: Option<JobId>,
     starved: Option<Box<Starved>>,
-    /// Its repeat.
+    /// Its repeat. There is one at a time, or their turns would follow one another.
     favoured: Option<JobId>,
     no_favour_until: Millis,
 }
@@ -89,7 +89,9 @@ impl Space {
         let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
         for query in due {
             let is_repeat = |it: &mut Box<Starved>| matches!(&query.selection, Selection::Query(call) if **call == it.call);
-            let starved = self.queries.line.starved.take_if(is_repeat);
+            let favoured = self.queries.line.favoured.and_then(|id| self.jobs.get(&id));
+            let is_free = favoured.is_none_or(|job| job.losses.count < LOSSES_OF_A_WHOLE_CALL);
+            let starved = self.queries.line.starved.take_if(|it| is_free && is_repeat(it));
             let losses = starved
                 .as_ref()
                 .map(|it| Losses { count: LOSSES_OF_A_WHOLE_CALL, to_clients: it.to_clients });
@@ -105,7 +107,7 @@ impl Space {
     fn remember_if_starved(&mut self, id: JobId, now: Millis) {
         let (job, line) = (&self.jobs[&id], &mut self.queries.line);
         if line.favoured == Some(id) {
-            line.no_favour_until = now + AFTER_A_TURN_IN_VAIN;
+            (line.starved, line.no_favour_until) = (None, now + AFTER_A_TURN_IN_VAIN);
         }
         if let Task::Answer(query) = &job.task
             && let Selection::Query(call) = &query.selection

@@ -137,6 +137,8 @@ pub struct Job {
     pub progress: Option<(JobId, u32)>,
     /// No load that is answered prolongs its shield beyond this.
     pub shield_limit: Millis,
+    /// The longest that a load has held it up, of those that have ended.
+    pub slowest_load: Millis,
     pub paused: Option<RunKey>,
     pub slices: u64,
     /// It, or one that it has waited for, has taken more than one slice or batch.
@@ -200,6 +202,7 @@ impl Space {
             shield: None,
             progress: None,
             shield_limit: 0,
+            slowest_load: 0,
             paused: None,
             slices: 0,
             is_long: false,

@@ -29,6 +29,12 @@ impl Patron {
 }
 
 impl Space {
+    /// Whether the job is a handler's, or a derived value that a handler waits for.
+    pub(in crate::space) fn works_for_a_handler(&self, id: JobId) -> bool {
+        let job = &self.jobs[&id];
+        job.is_writer() || self.jobs.get(&job.patron.job).is_some_and(|patron| patron.is_writer())
+    }
+
     /// Makes a job, and all that it waits for, work for the patron, unless they do for an earlier one.
     pub(super) fn demand(&mut self, mut id: JobId, patron: Patron) {
         while let Some(job) = self.jobs.get(&id) {

@@ -93,6 +93,8 @@ impl Space {
         self.job(owner).holding.note_move(now);
         let behind = if took >= SLOW_LOAD { self.jobs_behind(vec![waiter]) } else { Vec::new() };
         for id in behind.into_iter().filter(|id| *id != owner).chain([owner]) {
+            let job = self.job(id);
+            job.slowest_load = job.slowest_load.max(took);
             if let Task::Handle(event) = &self.jobs[&id].task {
                 self.queue.note_parked(&event.program, took);
             }
