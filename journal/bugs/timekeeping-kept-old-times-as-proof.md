@@ -18,7 +18,7 @@ Round trips count towards the bounds, and a timer's two readings may each be hal
 
 **Cost.**
 
-- With over half of the stores' machines down and not removed, deletions get 503. Timers that have a date wait under a leader that has restarted since. That includes the time between `cluster recover` and the first new store. Fenced stores still count, since one can join again under its name.
+- With over half of the stores' machines down and not removed, deletions get 503. Timers that have a date wait under a leader that has restarted since. Only [those that hold copies](stores-that-were-gone-stopped-timers.md) count for that.
 - Beside a dead store, a clock that is behind makes dated timers late by as much, until it is set or the store returns.
 - A held timer takes a second write, and a new id. Its delay counts from its handler's commit, and an event can cancel it until it fires. Answers that take over half a second also move the last moment for a cancel.
 - A small cluster asks every second instead of every 5 s. In a large one, about four stores ask all others twice a second, and all nodes link to three of them. That has run with 120 machines in the model, and not on a real fleet.

@@ -175,6 +175,11 @@ impl Atlas {
         unknown.any(|(_, it)| matches!(it, Entry::Absence(node, new) if *node == store && Some(*new) <= self.absence(store)))
     }
 
+    /// Those that were ever named as lost.
+    pub fn fenced_stores(&self) -> impl Iterator<Item = NodeId> {
+        self.fences.iter().map(|fence| fence.store.id())
+    }
+
     pub(crate) fn stores(&self) -> impl Iterator<Item = NodeId> {
         self.nodes().filter(|(info, _)| info.role.stores()).map(|(info, _)| info.id())
     }

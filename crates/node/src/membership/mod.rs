@@ -177,6 +177,8 @@ impl MembershipTask {
 
     fn publish(&self, switchboard: &Switchboard, change: MapChange) {
         let change = Arc::new(change);
+        // A recovery changes the map after it has set its fences.
+        switchboard.parts().timekeeper.set_fenced(self.member.atlas().fenced_stores());
         switchboard.publish(&change);
         self.shared.on_map(&change);
     }

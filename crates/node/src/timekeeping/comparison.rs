@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster::{MapChange, NodeInfo, QuestionStamp, TimeMessage};
 use tidewell_model::{Millis, NodeId, Proven, UnixMs};
 
+use super::holders::Holders;
 use super::round::{Round, is_tight, narrowest};
 use crate::clock::{Bounds, Origin, Reading, Verdict, agree};
 
@@ -60,6 +61,7 @@ pub(super) struct Comparison {
     /// How many stores are on other machines, and on how many.
     other_stores: usize,
     other_machines: usize,
+    pub holders: Holders,
     round: Round,
     stage: Stage,
     /// Those that came before the round began, and those that must wait for the next.
@@ -85,6 +87,7 @@ impl Comparison {
             peers: BTreeMap::new(),
             other_stores: 0,
             other_machines: 0,
+            holders: Holders::default(),
             round: Round { number: first_round, ..Round::default() },
             stage: Stage::Due,
             requests: BTreeMap::new(),
@@ -121,6 +124,10 @@ impl Comparison {
     }
 
     pub fn on_map(&mut self, change: &MapChange) {
+        self.holders.on_map(change);
+        if change.nodes.is_empty() && change.retired.is_empty() {
+            return;
+        }
         for info in &change.nodes {
             self.local_stores.remove(&info.id());
             if info.machine == self.me.machine {
@@ -277,7 +284,8 @@ impl Comparison {
         let is_late = mono >= self.round.began_at + SILENCE;
         // Half of the clocks are enough, but the other half is waited for, in case that it differs.
         let found = self.round.bounds(own_vote, if is_late { (machines - 1) / 2 } else { machines / 2 });
-        let bounds = narrowest(found, self.round.finding);
+        let bounds = narrowest(found, self.round.finding)
+            .or_else(|| is_late.then(|| self.bounds_without_the_gone(own_vote)).flatten());
         let is_over = is_late || bounds.is_some_and(is_tight);
         if is_over || self.verdict.proven != Proven::Both {
             self.conclude(own, bounds, is_late);
@@ -293,6 +301,15 @@ impl Comparison {
         }
     }
 
+    /// Silent machines that hold no copy have no say. If half of the rest were heard, one of those is right.
+    fn bounds_without_the_gone(&self, own_vote: Option<Bounds>) -> Option<Bounds> {
+        let holders = self.holders.all()?;
+        let machines = holders.iter().filter_map(|node| self.peers.get(node)).map(|peer| &peer.info.machine);
+        let silent = BTreeSet::from_iter(machines.filter(|&it| !self.round.clocks.contains_key(it)));
+        let heard = Vec::from_iter(self.round.clocks.values().copied().chain(own_vote));
+        (heard.len() >= silent.len()).then_some(heard)?.into_iter().reduce(Bounds::join)
+    }
+
     fn conclude(&mut self, own: Origin, bounds: Option<Bounds>, is_late: bool) {
         let guess = self.agreed.unwrap_or(own);
         let Some(bounds) = bounds else {
@@ -301,7 +318,10 @@ impl Comparison {
             let likeliest = if outvotes_guess { heard.nearest_to(guess) } else { guess };
             self.agreed = self.agreed.map(|_| likeliest);
             self.verdict = Verdict { likeliest, ..self.verdict.outdated(heard) };
-            self.verdict.bounds.latest = heard.latest;
+            // Before the others could answer, one clock that stepped back would be all that is left.
+            if is_late {
+                self.verdict.bounds.latest = heard.latest;
+            }
             return;
         };
         let likeliest = bounds.nearest_to(if is_tight(bounds) { own } else { guess });

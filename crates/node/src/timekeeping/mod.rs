@@ -3,6 +3,7 @@
 //! A node compares its clock with other machines' (`comparison`), and its [`Clock`] goes by the verdict.
 
 mod comparison;
+mod holders;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -50,9 +51,11 @@ impl Timekeeper {
     }
 
     pub fn on_map(&self, switchboard: &Switchboard, change: &MapChange) {
-        if !change.nodes.is_empty() || !change.retired.is_empty() {
-            self.step(switchboard, |comparison, _| comparison.on_map(change));
-        }
+        self.step(switchboard, |comparison, _| comparison.on_map(change));
+    }
+
+    pub fn set_fenced(&self, stores: impl Iterator<Item = NodeId>) {
+        self.comparison.lock().holders.fenced = stores.collect();
     }
 
     /// A question that goes ahead of all replies to this node is answered before the node's vote can be had.

@@ -41,8 +41,10 @@ impl Edit<'_> {
         if !is_early(issued, now) {
             return Ok(true);
         }
-        let leeway = |since: UnixMs| LEEWAY + now.saturating_sub(since) / LEEWAY_PARTS;
-        let is_admitted = deletion.is_none_or(|it| issued - now <= leeway(it.tokens_from));
+        // The earliest time may be one wrong clock's. It decides what is recorded, and locks nobody out.
+        let likeliest = self.setting.now.wall;
+        let leeway = |since: UnixMs| LEEWAY + likeliest.saturating_sub(since) / LEEWAY_PARTS;
+        let is_admitted = deletion.is_none_or(|it| issued <= likeliest + leeway(it.tokens_from));
         if !is_admitted && self.setting.now.doubt.is_wide() {
             return Err(Problem::time_in_doubt());
         }

@@ -124,6 +124,28 @@ fn a_leader_that_may_be_behind_bars_no_token_for_good() {
 }
 
 #[test]
+fn a_slow_clock_in_a_doubt_locks_out_no_fresh_token_and_lets_in_no_former_one() {
+    let world = &mut World::new(Mode::Warm);
+    world.put("a", "doc", "1");
+    let [old, ahead] = [0, 5_000].map(|lead| world.now.wall + lead);
+    assert!(admits(world, old) && admits(world, ahead));
+    pass_name_on(world);
+    world.jump(10_000);
+    world.now.doubt.earlier = HOUR;
+    let fresh = world.now.wall;
+    assert_eq!([old, ahead, fresh].map(|token| admits(world, token)), [false, false, true]);
+    assert_eq!(code_of(check(world, Issued::At(fresh + HOUR))), ErrorCode::Unavailable);
+
+    // The likeliest time is the wrong one now, so this token is from a signer that is ahead.
+    (world.now.wall, world.now.doubt.earlier) = (fresh + HOUR, HOUR);
+    assert!(admits(world, fresh + HOUR));
+    (world.now.wall, world.now.doubt) = (fresh, Doubt::NONE);
+    pass_name_on(world);
+    world.jump(2 * HOUR);
+    assert_eq!([fresh, fresh + HOUR].map(|token| admits(world, token)), [false; 2]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a deletion under a fast clock bars fresh tokens")]
 fn known_issue_fresh_tokens_after_a_deletion_under_a_fast_clock() {
     let world = &mut World::new(Mode::Warm);

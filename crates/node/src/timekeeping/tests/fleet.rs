@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tidewell_model::cluster::{MapChange, NodeInfo, Role, TimeMessage};
-use tidewell_model::{Doubt, Millis, Name, NodeId, Now};
+use tidewell_model::routing::Route;
+use tidewell_model::storage::HashRange;
+use tidewell_model::{Doubt, Millis, Name, NodeId, Now, Proven};
 
 use crate::clock::{Origin, Reading};
 use crate::timekeeping::comparison::Comparison;
@@ -33,6 +35,9 @@ pub struct Fleet {
     pub machines: Vec<Machine>,
     /// The right time.
     pub time: Millis,
+    /// The members of the control group, and then of each shard. Nodes learn these two at their start.
+    pub groups: Vec<Range<usize>>,
+    pub fenced: Range<usize>,
     pub sent: usize,
     /// Senders, and the receivers that they do not reach.
     pub cut: BTreeSet<(usize, usize)>,
@@ -58,6 +63,8 @@ impl Fleet {
             infos,
             machines,
             time: 1_800_000_000_000,
+            groups: Vec::from_iter(std::iter::once(0..stores)),
+            fenced: 0..0,
             sent: 0,
             cut: BTreeSet::new(),
             in_flight: Vec::new(),
@@ -78,9 +85,24 @@ impl Fleet {
             let mut comparison =
                 Comparison::new(self.infos[node].clone(), self.reading(node), (self.sent as u64) << 32);
             comparison.advance(self.reading(node));
-            comparison.on_map(&MapChange { nodes: self.infos.clone(), ..MapChange::default() });
+            comparison.holders.fenced = self.ids(&self.fenced).into_iter().collect();
+            comparison.on_map(&self.map());
             self.machines[node].node = Some(comparison);
         }
+    }
+
+    fn ids(&self, nodes: &Range<usize>) -> Vec<NodeId> {
+        self.infos[nodes.clone()].iter().map(NodeInfo::id).collect()
+    }
+
+    fn map(&self) -> MapChange {
+        let route = |(shard, members)| {
+            let (range, replicas) = (HashRange { first: 0, last: 0 }, self.ids(members));
+            Route { shard, range, generation: 1, replicas, term: 1, leader: None }
+        };
+        let (routes, control) =
+            ((1..).zip(&self.groups[1..]).map(route).collect(), Some(self.ids(&self.groups[0])));
+        MapChange { nodes: self.infos.clone(), routes, control, ..MapChange::default() }
     }
 
     pub fn kill(&mut self, nodes: Range<usize>) {
@@ -120,15 +142,26 @@ impl Fleet {
         !now.doubt.is_wide() && now.latest() + Doubt::SLACK < self.time
     }
 
+    /// Whether the right time is outside of the doubt, at either end.
+    pub fn rules_out_the_time(&self, now: Now) -> bool {
+        !(now.earliest() - Doubt::SLACK..=now.latest() + Doubt::SLACK).contains(&self.time)
+    }
+
     pub fn pass(&mut self, span: Millis) {
         self.pass_checking(span, |_, _| {});
     }
 
-    /// Checks that no node could make a timer early.
+    pub fn makes_no_timer_early(&self, node: usize) {
+        let now = self.now(node).unwrap();
+        assert!(!self.fires_early(now) && !self.dates_early(now), "{node} at {}: {now:?}", self.time);
+    }
+
+    /// Checks that no node could make a timer early, and that none with any proof rules out the right time.
     pub fn pass_safely(&mut self, span: Millis) {
         self.pass_checking(span, |fleet, node| {
+            fleet.makes_no_timer_early(node);
             let now = fleet.now(node).unwrap();
-            assert!(!fleet.fires_early(now) && !fleet.dates_early(now), "{node} at {}: {now:?}", fleet.time);
+            assert!(now.doubt.proven == Proven::Neither || !fleet.rules_out_the_time(now), "{node}: {now:?}");
         });
     }
 

@@ -1,6 +1,8 @@
 mod fleet;
 mod random;
 
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidewell_model::{Doubt, Proven};
 
@@ -24,14 +26,71 @@ impl Fleet {
 
 #[test]
 fn the_questions_grow_with_the_number_of_machines_and_not_with_its_square() {
-    for (size, most_a_second) in [(3, 3 * 2 * 2), (40, 40 * 20), (120, 120 * 20)] {
+    for (size, in_ten_seconds) in [(3, 3 * 2 * 2 * 10), (40, 40 * 42 - 78), (120, 120 * 42 - 78)] {
         let mut fleet = Fleet::running(size, 0);
         fleet.set_hours_ahead(size - 1..size, 2);
         fleet.pass_safely(5_000);
         fleet.sent = 0;
         fleet.pass_checking(10_000, |fleet, node| assert_eq!(fleet.now(node).unwrap().doubt, Doubt::NONE));
-        assert!(fleet.sent <= 10 * most_a_second, "{size}: {}", fleet.sent);
+        assert_eq!(fleet.sent, in_ten_seconds, "{size}");
     }
+}
+
+/// A jump may be a suspend that the others missed, so all doubt until they have asked again.
+#[test]
+fn one_wrong_clock_moves_no_others_time_and_raises_a_doubt_for_one_round_only() {
+    for (size, wrong, hours) in [(3, 0, 2), (3, 0, -2), (12, 0, 2), (12, 11, -2), (40, 0, 2)] {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.set_hours_ahead(wrong..wrong + 1, hours);
+        let settled_at = fleet.time + 2_000;
+        fleet.pass_checking(10_000, |fleet, node| {
+            let now = fleet.now(node).unwrap();
+            assert!(node == wrong || now.wall == fleet.time, "{size}, {node}: {now:?}");
+            assert!(!fleet.rules_out_the_time(now), "{size}, {node}: {now:?}");
+            assert!(fleet.time < settled_at || now.doubt == Doubt::NONE, "{size}, {node}: {now:?}");
+        });
+    }
+}
+
+/// The first `running` machines start, and the others stay down.
+fn restarted(size: usize, running: usize, groups: &[Range<usize>], fenced: Range<usize>) -> Fleet {
+    let mut fleet = Fleet::new(size, 1);
+    (fleet.groups, fleet.fenced) = (groups.to_vec(), fenced);
+    fleet.start(0..running);
+    fleet.start(size..size + 1);
+    fleet
+}
+
+#[test]
+fn silent_machines_that_hold_no_copy_or_only_lost_shards_stop_no_timers() {
+    for mut fleet in [
+        restarted(3, 1, &[0..1, 0..1], 1..3),
+        restarted(5, 2, &[0..2, 1..2, 2..5], 2..5),
+        restarted(7, 3, &[0..3, 0..3], 0..0),
+        restarted(21, 2, &[0..3, 0..3], 0..0),
+    ] {
+        fleet.pass_safely(4_000);
+        fleet.pass_checking(30_000, |fleet, _| fleet.all_are_sure_of(0));
+    }
+}
+
+#[test]
+fn a_minority_of_the_machines_with_copies_misleads_no_node() {
+    for (running, fenced) in [(1, 0..0), (2, 0..0), (3, 0..0), (1, 1..3)] {
+        let mut fleet = restarted(7, 0, &[0..3, 0..3], fenced);
+        fleet.set_hours_ahead(0..1, 2);
+        fleet.start(0..running);
+        fleet.pass_safely(30_000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: timers wait although their shard has a majority")]
+fn known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down() {
+    let mut fleet = restarted(5, 2, &[0..3, 0..3, 2..5], 0..0);
+    fleet.pass_safely(60_000);
+    let fires = fleet.now(0).unwrap().floor() == fleet.time;
+    assert!(fires, "known issue: timers wait although their shard has a majority");
 }
 
 #[test]
@@ -41,7 +100,7 @@ fn others_ask_for_the_many_when_their_helpers_die() {
     fleet.pass_safely(30_000);
     fleet.sent = 0;
     fleet.pass_checking(10_000, |fleet, _| fleet.all_are_sure_of(0));
-    assert!(fleet.sent <= 10 * 40 * 20, "{}", fleet.sent);
+    assert_eq!(fleet.sent, 2_370);
 }
 
 #[test]
@@ -201,6 +260,8 @@ fn a_clock_that_missed_a_suspend_is_doubted_from_the_first_news_whoever_is_down_
         fleet.pass(dead_for);
         fleet.suspend(HOUR, &[1]);
         fleet.pass(250);
+        // The news of a jump tells no time, so the late end is open until the first answer.
+        fleet.pass_checking(250, Fleet::makes_no_timer_early);
         fleet.pass_safely(30_000);
         fleet.start(0..1);
         fleet.pass_safely(30_000);

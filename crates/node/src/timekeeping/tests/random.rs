@@ -1,7 +1,7 @@
 //! Random faults, under which most stores' clocks are right at all times.
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidewell_model::Millis;
+use tidewell_model::{Doubt, Millis, Proven};
 
 use super::fleet::{Fleet, HOUR};
 use crate::clock::{Origin, agree};
@@ -89,6 +89,14 @@ impl Run {
                 let is_aware = !self.excuses[node].iter().any(hides);
                 let is_early = fleet.fires_early(now) || (is_aware && fleet.dates_early(now));
                 assert!(!is_early, "seed {}: early on {node} at {}: {now:?}", self.seed, fleet.time);
+                // A cancel and the record of early tokens go by the earliest time, and a deletion by the reading.
+                let misses_cancel =
+                    now.doubt.proven != Proven::Neither && now.earliest() > fleet.time + Doubt::SLACK;
+                let parts_tokens_wrongly =
+                    !now.doubt.is_wide() && now.wall.abs_diff(fleet.time) > 2 * Doubt::SLACK;
+                let is_falsely_sure = now.doubt.proven == Proven::Both && fleet.rules_out_the_time(now);
+                let is_wrong = misses_cancel || (is_aware && (parts_tokens_wrongly || is_falsely_sure));
+                assert!(!is_wrong, "seed {}: wrong on {node} at {}: {now:?}", self.seed, fleet.time);
             });
             self.elapsed += 250;
         }
