@@ -4,7 +4,8 @@ use tidewell_model::event::EventId;
 use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::{Message, Millis};
 
-use crate::language::{Op, get, increment, list, padded, set};
+use crate::language::{Op, get, increment, list, name, padded, set};
+use crate::user::SPACE;
 use crate::world::{Setup, World};
 
 /// A warm space whose waves take 50 ms to reach the store, so that a direct write can get there first.
@@ -288,8 +289,8 @@ fn other_programs_commit_during_a_turn_that_waits_for_loads() {
     }));
 }
 
-/// Posts a handler whose loads follow `rate`. It makes them itself, or reads a derived value that does.
-fn post_a_chase(loads: usize, delay: Millis, is_derived: bool) -> (World, EventId) {
+/// A space, and reads whose slow loads follow `rate`.
+fn chase(loads: usize, delay: Millis) -> (World, Vec<Op>) {
     let mut world = World::default();
     let chase = (0..loads).map(|n| Op::Follow(format!("cold/{n}/").leak()));
     let large = ["a", "b", "c", "d"];
@@ -298,6 +299,12 @@ fn post_a_chase(loads: usize, delay: Millis, is_derived: bool) -> (World, EventI
     // After so much, no neighbours are loaded ahead.
     world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
     world.fault("cold/", LoadFault::Delay(delay));
+    (world, ops)
+}
+
+/// Posts a handler that makes those reads itself, or reads a derived value that does.
+fn post_a_chase(loads: usize, delay: Millis, is_derived: bool) -> (World, EventId) {
+    let (mut world, ops) = chase(loads, delay);
     if is_derived {
         world.deploy("d", vec![("chase", ops.clone())]);
     }
@@ -305,10 +312,10 @@ fn post_a_chase(loads: usize, delay: Millis, is_derived: bool) -> (World, EventI
     (world, event)
 }
 
-/// Writes `rate` until the event is done or the time has come. Returns the longest wait of a write.
-fn write_rate_until(world: &mut World, event: &EventId, until: Millis) -> Millis {
+/// Writes `rate` until the work is done or the time has come. Returns the longest wait of a write.
+fn write_rate_until(world: &mut World, is_done: impl Fn(&World) -> bool, until: Millis) -> Millis {
     let mut longest = 0;
-    while !world.is_done(event) && world.now < until {
+    while !is_done(world) && world.now < until {
         let (began, write) = (world.now, world.put("rate", world.now));
         while !world.answers.contains_key(&write) && world.now < until {
             world.step();
@@ -323,7 +330,7 @@ fn write_rate_until(world: &mut World, event: &EventId, until: Millis) -> Millis
 fn a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_load() {
     for (loads, delay, is_derived) in [(45, 400, true), (1, 11_000, false), (1, 11_000, true)] {
         let (mut world, event) = post_a_chase(loads, delay, is_derived);
-        write_rate_until(&mut world, &event, 300_000);
+        write_rate_until(&mut world, |it| it.is_done(&event), 300_000);
         assert!(world.is_done(&event), "it starves: {loads} {delay} {is_derived}");
         world.finish();
     }
@@ -345,7 +352,20 @@ fn an_outage_in_a_starved_handlers_turn_lets_writers_go_on() {
         }
         world.fault("cold/", LoadFault::Flaky(100_000));
         let until = world.now + 60_000;
-        let longest = write_rate_until(&mut world, &event, until);
+        let longest = write_rate_until(&mut world, |it| it.is_done(&event), until);
         assert!(!world.is_done(&event) && longest < 21_000, "{longest} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a followed value starves until the writes pause")]
+fn known_issue_a_followed_value_with_very_slow_loads_waits_for_a_pause_in_the_writes() {
+    let (mut world, ops) = chase(45, 400);
+    world.deploy_following("follower", &["@d/"], Vec::new());
+    world.deploy("d", vec![("chase", ops)]);
+    let has_fired = |world: &World| !world.history.told(&name(SPACE)).is_empty();
+    write_rate_until(&mut world, has_fired, 300_000);
+    let has_fired_meanwhile = has_fired(&world);
+    world.run_until("the trigger fires", |world| has_fired(world));
+    assert!(has_fired_meanwhile, "known issue: a followed value starves until the writes pause");
 }
