@@ -170,13 +170,14 @@ The first two rows leave out the binary's 30–70 MiB, and were measured without
 | 128 MiB | The same with `--doc-scale 0.02 --rate 16000`, half or more refused, and 3,200 connections to each node | 6 | 376 MiB | 257 MiB | After 3 minutes |
 | 256 MiB | `chaos` with all faults, beside `bench tidewell --scale 0.01 --doc-scale 0.05 --rate 500` | 40 and 30 | Under 400 MiB, except once in each run: 445 and 423 | 264 MiB | At the allowance, but `chaos` took the 423 for growth |
 
-These are of nodes with both roles and 32 lanes, from short runs of an unoptimized build.
+These are of nodes with both roles and 32 lanes, from short runs. Only the last had an optimized build, on 12 cores.
 
 | `--memory` | Load | Highest peak | The manual allows, without connections |
 |---|---|---|---|
 | 128 MiB | `bench tidewell --scale 0.05 --doc-scale 0.2 --rate 4000`, for 100 s | 364 MiB | 792 MiB |
 | 1 GiB | `bench tidewell --doc-scale 0.01 --rate 2500 --fault loads`, for 36 s, with 8,000 requests waiting at one node | 1,495 MiB | 2,136 MiB |
 | 1 GiB | `bench cold --others 2 --doc-scale 0.02 --rate 500` | 872 MiB | 2,136 MiB |
+| 1 GiB | `bench tidewell --doc-scale 0.05 --rate 20000,25000,30000,35000`, in overload, with 16,000 connections to three nodes | 1,550 MiB | 2,136 MiB |
 
 ## Paused runs' stacks
 
