@@ -64,6 +64,11 @@ pub trait Engine: View {
     /// Whether it has used up its memory. It still takes a little before `write` makes the caller wait.
     fn is_full(&self) -> bool;
 
+    /// Whether it knows of damage, whichever groups' rows that may be in.
+    fn has_bad_file(&self) -> bool {
+        false
+    }
+
     /// Whether writes could go on without waiting if a flush began now.
     fn has_room_to_flush(&self) -> bool {
         !self.is_full()

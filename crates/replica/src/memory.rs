@@ -199,6 +199,7 @@ struct EngineDisk {
     flushed: MemorySnapshot,
     full: bool,
     is_clogged: bool,
+    has_bad_file: bool,
 }
 
 /// An empty one stands for a wiped disk.
@@ -210,6 +211,11 @@ impl MemoryEngine {
     pub fn flush(&self) {
         let disk = &mut *self.0.lock();
         disk.flushed = disk.current.clone();
+    }
+
+    /// As when a compaction has met a bad block, which names no copy.
+    pub fn list_bad_file(&self) {
+        self.0.lock().has_bad_file = true;
     }
 
     /// Loses what is not flushed.
@@ -285,6 +291,10 @@ impl Engine for MemoryEngine {
 
     fn is_behind(&self) -> bool {
         self.is_full()
+    }
+
+    fn has_bad_file(&self) -> bool {
+        self.0.lock().has_bad_file
     }
 
     fn is_full(&self) -> bool {

@@ -54,6 +54,8 @@ impl Envelope {
 pub(crate) struct Peers {
     own: Header,
     peers: BTreeMap<NodeId, Peer>,
+    /// Also those that are not tracked, since a store without records tracks none.
+    with_bad_files: BTreeSet<NodeId>,
     open: BTreeMap<NodeId, Envelope>,
     full: Vec<(NodeId, Bytes)>,
     /// In the order of the log batches that they wait for.
@@ -62,8 +64,8 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(start: Start) -> Self {
-        let (synced, heard, condition, peers, open, full, deferred) = Default::default();
-        Self { own: Header { start, synced, heard, condition }, peers, open, full, deferred }
+        let (synced, heard, condition, peers, with_bad_files, open, full, deferred) = Default::default();
+        Self { own: Header { start, synced, heard, condition }, peers, with_bad_files, open, full, deferred }
     }
 
     /// What was said under the earlier number must not leave under this one.
@@ -87,6 +89,11 @@ impl Peers {
     }
 
     pub fn hear(&mut self, node: NodeId, header: Header, now: Millis) -> Option<PeerChange> {
+        if header.condition.has_bad_file {
+            self.with_bad_files.insert(node);
+        } else {
+            self.with_bad_files.remove(&node);
+        }
         let peer = self.peers.get_mut(&node)?;
         (peer.heard, peer.condition) = (now, header.condition);
         let was_silent = std::mem::take(&mut peer.silent);
@@ -118,6 +125,10 @@ impl Peers {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.silent)
+    }
+
+    pub fn has_bad_file(&self, node: NodeId) -> bool {
+        self.with_bad_files.contains(&node)
     }
 
     pub fn own_condition(&mut self) -> &mut Condition {

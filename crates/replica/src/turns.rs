@@ -17,17 +17,19 @@ pub enum Intent {
 pub(crate) struct Condition {
     /// All its copies take part in their groups, and know of no damage.
     pub is_whole: bool,
+    /// Any of its copies may then be damaged, though none is known to be.
+    pub has_bad_file: bool,
     pub intent: Intent,
 }
 
 impl Condition {
     pub fn to_byte(self) -> u8 {
-        (self.intent as u8) << 1 | u8::from(self.is_whole)
+        (self.intent as u8) << 2 | u8::from(self.has_bad_file) << 1 | u8::from(self.is_whole)
     }
 
     pub fn from_byte(byte: u8) -> Option<Self> {
-        let intent = *[Intent::Keep, Intent::AskForTurn, Intent::GiveUp].get(usize::from(byte >> 1))?;
-        Some(Self { is_whole: byte & 1 == 1, intent })
+        let intent = *[Intent::Keep, Intent::AskForTurn, Intent::GiveUp].get(usize::from(byte >> 2))?;
+        Some(Self { is_whole: byte & 1 == 1, has_bad_file: byte & 2 == 2, intent })
     }
 
     pub fn as_seen(self, has_lower_id: bool) -> Others {

@@ -289,7 +289,7 @@ fn writes_go_on_right_at_a_bad_block() {
     }
     drop(disk);
     let disk = open(folder.path()).unwrap();
-    assert!(BadFiles::of(&disk).await_removal(Vec::new));
+    assert!(BadFiles::of(&disk).await_removal(Vec::new) && disk.engine.has_bad_file());
     assert!(keys.iter().all(|key| disk.engine.get(Table::Data, key) == Ok(Some("new".into()))));
     assert!(disk.engine.get(Table::Data, &2u64.to_be_bytes()).is_err());
     assert_eq!(disk.engine.records().unwrap(), [(1, "record".into())]);

@@ -185,6 +185,10 @@ impl Engine for DiskEngine {
         self.buffers.len() < Budget::BUFFERS && self.fill() > FILL_FOR_FLUSH
     }
 
+    fn has_bad_file(&self) -> bool {
+        self.rocks.bad_file().is_some()
+    }
+
     fn is_full(&self) -> bool {
         self.is_into_last_buffer(2.0 / 3.0)
     }

@@ -293,11 +293,13 @@ impl<T> Group<T> {
     }
 
     /// How many others have told this recovery of a state with no known damage, which its log could go on from.
-    pub fn sound_sources(&self) -> usize {
+    /// A store with a bad file vouches for none of its copies.
+    pub fn sound_sources(&self, context: &Context<T>) -> usize {
         let Phase::Recovering(recovery) = &self.phase else { return 0 };
         let is_sound =
             |it: &&Answer| it.record.contents == Contents::Whole && it.last.index >= self.log().base().index;
-        recovery.answers.values().filter(is_sound).count()
+        let trusted = recovery.answers.iter().filter(|&(&node, _)| !context.peers.has_bad_file(node));
+        trusted.map(|(_, answer)| answer).filter(is_sound).count()
     }
 
     fn send_requests(&mut self, context: &mut Context<T>) {

@@ -76,6 +76,7 @@ impl<E: Engine, T> Replicas<E, T> {
         context.tickets.apply(verdict, found.keys().copied());
         context.starts.begin(verdict, context.config.first_start_number);
         context.peers.renumber(context.start());
+        context.peers.own_condition().has_bad_file = engine.has_bad_file();
         let mut groups = BTreeMap::new();
         for (id, (record, stored)) in found {
             groups.insert(id, Box::new(Group::open(&mut context, id, log.clone(), record, stored)?));
@@ -195,6 +196,7 @@ impl<E: Engine, T> Replicas<E, T> {
             let is_whole = |it: &Group<T>| it.is_active() && it.record().contents == Contents::Whole;
             context.peers.own_condition().is_whole =
                 self.groups.values().all(|it| it.is_dormant() || is_whole(it));
+            context.peers.own_condition().has_bad_file = self.engine.has_bad_file();
             context.peers.beat();
         }
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));

@@ -40,7 +40,7 @@ impl<E: Engine, T> Replicas<E, T> {
             has_state: group.record().has_state(),
             damaged: group.record().contents == Contents::Damaged,
             seems_sound: group.seems_sound(&self.context),
-            sound_sources: group.sound_sources(),
+            sound_sources: group.sound_sources(&self.context),
             voters: group.record().layout.voters().collect(),
             others: self.context.peers.others(self.context.me(), group.record().layout.voters()),
             awaited: group.awaited(&self.context),

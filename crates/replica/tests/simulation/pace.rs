@@ -246,11 +246,15 @@ fn a_copy_with_no_room_for_a_snapshot_drops_its_old_rows_and_waits() {
 
 #[test]
 fn a_copy_without_rows_counts_only_the_sound_ones_among_the_others() {
-    for (is_damaged, sound) in [(false, 2), (true, 1)] {
+    for (is_damaged, has_bad_file, sound) in [(false, false, 2), (true, false, 1), (false, true, 1)] {
         let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
         fill(&mut cluster);
         if is_damaged {
             cluster.core(1).report_corrupt(1);
+        }
+        if has_bad_file {
+            cluster.core(1).engine_mut().list_bad_file();
+            cluster.run(500);
         }
         cluster.restart_with(2, Disk::default());
         let mut most = 0;

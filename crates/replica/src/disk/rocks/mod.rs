@@ -145,6 +145,13 @@ impl Rocks {
     /// RocksDB reads its files, newest first, until one has a key in the new file's range. This makes the newest one
     /// such a file, without reading any.
     fn shield_from_search(&self) -> Result<(), rocksdb::Error> {
+        // RocksDB would hold these back until a compaction succeeds, which none may. Rows wait in `wait_for_compaction`.
+        self.db.set_options(&[
+            ("level0_slowdown_writes_trigger", "1000000000"),
+            ("level0_stop_writes_trigger", "1000000000"),
+            ("soft_pending_compaction_bytes_limit", "0"),
+            ("hard_pending_compaction_bytes_limit", "0"),
+        ])?;
         let mut options = rocksdb::WriteOptions::default();
         options.disable_wal(true);
         self.db.delete_opt(NO_ROW, &options)?;

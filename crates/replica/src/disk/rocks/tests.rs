@@ -208,6 +208,25 @@ fn a_compaction_that_meets_a_bad_block_lists_the_file_and_writes_go_on() {
 }
 
 #[test]
+fn a_write_gets_round_a_bad_block_however_many_files_await_compaction() {
+    let dir = tempfile::tempdir().unwrap();
+    let rocks = Arc::new(open(dir.path()));
+    let_compact(&rocks, false);
+    write_a_bad_block(&rocks);
+    let (table, key, value) = (Table::Data, &[7, 1].map(u64::to_be_bytes).concat(), &vec![7; 500_000]);
+    let put = [EngineWrite::Put { table, key, value }];
+    (0..tuning::MAX_FIRST_LEVEL_FILES - 1).for_each(|_| rocks.write(put.into_iter()).unwrap());
+    let_compact(&rocks, true);
+    // Each adds a file, up to more than the 36 at which RocksDB stops writes by default.
+    let shielding = rocks.clone();
+    let thread = std::thread::spawn(move || (0..40).for_each(|_| shielding.shield_from_search().unwrap()));
+    wait_until("the shields are written", || thread.is_finished());
+    thread.join().unwrap();
+    rocks.write(put.into_iter()).unwrap();
+    assert!(rocks.first_level_files() > 40 && rocks.bad_file().is_some());
+}
+
+#[test]
 fn a_compaction_that_cannot_write_still_stops_all_writes() {
     let dir = tempfile::tempdir().unwrap();
     let rocks = open(dir.path());
