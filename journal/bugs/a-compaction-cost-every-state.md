@@ -20,4 +20,6 @@ Three leads were true and are mended with it. A read that failed with EIO listed
 
 **What is left.** A bad block between two small shards damages both. With such blocks on all three stores at once, a shard can thus have two damaged copies that nobody knows of yet, which is beyond the fault model. If the sound one's store goes first, the shard serves from the damaged two until that state is moved back. No other store goes meanwhile.
 
+A bad block in an only copy's table of spaces makes its whole shard answer 503 after a start, as it did before. One copy is outside the fault model, so the manual only says so.
+
 **Tests.** `stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn` with real processes, `of_stores_that_ask_for_a_turn_only_one_finds_the_others_whole`, `a_compaction_that_meets_a_bad_block_lists_…`, `a_compaction_that_cannot_write_still_stops_all_writes`, `writes_go_on_right_at_a_bad_block` and `only_a_failed_read_makes_a_file_bad`.

@@ -12,6 +12,8 @@
 
 **What it cost.** Each start reads up to 1 MiB of each piece in the background, which is some tens of MiB.
 
+A start also takes the overwritten versions of a document for deleted rows, and compacts them under the same limits. A tester saw that with nothing deleted. It freed 5 MiB and did not recur at the next start, and stores of 110 MiB of live rows compacted nothing.
+
 **What is left.** Deleted rows that share their piece with live ones wait for an ordinary compaction. The check for room has no test.
 
 **Test.** `a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk`.
