@@ -44,9 +44,10 @@ fn damage(folder: &Path, extension: &str, text: &str, offset: usize) -> PathBuf 
             let Some(at) = bytes.windows(text.len()).position(|it| it == text.as_bytes()) else {
                 return false;
             };
-            let file = File::options().write(true).open(path).unwrap();
+            // A compaction may have deleted it since.
+            let Ok(file) = File::options().write(true).open(path) else { return false };
             file.write_all_at(&[bytes[at + offset] ^ 1], (at + offset) as u64).unwrap();
-            file.sync_all().is_ok()
+            file.sync_all().is_ok() && path.exists()
         })
     })
 }
@@ -74,7 +75,9 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
     let mut space = filled(options("--memory 128MiB"));
     // The rows of a small space bring on no compaction, which would meet the damage by itself.
     let small = |space: &Space| Space::on(space.cluster.clone(), "small");
-    small(&space).put("doc", value(999));
+    // The bad one is in the middle, since a compaction may take a file's first block from the cache.
+    let set = BTreeMap::from_iter((995..1004).map(|id| (id % 995, format!("<{id}>").repeat(20_000))));
+    small(&space).send("POST commit", json!({ "set": set })).is(200);
     (0..DOCS).for_each(|number| _ = space.put(&format!("more/{number:03}"), value(500 + number)));
     for (node, text) in [(0, "<007><007>"), (1, "<007><007>"), (2, "<007><007>"), (0, "<999><999>")] {
         wait_for_passes(&space, node, 2);
@@ -83,15 +86,13 @@ fn the_same_cold_document_goes_bad_on_every_disk_in_turn_and_is_not_lost() {
             (metric(&space, node, FOLDERS), log_of(&space, node).matches("starting again").count());
         let file = damage(&space.cluster.nodes[node].data.join("state"), "sst", text, 50_000);
         eventually("the bad file to go", || (!file.exists()).then_some(()));
-        // A file's first block may be in the cache, from which a compaction can then replace the file.
-        let is_set_aside = log_of(&space, node).matches("starting again").count() > starts;
-        assert!(is_set_aside || text == "<999><999>");
+        assert!(log_of(&space, node).matches("starting again").count() > starts, "{text} on {node}");
         space = Space::once_ready(space.into_cluster(), "cold");
         wait_until_whole(&space, node);
-        assert_eq!(metric(&space, node, FOLDERS), folders + u64::from(is_set_aside));
+        assert_eq!(metric(&space, node, FOLDERS), folders + 1);
     }
     assert!((0..DOCS).all(|number| space.get(&format!("docs/docs/{number:03}")).text == value(number)));
-    assert!(small(&space).get("docs/doc").text == value(999));
+    assert!(small(&space).get("docs/4").text == value(999));
     space.cluster.check_health().unwrap();
 }
 
