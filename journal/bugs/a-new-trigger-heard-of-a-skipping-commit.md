@@ -6,8 +6,10 @@
 
 **Cause.** A deploy waited only for the values that were followed before it. Once it had committed, their next change counted as one that fires.
 
-**Fix.** A deploy or upgrade that follows a value for the first time waits in line while a skipping commit is among the change rows, or the value rests on a stale mark that may be owed to one. Marks are above suspicion once a wave has left none.
+**Fix.** A deploy or upgrade that follows a value for the first time looks whether a skipping commit is among the change rows, or the value rests on a stale mark that may be owed to one. Marks are above suspicion once a wave has left none. If so, it commits and leaves the space `Joining`: all writes and handlers wait until the followed values are current, and the newly followed ones fire nothing until then. One that cannot be computed gets a muted mark.
 
-**Cost.** Such a deploy waits, and later direct writes wait behind it, for at most 8 s an attempt. It gets 503 while the value cannot be computed, or the space has no executor. It also does while handlers keep a costly value stale, if the space has had stale values ever since its last skipping commit.
+**What failed.** At first the deploy itself waited, and [could wait for ever](a-new-follower-never-got-its-turn.md). That fix also [forgot a restore](a-new-trigger-heard-of-a-restore.md).
 
-**Tests.** `a_new_trigger_hears_nothing_of_an_earlier_import`, `a_deploy_or_upgrade_that_follows_a_new_value_waits_…` and `a_new_follower_…`.
+**Cost.** After such a deploy, writes wait as they do after a skipping commit. The new trigger is not told what the deploy itself does to those values, since one evaluation gives both changes.
+
+**Tests.** `a_new_trigger_hears_nothing_of_an_earlier_import`, `writes_wait_for_a_newly_followed_value_…`, `a_newly_followed_value_…` and `a_new_follower_…`.

@@ -194,6 +194,8 @@ impl Row for FailureRow {
 
 impl Row for Upgraded {}
 
+impl Row for Joining {}
+
 impl Row for TimerKey {}
 
 impl Row for StoredSecret {

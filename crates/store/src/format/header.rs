@@ -132,12 +132,15 @@ pub enum Followed {
     CaughtUp,
     /// An upgrade found them muted. Its corrections of those that the skipping commits did not touch must fire.
     Correcting,
+    /// The last deploy was the first to follow some that may be behind changes that skip triggers. Those fire nothing.
+    Joining,
 }
 
 impl Followed {
     /// Whether they are behind changes of the other kind.
     pub fn keeps_off(self, skips_triggers: bool) -> bool {
-        self == Self::Correcting || self == if skips_triggers { Self::Behind } else { Self::Muted }
+        matches!(self, Self::Correcting | Self::Joining)
+            || self == if skips_triggers { Self::Behind } else { Self::Muted }
     }
 
     pub fn is_muted(self) -> bool {

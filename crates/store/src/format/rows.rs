@@ -24,6 +24,8 @@ pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
 /// The seq of the last write that fired triggers, while a muted value was stale. A deploy is under `@program/`.
 pub const WRITTEN: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
+/// It counts only while the header says `Joining`.
+pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");
 /// Read these through [`Reader::program`](super::Reader::program) or its like, which add the last upgrade.
 pub const PROGRAMS: Family<Name, Installed> = Family::new(Data, b'p', "program");
 pub const UPGRADES: Family<Name, Upgraded> = Family::new(Data, b'q', "program");
@@ -96,6 +98,15 @@ pub struct GraphRow {
     pub stale_since: Option<Seq>,
     /// It is followed, and only commits that skip triggers had changed its inputs by then.
     pub is_muted: bool,
+}
+
+/// Tells which derived values a deploy was the first to follow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Joining {
+    /// Those of its triggers that no earlier one covered.
+    pub prefixes: Vec<Text>,
+    /// The triggers of the code that it replaced.
+    pub replaced: Vec<Text>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

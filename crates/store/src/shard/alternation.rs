@@ -45,10 +45,6 @@ impl Party {
     }
 }
 
-fn installs_code(write: &Request) -> bool {
-    matches!(write.unguarded(), Request::Deploy { .. } | Request::Upgrade { .. })
-}
-
 #[derive(Debug)]
 struct Waiting {
     party: Party,
@@ -188,30 +184,13 @@ impl Shard {
         let skips = party.skips();
         Ok(!self.is_serving_a_line
             && (self.alternation.parties(space).any(|it| it.party.skips() != skips || it.party == party)
-                || self.is_behind_other_kind(context, space, skips)?
-                || self.follows_too_early(context, space, request)?)
+                || self.is_behind_other_kind(context, space, skips)?)
             && self.header(context, space)?.lease.is_some())
     }
 
     fn is_behind_other_kind(&mut self, context: &mut Context<'_>, space: &Name, skips: bool) -> Result<bool> {
         Ok(self.header(context, space)?.followed_values().keeps_off(skips)
             && self.edit(context, space, |edit| edit.follows_derived_values())?)
-    }
-
-    fn follows_too_early(
-        &mut self,
-        context: &mut Context<'_>,
-        space: &Name,
-        write: &Request,
-    ) -> Result<bool> {
-        Ok(installs_code(write) && self.edit(context, space, |edit| edit.follows_too_early(write))?)
-    }
-
-    /// One that is further back is refused when it is served, and comes first when it is repeated.
-    fn first_follows_too_early(&mut self, context: &mut Context<'_>, space: &Name) -> bool {
-        let first = self.alternation.parties(space).next().and_then(|it| it.writes.first());
-        let deploy = first.map(|(_, write)| write).filter(|write| installs_code(write)).cloned();
-        deploy.is_some_and(|write| self.follows_too_early(context, space, &write).unwrap_or(false))
     }
 
     pub(super) fn move_line_after(
@@ -243,7 +222,6 @@ impl Shard {
             && !self.alternation.parties(space).next().is_some_and(Waiting::is_away)
             && !self.turns.is_taken(space)
             && !self.is_behind_other_kind(context, space, party.skips()).unwrap_or(false)
-            && !self.first_follows_too_early(context, space)
         {
             self.serve_first(context, space);
         }

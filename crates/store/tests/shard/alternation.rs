@@ -1,5 +1,6 @@
 //! Commits that skip triggers beside other writers, where a trigger follows a derived value.
 
+use tidewell_model::backup::{PutBack, RestoreStep};
 use tidewell_model::request::{Commit, Request};
 use tidewell_model::storage::Table;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Input, Verdict, Wave};
@@ -268,41 +269,73 @@ fn mark(world: &mut World, stale: bool) {
     });
 }
 
+fn compute(world: &mut World, values: &[(&str, &str)]) {
+    world.commit_wave("a", |wave| wave.derived.extend(values.iter().map(|(id, value)| derived(id, value))));
+}
+
 #[test]
-fn a_deploy_or_upgrade_that_follows_a_new_value_waits_until_that_has_caught_up_with_an_import() {
+fn writes_wait_for_a_newly_followed_value_that_is_behind_an_import() {
     let ear = || code("ear", &[], &["@p/"]);
     for follow in [deploy("q", ear()), Request::Upgrade { from: CodeHash::of("plain"), to: ear() }] {
-        let world = &mut unfollowed();
-        world.ok("a", change(true));
-        let call = world.send("a", follow);
-        mark(world, true);
-        assert!(world.replies.is_empty());
-        mark(world, false);
-        assert!(is_taken(world, call));
+        for skips in [false, true] {
+            let world = &mut unfollowed();
+            world.ok("a", change(true));
+            world.ok("a", follow.clone());
+            world.change_leader();
+            world.pass(100);
+            let call = world.send("a", change(skips));
+            mark(world, true);
+            assert!(!is_taken(world, call));
+            compute(world, &[("@p/d", "2")]);
+            assert!(is_taken(world, call) && world.pending("a").is_empty());
+            compute(world, &[("@p/d", "3")]);
+            assert_eq!(world.pending("a").len(), usize::from(!skips));
+        }
     }
 }
 
 #[test]
-fn a_new_follower_does_not_wait_for_other_values_or_for_those_that_have_caught_up_once() {
+fn a_new_follower_mutes_no_value_that_was_followed_before() {
+    for (program, fired) in [("q", 1), ("r", 2)] {
+        let world = &mut unfollowed();
+        world.ok("a", deploy("q", code("narrow", &[], &["@p/e"])));
+        compute(world, &[]);
+        world.ok("a", change(true));
+        world.commit_wave("a", |wave| {
+            wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
+            (wave.stale_count, wave.followed_are_current) = (1, true);
+        });
+        world.ok("a", change(false));
+        world.ok("a", deploy(program, code("wide", &[], &["@p/"])));
+        compute(world, &[("@p/d", "2"), ("@p/e", "2")]);
+        assert_eq!(world.pending("a").len(), fired);
+    }
+}
+
+#[test]
+fn a_new_follower_holds_no_write_for_other_values_or_for_those_that_have_caught_up_once() {
     let world = &mut unfollowed();
     world.ok("a", change(true));
     mark(world, true);
     world.ok("a", deploy("r", code("other", &[], &["@r/"])));
+    world.ok("a", change(false));
     mark(world, false);
     world.ok("a", change(false));
     mark(world, true);
     world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
+    world.ok("a", change(false));
 }
 
 #[test]
-fn a_new_follower_is_refused_if_its_value_stays_behind_an_import() {
+fn a_newly_followed_value_that_cannot_be_computed_holds_no_write_and_stays_muted() {
     let world = &mut unfollowed();
     world.ok("a", change(true));
     mark(world, true);
-    let calls = [deploy("q", code("ear", &[], &["@p/"])), change(false)].map(|it| world.send("a", it));
-    world.pass(8_000);
-    assert_eq!(code_of(world.replies.remove(&calls[0]).unwrap()), ErrorCode::Unavailable);
-    assert!(is_taken(world, calls[1]));
+    world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
+    world.commit_wave("a", |wave| (wave.stale_count, wave.followed_are_current) = (1, true));
+    world.ok("a", change(false));
+    compute(world, &[("@p/d", "2")]);
+    assert!(world.pending("a").is_empty());
 }
 
 #[test]
@@ -350,4 +383,32 @@ fn known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fir
     });
     assert!(fired != [0, 1, 1], "known issue: the value fires for the import");
     assert_eq!(fired, [0; 3]);
+}
+
+#[test]
+fn a_new_follower_hears_nothing_of_a_restore_after_another_write() {
+    for is_handlers in [false, true] {
+        let world = &mut unfollowed();
+        world.ok("a", change(false));
+        compute(world, &[]);
+        let documents = PutBack::Documents { after: None, documents: Vec::new(), is_last: true };
+        for step in [PutBack::Close, documents, PutBack::Open] {
+            world.ok("a", Request::Restore(7, RestoreStep::PutBack(step)));
+        }
+        world.pass(100);
+        mark(world, true);
+        if is_handlers {
+            let seq = world.post("a").seq;
+            world.commit_wave("a", |wave| {
+                wave.handled.push(handled(seq, vec![]));
+                wave.writes.push(write("count", "1"));
+                wave.stale_count = 1;
+            });
+        } else {
+            world.ok("a", change(false));
+        }
+        world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
+        compute(world, &[("@p/d", "2")]);
+        assert!(world.pending("a").is_empty());
+    }
 }

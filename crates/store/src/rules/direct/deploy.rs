@@ -62,7 +62,7 @@ impl Edit<'_> {
                 return Err(Problem::refused(ErrorCode::BadRequest, message));
             }
         };
-        self.check_newly_followed(&manifest)?;
+        let joining = self.joining(kept.map(|kept| &kept.manifest), &manifest)?;
         let program = Program {
             code: hash,
             manifest,
@@ -75,7 +75,11 @@ impl Edit<'_> {
         let annotation = annotation.or(old.as_ref().map(|old| old.annotation.clone())).unwrap_or_default();
         match old {
             Some(old) if old.program == program && old.annotation == annotation => Ok((hash, old.version)),
-            old => Ok((hash, self.replace_program(name, old, Some((program, annotation)))?)),
+            old => {
+                let version = self.replace_program(name, old, Some((program, annotation)))?;
+                self.begin_joining(joining);
+                Ok((hash, version))
+            }
         }
     }
 
@@ -93,9 +97,9 @@ impl Edit<'_> {
             return Ok(self.header.seq);
         }
         self.check_room()?;
-        self.check_newly_followed(&to.manifest)?;
+        let joining = self.joining(Some(&moved[0].1), &to.manifest)?;
         self.store_code(to)?;
-        self.change_programs(true, |edit, version| {
+        let version = self.change_programs(true, |edit, version| {
             // Once for all, since each count is written with the manifest.
             let count = moved.len() as i64;
             edit.count_code_use(to.hash, &to.manifest, count)?;
@@ -110,7 +114,9 @@ impl Edit<'_> {
                 programs.push((name, Some(Program::without_settings(to.hash, manifest))));
             }
             Ok(programs)
-        })
+        })?;
+        self.begin_joining(joining);
+        Ok(version)
     }
 
     pub(super) fn remove_program(&mut self, name: Name) -> Result<Seq> {

@@ -48,7 +48,8 @@ fn key_of_program(name: &str) -> Text {
 impl Edit<'_> {
     /// Those of the wave's changed values that fire nothing.
     pub(super) fn muted_values<'w>(&mut self, wave: &'w Wave) -> Result<BTreeSet<&'w DocId>> {
-        let (mut muted, mut pending) = (BTreeSet::new(), None);
+        let changed = wave.derived.iter().filter_map(DerivedUpdate::written).map(|(id, ..)| id);
+        let (mut muted, mut pending) = (self.joining_values(changed)?, None);
         let is_muted_wave = self.is_muted_wave(wave);
         if !is_muted_wave && self.header.muted_marks == 0 {
             return Ok(muted);
@@ -187,6 +188,15 @@ impl Edit<'_> {
             })?;
             keys.iter().for_each(|key| self.delete_scanned(&WRITTEN, key));
             self.header.has_noted_writes = keys.len() == NOTES_DELETED_PER_WAVE;
+        }
+        Ok(())
+    }
+
+    /// If the value is stale, only writes from now on make it fire.
+    pub(super) fn mute_mark(&mut self, id: &DocId) -> Result<()> {
+        if let Some(row) = absent_if_malformed(self.get(&GRAPH, id))?.filter(|row| row.node.stale) {
+            self.header.muted_marks += u64::from(!row.is_muted);
+            self.put(&GRAPH, id, &GraphRow { stale_since: Some(self.header.seq), is_muted: true, ..row });
         }
         Ok(())
     }

@@ -39,15 +39,24 @@ impl Edit<'_> {
             self.check_followed_values(skips_triggers)?;
             if skips_triggers && !self.header.followed_values().is_muted() {
                 self.header.muted_since = self.header.seq + 1;
+            } else if !skips_triggers {
+                self.remember_skipping();
             }
         }
         self.header.followed = if skips_triggers || is_restore { Followed::Muted } else { Followed::Behind };
         Ok(())
     }
 
+    /// Comes before the muting ends. That of a restore has no seq, but values that nobody follows may still be behind it.
+    fn remember_skipping(&mut self) {
+        if self.header.followed_values().is_muted() {
+            self.header.muted_since = self.header.muted_since.max(1);
+        }
+    }
+
     pub(in crate::rules) fn must_wait_for_followed_values(&mut self, wave: &Wave) -> Result<bool> {
         let is_in_the_way = match self.header.followed_values() {
-            Followed::Muted | Followed::Correcting => true,
+            Followed::Muted | Followed::Correcting | Followed::Joining => true,
             Followed::Behind => {
                 self.setting.skipping_is_next && (wave.asks_to_write || !wave.spares_followed)
             }
@@ -73,16 +82,24 @@ impl Edit<'_> {
         if is_correcting {
             self.header.muted_since = BEFORE_UPGRADE;
         }
+        if !stays_muted {
+            self.remember_skipping();
+        }
+        let is_joining = self.header.followed_values() == Followed::Joining;
+        let are_current = wave.followed_are_current && self.header.derived_change <= wave.seen;
+        if are_current {
+            self.end_joining(wave)?;
+        }
         self.consume_changes(wave.seen)?;
         self.header.stale_count = wave.stale_count;
-        self.header.followed =
-            match (wave.followed_are_current && self.header.derived_change == 0, stays_muted) {
-                (true, true) => Followed::CaughtUp,
-                (true, false) => Followed::Current,
-                (false, true) if is_correcting => Followed::Correcting,
-                (false, true) => Followed::Muted,
-                (false, false) => Followed::Behind,
-            };
+        self.header.followed = match (are_current, stays_muted) {
+            (true, true) => Followed::CaughtUp,
+            (true, false) => Followed::Current,
+            (false, true) if is_correcting => Followed::Correcting,
+            (false, true) => Followed::Muted,
+            (false, false) if is_joining => Followed::Joining,
+            (false, false) => Followed::Behind,
+        };
         Ok(())
     }
 }

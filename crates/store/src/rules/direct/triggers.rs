@@ -226,6 +226,11 @@ impl Edit<'_> {
         Ok(self.follows_derived_values()? && self.triggers()?.matching(id).next().is_some())
     }
 
+    pub(super) fn is_followed_only_by(&mut self, id: &str, prefixes: &[Text]) -> Result<bool> {
+        Ok(self.is_followed(id)?
+            && self.triggers()?.matching(id).all(|(prefix, _)| prefixes.contains(prefix)))
+    }
+
     pub fn follows_derived_values(&mut self) -> Result<bool> {
         Ok(self.header.triggering_programs > 0 && self.triggers()?.on_derived_values > 0)
     }
