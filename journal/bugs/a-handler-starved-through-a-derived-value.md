@@ -13,3 +13,5 @@
 **Still open.** A derived value for which no handler waits still has at most 10 s for its loads in a turn. If each write sends it to more new loads than that, its trigger fires only once the writes pause, which `known_issue_a_followed_value_with_very_slow_loads_…` shows. Giving it a handler's turn has not been tried: the writers would then wait that long after every few writes, with no event to end it.
 
 **Tests.** `a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_load` and `an_outage_in_a_starved_handlers_turn_lets_writers_go_on`.
+
+A tester of this fix nested the values. A handler that read `a + b`, with 6 s of loads in all, ended after 146 s, and the writer was held for most of that. By reading, each new job begins its doubling anew. It is slow, but it ends, so it was left.

@@ -12,4 +12,6 @@
 
 **What stays open.** While over half of the machines with copies are down, a shard may still have two of its three. A restarted leader there fires no dated timer. It cannot tell this from two wrong clocks that are cut off from three right ones, where firing would be early.
 
+A tester of the fix lost four of six stores, so that each group had a majority or no survivor. `cluster recover` then takes nothing over and fences nobody, and the wait stays. Adding a store and removing a lost one ended it. A fix that is left to try is for the command to record the stores that were named as lost even then.
+
 **Tests.** `silent_machines_that_hold_no_copy_or_only_lost_shards_stop_no_timers`, `a_minority_of_the_machines_with_copies_misleads_no_node`; `known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down`.
