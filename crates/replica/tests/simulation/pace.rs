@@ -2,7 +2,7 @@
 
 use tidewell_model::Millis;
 use tidewell_model::storage::HashRange;
-use tidewell_replica::{Config, Engine, Role};
+use tidewell_replica::{Config, Engine, Others, Role};
 
 use crate::chaos::tiny;
 use crate::cluster::{Cluster, Disk, id};
@@ -265,6 +265,27 @@ fn a_copy_without_rows_counts_only_the_sound_ones_among_the_others() {
         });
         assert_eq!(most, sound);
     }
+}
+
+/// Node 2 gets room only by deleting its old state, and node 1 is rid of its bad file only by giving up its own.
+#[test]
+#[should_panic(expected = "known issue: two stores with bad files wait for each other")]
+fn known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other() {
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    fill(&mut cluster);
+    cluster.core(1).engine_mut().list_bad_file();
+    cluster.run(500);
+    cluster.restart_without_rows(2);
+    fill_the_reserve(&mut cluster, 2, true);
+    let mut can_go_on = false;
+    for _ in 0..600 {
+        cluster.run(100);
+        can_go_on |= cluster.status(2, 1).unwrap().sound_sources >= 2;
+    }
+    assert!(!cluster.status(2, 1).unwrap().has_state);
+    let other = cluster.status(1, 1).unwrap();
+    can_go_on |= other.others == Others::Whole && other.voters.len() == 3;
+    assert!(can_go_on, "known issue: two stores with bad files wait for each other");
 }
 
 #[test]
