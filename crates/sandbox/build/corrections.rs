@@ -153,12 +153,58 @@ pub const SLOPPY: &[(&str, &str)] = &[
             dbuf_putc(bc, OP_get_field2);
             dbuf_put_u32(bc, JS_DupAtom(ctx, hf->var_name)); $0",
     ),
-    // Assigning to a function's own name throws if the assignment is strict, whatever the function is.
+    // A block's function in an `eval` is also assigned to the function's variable, past any `catch` or `with`.
+    (
+        "JSClosureVar *cv = &fd->closure_var[idx1];",
+        "$0 if (fd == s && scope_level == 0 && op == OP_scope_put_var &&
+            (cv->var_kind == JS_VAR_CATCH || cv->var_name == JS_ATOM__with_)) continue;",
+    ),
+    // A constant is fixed, and so is a function's own name where the assignment is strict, as in a class's keys.
+    ("typedef struct JSVarScope {", "$0 bool is_strict;"),
+    ("fd->scopes[scope].parent = fd->scope_level;", "$0 fd->scopes[scope].is_strict = fd->is_strict_mode;"),
+    (
+        "bool is_pseudo_var, is_arg_scope;",
+        "$0 bool is_strict = s->is_strict_mode || s->scopes[scope_level].is_strict;",
+    ),
+    // Inside a `with`, a reference to what is fixed throws only once it is assigned to.
+    (" || op == OP_scope_make_ref) {\n                if (vd->is_const)", ") { if (vd->is_const)"),
+    (" || op == OP_scope_make_ref) {\n                    if (vd->is_const)", ") { if (vd->is_const)"),
+    (
+        "!(var_idx & ARGUMENT_VAR_OFFSET) &&\n            s->vars[var_idx].is_const) {",
+        "!(var_idx & ARGUMENT_VAR_OFFSET) && IS_FIXED(s->vars[var_idx], is_strict)) {
+        if (op == OP_scope_make_ref) {
+            capture_var(s, &s->vars[var_idx]);
+            dbuf_putc(bc, OP_make_loc_ref);
+            dbuf_put_u32(bc, JS_DupAtom(ctx, var_name));
+            dbuf_put_u16(bc, var_idx);
+            goto done;
+        }",
+    ),
     (
         "s->closure_var[idx].is_const) {\n                dbuf_putc(bc, OP_throw_error);",
-        "s->closure_var[idx].is_const ||
-        (op == OP_scope_put_var && s->is_strict_mode && s->closure_var[idx].var_kind == JS_VAR_FUNCTION_NAME)) {
-            dbuf_putc(bc, OP_throw_error);",
+        "IS_FIXED(s->closure_var[idx], is_strict)) {
+        if (op == OP_scope_make_ref) {
+            dbuf_putc(bc, OP_make_var_ref_ref);
+            dbuf_put_u32(bc, JS_DupAtom(ctx, var_name));
+            dbuf_put_u16(bc, idx);
+            goto done;
+        }
+        dbuf_putc(bc, OP_throw_error);",
+    ),
+    (
+        "pr = add_property(ctx, JS_VALUE_GET_OBJ(sp[-1]), atom,\n                                  JS_PROP_WRITABLE |",
+        "
+        #define IS_FIXED(it, is_strict) ((it).is_const || ((is_strict) && (it).var_kind == JS_VAR_FUNCTION_NAME))
+        bool is_fixed = opcode == OP_make_var_ref_ref ? IS_FIXED(b->closure_var[idx], true)
+            : opcode == OP_make_loc_ref && IS_FIXED(b->vardefs[b->arg_count + idx], true);
+        pr = add_property(ctx, JS_VALUE_GET_OBJ(sp[-1]), atom, (is_fixed ? 0 : JS_PROP_WRITABLE) |",
+    ),
+    (
+        "set_value(ctx, pr->u.var_ref->pvalue, val);",
+        "if (!(prs->flags & JS_PROP_WRITABLE)) {
+            JS_ThrowTypeErrorReadOnly(ctx, JS_PROP_THROW, prop);
+            goto fail;
+        } $0",
     ),
 ];
 

@@ -203,13 +203,49 @@ fn strict_code_cannot_assign_to_the_name_of_a_sloppy_function() {
 }
 
 #[test]
-#[should_panic(expected = r#"known issue: ["7", "7", "TypeError"]"#)]
-fn known_issue_sloppy_code_throws_for_just_the_assignments_that_it_must() {
+fn sloppy_code_throws_for_just_the_assignments_that_it_must() {
+    for (code, expected) in [
+        ("(class { [f = 1]() {} })", "TypeError"),
+        ("(() => class { [f = 1]() {} })()", "TypeError"),
+        ("with ({}) (class { [f = 1]() {} })", "TypeError"),
+        ("(class {}); f = 1; with ({}) f = 1; return typeof f", "function"),
+        ("with ({}) (() => { 'use strict'; f = 1 })()", "TypeError"),
+        ("with ({}) return (() => { 'use strict'; return typeof (f ||= 1) })()", "function"),
+        ("const a = 7; with ({}) return a ||= 2", "7"),
+        ("const a = 7; with ({}) return eval('a ||= 2')", "7"),
+        ("const a = 7; with ({}) a &&= 2", "TypeError"),
+        ("const a = 7; with ({}) (() => a++)()", "TypeError"),
+        ("with ({}) { const a = 7; [a] = [1] }", "TypeError"),
+        ("with ({}) a = 1; const a = 7", "ReferenceError"),
+        ("const a = 3; let b; try { with ({}) a = b = 4 } catch { return a + b }", "7"),
+        ("const a = 1, o = { a }; with (o) a = 7; return o.a", "7"),
+        ("const a = 1; let b; with ({}) b = 7, x = 0; return b + x", "7"),
+    ] {
+        assert_eq!(sloppy(&format!("return (function f(x) {{ {code} }})()")), expected, "{code}");
+    }
+}
+
+#[test]
+fn a_blocks_function_in_an_eval_is_assigned_past_a_catch_and_a_with() {
+    for (body, expected) in [
+        ("try { throw 7 } catch (e) { eval('{ function e() {} }'); return e }", "7"),
+        ("try { throw 7 } catch (e) { eval('{ function e() {} }') } return typeof e", "function"),
+        ("var e; try { throw 7 } catch (e) { eval('{ function e() {} }') } return typeof e", "function"),
+        ("const o = { e: 7 }; with (o) eval('{ function e() {} }'); return o.e + typeof e", "7function"),
+        ("try { throw 1 } catch (e) { eval('e = 7'); return e }", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+}
+
+#[test]
+#[should_panic(expected = r#"known issue: ["7", "7", "SyntaxError"]"#)]
+fn known_issue_sloppy_code_misjudges_a_classs_keys_and_a_blocks_function_in_an_eval() {
     let outcomes = [
-        "(class { [f = 1]() {} })",
-        "with ({}) (() => { 'use strict'; f = 1 })()",
-        "const a = 1; with ({}) a ||= 2",
+        "(class { [Object.freeze({}).a = 1]() {} })",
+        "(class { [Object.freeze({ a: 1 }).a++]() {} })",
+        "let e; eval('{ function e() {} }')",
     ]
-    .map(|code| sloppy(&format!("(function f() {{ {code} }})(); return 7")));
+    .map(|code| sloppy(&format!("{code}; return 7")));
     assert!(outcomes == ["TypeError", "TypeError", "7"], "known issue: {outcomes:?}");
 }
