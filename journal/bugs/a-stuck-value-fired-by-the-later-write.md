@@ -12,6 +12,8 @@
 
 **Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed.
 
-**Still open.** It also fires if its wave has no room for all its marks, or for the nodes that it read, since the store then cannot follow its inputs. To mute it in that doubt would lose ordinary writes' triggers. The executor would have to hold the value back until all that it rests on is stored, which could starve it under steady writes, and was not built. `known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire` shows both.
+**A wave without room for its inputs.** The store cannot follow an input that is still marked stale, so the value fired. The real executor made such waves in the scheduler's tests, with 100 or 400 bytes of room, whenever a client read the value. Now a followed value that has been stuck, or was stale at a handover, takes room only after all that it rests on (`committing/overdue.rs`). A read of it can wait some waves longer. It loses that place once it goes out of date anew, or steady writes to its inputs could starve it.
 
-**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.
+**Still open.** It fires if its wave has no room for all the marks of other values, or if a second import makes it stale again between its computation and its wave while its inputs fill that wave. To mute it in that doubt would lose ordinary writes' triggers. Both are reasoned from the code: one try with 70 other stale values and 100 bytes of room did not show the first. To hold the value back until a wave has room for all marks was not built, since writes to unrelated values could starve it. `known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire` shows the store's side with hand-made waves.
+
+**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.

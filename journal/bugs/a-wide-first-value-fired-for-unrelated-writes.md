@@ -10,6 +10,8 @@
 
 **Cost.** One walk through all that a first value rests on, if anything was written before it is stored.
 
-**Still open.** An input whose id lies within a joined stretch counts as written. What a value reads is not known until it has been computed, so no record of bounded size is exact. An exact one would have to be on disk, as that for muted values is. That has not been tried.
+**Inputs within a joined stretch** counted as written. Now the document settles it: one that exists is unwritten if its version is no later than the deploy, and an absent one if it is not in a second record, of deletions alone. That record can double the memory of the first.
 
-**Tests.** `a_wide_first_value_fires_…`, `a_first_value_is_told_apart_from_many_writes_to_other_documents` and `known_issue_a_first_value_fires_if_its_input_lies_among_very_many_written_ids`.
+**Still open.** A listing within a joined stretch counts as written, since the cache need not hold its documents. So does an input that has left the cache, or an absent one within a joined stretch of deletions. Only the listing has a test. What a value reads is not known until it has been computed, so no record of bounded size is exact. An exact one would have to be on disk, as that for muted values is. That has not been tried.
+
+**Tests.** `a_wide_first_value_fires_…`, `a_first_value_is_told_apart_from_many_writes_to_other_documents`, `a_first_value_whose_input_lies_among_…` and `known_issue_a_first_value_fires_if_its_listing_lies_among_very_many_written_ids`.

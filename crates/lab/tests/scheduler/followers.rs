@@ -1,8 +1,12 @@
 //! What triggers hear of derived values.
 
+use std::sync::Arc;
+
+use tidewell_executor::Config;
 use tidewell_model::index::Ask;
 use tidewell_model::request::{LoadFault, Refusal, Request, Response, Selection};
 use tidewell_model::watch::Target;
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
 use tidewell_model::{ErrorCode, EventErrorCode, Json, Message, Millis};
 
 use crate::language::{Op, get, id, increment, list, name, set};
@@ -344,9 +348,8 @@ fn a_value_that_cannot_be_computed_stays_muted_through_any_number_of_other_write
     world.finish();
 }
 
-#[test]
-fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
-    let mut world = World::default();
+/// The first wave of a holder that finds all values stale, and an import that no wave has consumed.
+fn first_wave_after_an_upgrade(mut world: World) -> Arc<Wave> {
     let derived =
         vec![("far", vec![get("@p/near")]), ("near", vec![get("imported")]), ("own", vec![get("other")])];
     world.deploy_following("p", &["@p/"], derived);
@@ -368,8 +371,26 @@ fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bear
     let Message::Call { request: Request::Wave(first), .. } = waves.borrow()[0].clone() else {
         unreachable!()
     };
-    assert_eq!(first.untouched, [id("@p/own")]);
     world.finish();
+    first
+}
+
+#[test]
+fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
+    assert_eq!(first_wave_after_an_upgrade(World::default()).untouched, [id("@p/own")]);
+}
+
+#[test]
+fn the_first_wave_after_an_upgrade_has_room_for_those_values_before_any_other() {
+    let executor = Config { derived_bytes: 100, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    let names = Vec::from_iter((0..50).map(|n| format!("v{n}")));
+    world.deploy("a", names.iter().map(|name| (name.as_str(), vec![get("other")])).collect());
+    let first = first_wave_after_an_upgrade(world);
+    assert_eq!(first.stale_count, ALL_STALE);
+    let is_marked =
+        |it: &DerivedUpdate| matches!(it, DerivedUpdate::Mark { id, stale: true } if id.as_str() == "@p/own");
+    assert!(first.derived.iter().any(is_marked), "{:?}", first.derived);
 }
 
 /// A skipping commit waits in vain for a followed value whose input has an outage.
@@ -492,11 +513,70 @@ fn a_first_value_is_told_apart_from_many_writes_to_other_documents() {
     }
 }
 
+fn neighbours() -> impl Iterator<Item = String> {
+    (10_000..27_000).filter(|n| *n != 25_005).map(|n| format!("a/{n}"))
+}
+
+#[test]
+fn a_first_value_whose_input_lies_among_very_many_written_ids_fires_only_if_that_has_changed() {
+    for (exists, changes) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::default();
+        if exists {
+            write(&mut world, "a/25005", false);
+        }
+        world.fault("slow", LoadFault::Delay(2_000));
+        world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow"), get("a/25005")])]);
+        if changes {
+            let call = world.commit(SPACE, vec![(id("a/25005"), (!exists).then(|| Json::of(&1)))]);
+            world.answer(call).unwrap();
+        }
+        world.put_all(neighbours().map(|doc| (doc, Json::of(&1))));
+        world.settle();
+        assert_eq!(told(&world).len(), usize::from(changes), "{exists} {changes}");
+        world.finish();
+    }
+}
+
 #[test]
 #[should_panic(expected = "a write to a neighbour fired")]
-fn known_issue_a_first_value_fires_if_its_input_lies_among_very_many_written_ids() {
-    let others = (10_000..27_000).filter(|n| *n != 25_005).map(|n| format!("a/{n}"));
-    assert_eq!(first_values_told(get("a/25005"), others), 0, "a write to a neighbour fired");
+fn known_issue_a_first_value_fires_if_its_listing_lies_among_very_many_written_ids() {
+    assert_eq!(first_values_told(list("a/25005/"), neighbours()), 0, "a write to a neighbour fired");
+}
+
+/// How often a value fires that could not be computed after an import, once it is read. It reads twenty others, which
+/// fill several waves.
+fn told_through_small_waves(derived_bytes: usize, doc: &str, moves: bool) -> usize {
+    let executor = Config { derived_bytes, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
+    let reads = ["broken", "imported", "written"].map(get);
+    let mut values = Vec::from_iter(names.iter().map(|name| (name.as_str(), reads.to_vec())));
+    values.push(("v", names.iter().map(|name| get(&format!("@p/{name}"))).collect()));
+    world.deploy_following("p", &["@p/v"], values);
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    write(&mut world, doc, false);
+    world.run_for(100);
+    world.clear_faults();
+    if moves {
+        world.evict();
+    }
+    world.value("@p/v");
+    told_once_mended(world)
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
+    for derived_bytes in [100, 400, 1_600] {
+        for (doc, changes) in [("other", 0), ("written", 1)] {
+            for moves in [false, true] {
+                let told = told_through_small_waves(derived_bytes, doc, moves);
+                assert_eq!(told, changes, "{derived_bytes} {doc} {moves}");
+            }
+        }
+    }
 }
 
 #[test]

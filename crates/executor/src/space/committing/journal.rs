@@ -117,7 +117,7 @@ impl Space {
             // An equal value disturbs no one, but is kept: the run that it equals may be withdrawn.
             self.show(ix, Some(write.1.clone()), Cause::Run { hops });
             self.causes.on_run_write(&write.0, hops);
-            self.newborn.on_write(&write.0, self.seq + 1);
+            self.newborn.on_write(&write.0, write.1.is_none(), self.seq + 1);
             writes.push((ix, write.1));
         }
         self.charge_to_portion(cx, &event, handled.effects.len() + writes.len());

@@ -61,13 +61,21 @@ impl Space {
         let for_awaited = ANSWER_BYTES.saturating_sub(self.graph.rows.bytes + self.journal.bytes());
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
-        for ix in std::mem::take(&mut self.graph.unsent) {
+        let mut unsent = std::mem::take(&mut self.graph.unsent);
+        // Only this wave's marks can tell the store that their changes are corrections.
+        unsent.sort_by_key(|ix| self.followers.untouched.binary_search(&self.cache[*ix].id).is_err());
+        for ix in self.with_inputs_first(unsent) {
             self.drop_unchanged_value(ix);
             let (before, logs) = (self.cache[ix].ledger, part.logs.len());
             let update = if self.cache[ix].id.is_index_row() {
                 self.row_update(ix, &mut part)
             } else {
-                let max_bytes = max_bytes + if awaited.contains(&ix) { for_awaited } else { 0 };
+                let max_bytes = match self.goes_after_its_inputs(ix) {
+                    // An input's mark may have been left as it was.
+                    true if part.mark_bytes == 0 => 0,
+                    false if awaited.contains(&ix) => max_bytes + for_awaited,
+                    _ => max_bytes,
+                };
                 let update = self.node_update(ix, &mut part, max_bytes);
                 part.items -= usize::from(update.is_some() || part.logs.len() > logs);
                 update

@@ -47,7 +47,7 @@ impl Followers {
         }
     }
 
-    pub(super) fn follow(&self, id: &str) -> bool {
+    pub fn follow(&self, id: &str) -> bool {
         !self.is_empty() && (1..=id.len()).any(|length| self.prefixes.contains_key(&id[..length]))
     }
 }

@@ -130,6 +130,7 @@ impl Space {
         let node = self.node(ix);
         let was = node.status;
         node.status = was.max(status);
+        node.is_overdue &= was != Status::Clean;
         if status == Status::Dirty {
             node.hops = nearest(node.hops, hops);
         }
@@ -253,6 +254,7 @@ impl Space {
             // So it gets a stale mark of its own.
             self.mark(ix, Status::Dirty, None);
         }
+        self.node(ix).is_overdue = true;
         if !std::mem::replace(&mut self.node(ix).stuck, true) {
             self.graph.stuck.push(ix);
         }
@@ -305,7 +307,10 @@ impl Space {
         let members = self.graph.members.values().copied();
         let stale: Vec<_> = members.filter(|ix| self.cache[*ix].ledger.stored == StoredNode::Stale).collect();
         stale.iter().for_each(|ix| self.cache.set_pending(*ix, Some(None)));
-        stale.into_iter().for_each(|ix| self.make_dirty(ix));
+        for ix in stale {
+            self.make_dirty(ix);
+            self.node(ix).is_overdue = true;
+        }
     }
 
     pub(super) fn add_node(&mut self, id: &DocId) -> CellIx {

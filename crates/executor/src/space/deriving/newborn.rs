@@ -40,7 +40,8 @@ impl Space {
         if !programs.is_empty() {
             // They commit after the deploy.
             let writes = self.journal.sent.iter().chain(&self.journal.open).flat_map(|run| &run.writes);
-            writes.for_each(|(ix, _)| self.newborn.on_write(&self.cache[*ix].id, seq + 1));
+            writes
+                .for_each(|(ix, value)| self.newborn.on_write(&self.cache[*ix].id, value.is_none(), seq + 1));
         }
     }
 

@@ -122,7 +122,7 @@ impl Space {
         self.causes.on_commit(change.seq);
         for (id, value) in change.docs {
             self.causes.on_client_write(&id, change.seq);
-            self.newborn.on_write(&id, change.seq);
+            self.newborn.on_write(&id, value.is_none(), change.seq);
             let value = value.map(Ok);
             if let Some(ix) = self.cache.cell_for_change(&id) {
                 let cell = &self.cache[ix];

@@ -104,7 +104,7 @@ impl Space {
         for mut change in page.items {
             change.spread_manifest();
             self.waves.note_change(&change, false, cx.now);
-            change.docs.iter().for_each(|(id, _)| self.newborn.on_write(id, change.seq));
+            change.docs.iter().for_each(|(id, value)| self.newborn.on_write(id, value.is_none(), change.seq));
             opening.changed_docs.extend(change.docs.into_iter().map(|(id, _)| id));
             for (name, program) in change.programs {
                 self.newborn.watch_newborn(&name, program.as_ref(), change.seq, |_| false);
