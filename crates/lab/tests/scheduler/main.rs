@@ -17,6 +17,7 @@ mod loads;
 mod lost_commits;
 mod memory;
 mod metered;
+mod muting;
 mod oracle;
 mod outbox;
 mod queries;

@@ -1,0 +1,343 @@
+//! What triggers on derived values hear of commits that skip triggers.
+
+use std::sync::Arc;
+
+use tidewell_executor::Config;
+use tidewell_model::index::Ask;
+use tidewell_model::request::{LoadFault, Refusal, Request, Response};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
+use tidewell_model::{ErrorCode, Json, Message};
+
+use crate::followers::{NOTHING, following, told};
+use crate::language::{Op, get, id, increment, list, name};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+fn import(world: &mut World, doc: &str, value: u64) -> Result<(), ErrorCode> {
+    let call = world.commit_as(SPACE, vec![(id(doc), Some(Json::of(&value)))], true);
+    world.answer(call).map(drop).map_err(|refusal| match refusal {
+        Refusal::Error(error) => error.code,
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn an_import_waits_for_followed_values_but_not_for_others_and_fires_nothing() {
+    let mut world = World::default();
+    world.deploy_following(
+        "p",
+        &["@p/v"],
+        vec![("v", vec![get("a"), get("slow/1")]), ("other", vec![get("b"), get("slow/2")])],
+    );
+    world.settle();
+    world.fault("slow/1", LoadFault::Delay(200));
+    world.fault("slow/2", LoadFault::Delay(3_000));
+    world.evict();
+    world.put("a", 1);
+    world.put("b", 1);
+    world.run_for(100);
+    assert_eq!(told(&world), NOTHING);
+    assert_eq!(import(&mut world, "a", 2), Ok(()));
+    assert!(world.history.waves.values().next_back().unwrap().stale_count > 0);
+    world.settle();
+    assert_eq!(told(&world), [(Some(0), Some(1))]);
+    world.finish();
+}
+
+#[test]
+fn writes_just_after_an_import_are_told_apart_from_it() {
+    for by_handler in [false, true] {
+        let mut world = following(vec![get("imported"), get("written"), get("slow")]);
+        world.fault("slow", LoadFault::Delay(200));
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        if by_handler {
+            world.run("p", increment("written"));
+        } else {
+            world.run_until("the write is taken", |world| {
+                let call = world.put("written", 1);
+                world.answer(call).is_ok()
+            });
+        }
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))]);
+        world.finish();
+    }
+}
+
+/// The import's change of the followed value cannot be computed until the faults are cleared.
+fn after_an_import_beside_a_failed_load() -> World {
+    let mut world = following(vec![get("imported"), get("broken")]);
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    world
+}
+
+#[test]
+fn a_value_that_can_be_computed_only_long_after_an_import_fires_nothing() {
+    let mut world = after_an_import_beside_a_failed_load();
+    world.run_for(5_000);
+    world.clear_faults();
+    world.settle();
+    assert_eq!(told(&world), NOTHING);
+    world.finish();
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
+    let mut world = after_an_import_beside_a_failed_load();
+    assert_eq!(world.run("p", increment("other")), 1);
+    world.finish();
+}
+
+/// Returns once the write is taken.
+pub fn write(world: &mut World, doc: &str, by_handler: bool) {
+    if by_handler {
+        world.run("p", increment(doc));
+    } else {
+        let call = world.put(doc, 1);
+        world.answer(call).unwrap();
+    }
+}
+
+/// The followed value cannot be computed until the faults are cleared, and has never read `late/100`.
+fn beside_a_failed_load(is_indirect: bool) -> World {
+    let mut world = World::default();
+    let sum = vec![get("broken"), get("imported"), Op::Follow("late/"), get("imported"), get("written")];
+    let followed = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
+    world.deploy_following("p", &["@p/v"], vec![("inner", sum), ("v", followed)]);
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    world
+}
+
+fn told_once_mended(mut world: World) -> usize {
+    world.run_for(100);
+    world.clear_faults();
+    world.settle();
+    let count = told(&world).len();
+    world.finish();
+    count
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_after_an_import_fires_only_for_a_write_to_what_it_reads() {
+    for (doc, changes) in [("other", 0), ("written", 1), ("late/100", 1)] {
+        for [is_indirect, by_handler, imports_again] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = beside_a_failed_load(is_indirect);
+            import(&mut world, "imported", 50).unwrap();
+            world.run_for(100);
+            import(&mut world, "imported", 100).unwrap();
+            write(&mut world, doc, by_handler);
+            if imports_again {
+                import(&mut world, "more", 1).unwrap();
+            }
+            assert_eq!(told_once_mended(world), changes, "{doc} {is_indirect} {by_handler} {imports_again}");
+        }
+    }
+}
+
+#[test]
+fn an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write() {
+    for doc in ["other", "imported"] {
+        for [is_indirect, by_handler, moves] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = beside_a_failed_load(is_indirect);
+            write(&mut world, "written", by_handler);
+            import(&mut world, doc, 100).unwrap();
+            if moves {
+                world.evict();
+            }
+            assert_eq!(told_once_mended(world), 1, "{doc} {is_indirect} {by_handler} {moves}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_through_handovers_unless_what_it_reads_is_written() {
+    let writes = [("other", 0), ("rows", 0), ("written", 1), ("gone", 1), ("rows/1", 1), ("indexed/1", 1)];
+    for (doc, changes) in writes {
+        for [by_handler, leader_changes, deletes] in (0..8).map(|bits| [1, 2, 4].map(|it| bits & it > 0)) {
+            let mut world = World::default();
+            let mut inner = ["broken", "imported", "written", "gone"].map(get).to_vec();
+            inner.extend([list("rows/"), Op::Index(name("all"), Default::default(), Ask::Totals)]);
+            let derived = vec![("inner", inner), ("v", vec![get("@p/inner")])];
+            world.deploy_all("p", &["run"], &[("all", "indexed/")], &["@p/v"], derived);
+            world.settle();
+            world.fault("broken", LoadFault::Fail);
+            world.evict();
+            import(&mut world, "imported", 100).unwrap();
+            write(&mut world, doc, by_handler);
+            if deletes {
+                let call = world.commit(SPACE, vec![(id(doc), None)]);
+                world.answer(call).unwrap();
+            }
+            world.run_for(100);
+            if leader_changes {
+                world.change_leader()
+            } else {
+                world.evict()
+            }
+            assert_eq!(told_once_mended(world), changes, "{doc} {by_handler} {leader_changes} {deletes}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_through_any_number_of_other_writes() {
+    let mut world = after_an_import_beside_a_failed_load();
+    world.put_all((0..17_000).map(|n| (format!("other/{n}"), Json::of(&n))));
+    world.run_for(100);
+    world.clear_faults();
+    world.settle();
+    assert_eq!(told(&world), NOTHING);
+    let notes = |world: &World| {
+        world.tables.0.keys().filter(|(_, key)| key.windows(7).any(|it| it == b"aother/")).count()
+    };
+    assert!(notes(&world) > 0);
+    (0..40).for_each(|_| _ = world.run("p", Vec::new()));
+    assert_eq!(notes(&world), 0);
+    world.finish();
+}
+
+/// The first wave of a holder that finds all values stale, and an import that no wave has consumed.
+fn first_wave_after_an_upgrade(mut world: World) -> Arc<Wave> {
+    let derived =
+        vec![("far", vec![get("@p/near")]), ("near", vec![get("imported")]), ("own", vec![get("other")])];
+    world.deploy_following("p", &["@p/"], derived);
+    world.settle();
+    world.filter = Box::new(|message| {
+        (!matches!(message, Message::Call { request: Request::Wave(_), .. })).then_some(0)
+    });
+    import(&mut world, "imported", 100).unwrap();
+    world.filter = Box::new(|message| {
+        if let Message::Reply { result: Ok(Response::Loaded(reply)), .. } = message {
+            reply.all_stale = true;
+        }
+        Some(0)
+    });
+    let old = world.status(SPACE).epoch;
+    let waves = world.record(move |message| matches!(message, Message::Call { request: Request::Wave(wave), .. } if wave.epoch != old));
+    world.evict();
+    world.settle();
+    let Message::Call { request: Request::Wave(first), .. } = waves.borrow()[0].clone() else {
+        unreachable!()
+    };
+    world.finish();
+    first
+}
+
+#[test]
+fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
+    assert_eq!(first_wave_after_an_upgrade(World::default()).untouched, [id("@p/own")]);
+}
+
+#[test]
+fn the_first_wave_after_an_upgrade_has_room_for_those_values_before_any_other() {
+    let executor = Config { derived_bytes: 100, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    let names = Vec::from_iter((0..50).map(|n| format!("v{n}")));
+    world.deploy("a", names.iter().map(|name| (name.as_str(), vec![get("other")])).collect());
+    let first = first_wave_after_an_upgrade(world);
+    assert_eq!(first.stale_count, ALL_STALE);
+    let is_marked =
+        |it: &DerivedUpdate| matches!(it, DerivedUpdate::Mark { id, stale: true } if id.as_str() == "@p/own");
+    assert!(first.derived.iter().any(is_marked), "{:?}", first.derived);
+}
+
+/// A skipping commit waits in vain for a followed value whose input has an outage.
+fn beside_a_waiting_import() -> World {
+    let mut world = following(vec![get("input"), get("slow")]);
+    world.deploy_plain(&["writer"]);
+    world.settle();
+    world.fault("slow", LoadFault::Flaky(1_000_000));
+    world.evict();
+    world.put("input", 1);
+    world.run_for(100);
+    world.commit_as(SPACE, vec![(id("imported"), Some(Json::of(&1)))], true);
+    world.run_for(100);
+    world
+}
+
+#[test]
+fn handlers_go_on_once_the_import_that_they_waited_for_is_refused() {
+    let mut world = beside_a_waiting_import();
+    assert_eq!(world.run("writer", increment("input")), 2);
+    assert_eq!(told(&world), NOTHING);
+    assert_eq!(told_once_mended(world), 1);
+}
+
+#[test]
+fn a_waiting_import_holds_up_no_handler_whose_writes_no_followed_value_reads() {
+    let mut world = beside_a_waiting_import();
+    assert_eq!(world.run("writer", increment("other")), 1);
+    world.clear_faults();
+    assert_eq!(world.value("@p/v"), 1);
+    world.settle();
+    assert_eq!(world.value("imported"), 1, "it was still waiting");
+    world.finish();
+}
+
+#[test]
+fn a_new_trigger_hears_nothing_of_an_earlier_import() {
+    for bits in 0..16 {
+        let [others_are_followed, is_indirect, writes, pauses] = [1, 2, 4, 8].map(|it| bits & it > 0);
+        let mut world = World::default();
+        let sum = vec![get("imported"), get("slow")];
+        let v = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
+        let triggers = &["@p/other"][..usize::from(others_are_followed)];
+        world.deploy_following("p", triggers, vec![("inner", sum), ("v", v), ("other", vec![])]);
+        world.settle();
+        world.fault("slow", LoadFault::Delay(500));
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        if writes {
+            write(&mut world, "unrelated", false);
+        }
+        world.run_for(if pauses { 200 } else { 0 });
+        let call = world.deploy_following("ear", &["@p/v"], vec![]);
+        world.answer(call).unwrap();
+        world.settle();
+        world.put("imported", 101);
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))], "{bits}");
+        world.finish();
+    }
+}
+
+/// How often a value fires that could not be computed after an import, once it is read. It reads twenty others, which
+/// fill several waves.
+fn told_through_small_waves(derived_bytes: usize, doc: &str, moves: bool) -> usize {
+    let executor = Config { derived_bytes, ..Config::new(0, 0) };
+    let mut world = World::new(Setup { executor, ..Setup::default() });
+    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
+    let reads = ["broken", "imported", "written"].map(get);
+    let mut values = Vec::from_iter(names.iter().map(|name| (name.as_str(), reads.to_vec())));
+    values.push(("v", names.iter().map(|name| get(&format!("@p/{name}"))).collect()));
+    world.deploy_following("p", &["@p/v"], values);
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    write(&mut world, doc, false);
+    world.run_for(100);
+    world.clear_faults();
+    if moves {
+        world.evict();
+    }
+    world.value("@p/v");
+    told_once_mended(world)
+}
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
+    for derived_bytes in [100, 400, 1_600] {
+        for (doc, changes) in [("other", 0), ("written", 1)] {
+            for moves in [false, true] {
+                let told = told_through_small_waves(derived_bytes, doc, moves);
+                assert_eq!(told, changes, "{derived_bytes} {doc} {moves}");
+            }
+        }
+    }
+}
