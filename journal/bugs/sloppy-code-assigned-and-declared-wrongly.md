@@ -15,6 +15,7 @@
 **Checked**, before the last three fixes, with about 360,000 random functions, strict and sloppy. No strict one differs. The sloppy ones that we read differ in the order below, or where an `eval` declares the name of a parameter in a list with a rest parameter and no defaults. The language has one variable there, as we do, and Node.js has two.
 
 **Still open.** A failed assignment to a property does not throw in a class's computed key. At run time the engine asks the function whether it is strict, so this needs new instructions. And `let e; eval("{ function e() {} }")` throws, where the language only leaves the function in its block. The parser has by then made a variable for it. Both were found while testing the last three fixes, and no patch was tried for either.
+Nor was one for a later tester's find, in strict code too: an assignment to a constant before its declaration throws a `TypeError`, which `known_issue_assigning_to_a_constant_…` shows.
 
 **Cost.** None that is known.
 

@@ -91,6 +91,22 @@ fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
     world.finish();
 }
 
+#[test]
+#[should_panic(expected = "known issue: other programs wait through the outage")]
+fn known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_programs() {
+    let mut world = following(vec![get("imported"), get("far")]);
+    world.deploy_plain(&["other"]);
+    world.settle();
+    world.fault("far", LoadFault::Flaky(25_000));
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    let event = world.post("other", increment("unrelated"));
+    world.run_for(20_000);
+    let has_gone_on = world.is_done(&event);
+    world.run_until("the event ends", |world| world.is_done(&event));
+    assert!(has_gone_on, "known issue: other programs wait through the outage");
+}
+
 /// Returns once the write is taken.
 pub fn write(world: &mut World, doc: &str, by_handler: bool) {
     if by_handler {

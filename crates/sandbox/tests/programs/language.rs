@@ -249,3 +249,10 @@ fn known_issue_sloppy_code_misjudges_a_classs_keys_and_a_blocks_function_in_an_e
     .map(|code| sloppy(&format!("{code}; return 7")));
     assert!(outcomes == ["TypeError", "TypeError", "7"], "known issue: {outcomes:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: TypeError")]
+fn known_issue_assigning_to_a_constant_before_its_declaration_throws_another_error() {
+    let outcome = sloppy("'use strict'; a = 1; const a = 2; return 7");
+    assert!(outcome == "ReferenceError", "known issue: {outcome}");
+}
