@@ -256,3 +256,18 @@ fn known_issue_assigning_to_a_constant_before_its_declaration_throws_another_err
     let outcome = sloppy("'use strict'; a = 1; const a = 2; return 7");
     assert!(outcome == "ReferenceError", "known issue: {outcome}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: 1")]
+fn known_issue_an_eval_inside_an_eval_loses_an_assignment() {
+    let outcome = Space::new().result("return eval(`var b = 1; eval('b = 2'); b`)");
+    assert!(outcome == "2", "known issue: {outcome}");
+}
+
+#[test]
+#[should_panic(expected = r#"known issue: ["function", "function"]"#)]
+fn known_issue_a_blocks_function_reaches_too_far_in_sloppy_code() {
+    let outcomes = ["var b = 0; { { function b() {} } let b = 4 }", "{ b = 1; function b() {} }"]
+        .map(|code| sloppy(&format!("{code} return typeof b")));
+    assert!(outcomes == ["number", "number"], "known issue: {outcomes:?}");
+}
