@@ -26,6 +26,7 @@ use crate::cores::{leaders, store_host};
 use crate::files::read_secret;
 use crate::lanes::inbox::Lanes;
 use crate::mailbox::Room;
+use crate::membership::FENCED;
 use crate::membership::MembershipTask;
 use crate::membership::fenced::stop_if_fenced;
 use crate::membership::saved::Saved;
@@ -186,13 +187,15 @@ impl Node {
     }
 
     fn open_disk(&self, saved: &Saved, memory_bytes: usize) -> anyhow::Result<Disk> {
-        if !saved.has_an_only_copy(self.info.id())? {
+        let reason_to_keep = if saved.has_an_only_copy(self.info.id())? {
+            "no other store has its data, so it is left as it is: mend it, or restore a backup into a new cluster"
+        } else if saved.allegiance().is_ok_and(|it| it.unfenced().is_some()) {
+            FENCED
+        } else {
             return Ok(Disk::open_or_reset(&saved.0, memory_bytes)?);
-        }
+        };
         Disk::open(&saved.0, memory_bytes).map_err(|error| match error {
-            OpenError::Corrupt(_) => anyhow::anyhow!(
-                "{error}; no other store has its data, so it is left as it is: mend it, or restore a backup into a new cluster"
-            ),
+            OpenError::Corrupt(_) => anyhow::anyhow!("{error}; {reason_to_keep}"),
             _ => error.into(),
         })
     }

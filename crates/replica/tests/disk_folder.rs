@@ -92,6 +92,21 @@ fn an_earlier_releases_folder_opens_whole_and_is_then_closed_to_that_release() {
     }
 }
 
+/// A fenced store writes its label without opening the folder.
+#[test]
+fn an_earlier_releases_folder_is_still_wiped_if_its_label_is_written_first() {
+    let checksum = xxhash_rust::xxh3::xxh3_64(b"store-1");
+    for label in [format!("tidewell data format 1\nnode store-1\nchecksum {checksum:016x}\n"), "noise".into()]
+    {
+        let folder = filled_folder();
+        fs::write(folder.path().join("LABEL"), label).unwrap();
+        lock(folder.path()).mend_label().unwrap();
+        lock(folder.path()).set_allegiance("fenced").unwrap();
+        assert!(folder.path().join("UNWIPED").exists());
+        assert_eq!(open(folder.path()).unwrap().log.groups().unwrap()[0].last_index, Some(ENTRIES));
+    }
+}
+
 #[test]
 fn a_part_that_cannot_be_reached_is_not_taken_for_a_missing_one() {
     for part in ["LABEL", "log", "state"] {

@@ -61,15 +61,60 @@ fn note_fence_as_of_old(cluster: &LocalCluster, store: &str) -> Result<()> {
 
 #[tokio::test]
 async fn a_shard_with_no_copy_left_comes_back_from_a_fenced_store_and_nothing_else_does() -> Result<()> {
-    bring_a_shard_back(|_, _| Ok(())).await
+    bring_a_shard_back(async |_, _| Ok(())).await
 }
 
 #[tokio::test]
 async fn a_store_that_an_earlier_release_has_fenced_is_salvaged_at_the_first_try() -> Result<()> {
-    bring_a_shard_back(note_fence_as_of_old).await
+    bring_a_shard_back(async |cluster, store| note_fence_as_of_old(cluster, store)).await
 }
 
-async fn bring_a_shard_back(prepare: fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
+#[tokio::test]
+async fn a_fenced_store_keeps_its_data_for_a_salvage_if_its_label_is_damaged() -> Result<()> {
+    bring_a_shard_back(async |cluster, store| {
+        start_in_vain(cluster, store).await?;
+        Ok(std::fs::write(cluster.node(store).data.join("LABEL"), "noise")?)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_fenced_store_without_its_map_sets_nothing_aside() -> Result<()> {
+    bring_a_shard_back(async |cluster, store| {
+        start_in_vain(cluster, store).await?;
+        let data = cluster.node(store).data.clone();
+        std::fs::remove_file(data.join("map"))?;
+        std::fs::write(data.join("DAMAGED"), "state: a file has a bad block")?;
+        start_in_vain(cluster, store).await?;
+        Ok(std::fs::remove_file(data.join("DAMAGED"))?)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn data_that_was_set_aside_before_the_fence_was_heard_of_can_be_moved_back() -> Result<()> {
+    bring_a_shard_back(async |cluster, store| {
+        let data = cluster.node(store).data.clone();
+        std::fs::write(data.join("LABEL"), "noise")?;
+        cluster.restart(store)?;
+        await_exit(cluster, store).await?;
+        for part in ["log", "state"] {
+            std::fs::remove_dir_all(data.join(part))?;
+            std::fs::rename(data.join("corrupt-1").join(part), data.join(part))?;
+        }
+        Ok(std::fs::remove_dir_all(data.join("corrupt-1"))?)
+    })
+    .await
+}
+
+async fn start_in_vain(cluster: &mut LocalCluster, store: &str) -> Result<()> {
+    cluster.restart(store)?;
+    await_exit(cluster, store).await?;
+    ensure!(!cluster.node(store).data.join("corrupt-1").exists(), "its data was set aside");
+    Ok(())
+}
+
+async fn bring_a_shard_back(prepare: impl AsyncFnOnce(&mut LocalCluster, &str) -> Result<()>) -> Result<()> {
     let mut cluster = start(4, &[]).await?;
     let client = client_of(&cluster, "node-1")?;
     until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
@@ -84,9 +129,8 @@ async fn bring_a_shard_back(prepare: fn(&LocalCluster, &str) -> Result<()>) -> R
     put(&client, &survived, "after").await?;
 
     ensure!(salvage(&cluster, &returning, &shards)?.contains("is not fenced"));
-    prepare(&cluster, &returning)?;
-    cluster.restart(&returning)?;
-    await_exit(&mut cluster, &returning).await?;
+    prepare(&mut cluster, &returning).await?;
+    start_in_vain(&mut cluster, &returning).await?;
     ensure!(salvage(&cluster, &returning, "99")?.contains("no whole copy of shard 99"));
     ensure!(salvage(&cluster, &returning, "control,99")?.contains("no whole copy of shard"));
     let complaint = salvage(&cluster, &returning, &shards)?;

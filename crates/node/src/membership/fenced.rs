@@ -47,6 +47,9 @@ pub(crate) async fn stop_if_fenced(
 ) -> anyhow::Result<()> {
     let mut member = Member::new(info.clone(), seeds.len(), saved.map()?, true, boot);
     let is_fenced_in_map = member.is_fenced();
+    if is_fenced_in_map {
+        saved.0.mend_label()?;
+    }
     // The opening of the folder deals with a label that cannot be read.
     let Ok(allegiance) = saved.allegiance() else { return Ok(()) };
     member.recall(allegiance);

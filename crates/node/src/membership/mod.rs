@@ -23,7 +23,7 @@ use crate::switchboard::Switchboard;
 
 /// Follows its name in the last words of such a node.
 pub const RETIRED: &str = "has been retired; only a node with a new name can join";
-const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
+pub(crate) const FENCED: &str = "this store was named as lost to `tidewell cluster recover`, and the cluster has gone on \
     without its data; if that command lists shards with no copy left, keep this folder and see `tidewell cluster \
     salvage --help`; otherwise the data must never serve again: retire the store with `tidewell cluster remove`, or \
     start it with an empty --data folder";

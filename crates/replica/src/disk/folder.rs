@@ -225,9 +225,21 @@ impl DataFolder {
         Ok(self.read_label()?.and_then(|label| label.allegiance))
     }
 
-    /// The folder must have been opened.
-    pub fn set_allegiance(&self, line: &str) -> io::Result<()> {
-        self.write_durably(LABEL, &Label::new(&self.name, Some(line.into())).to_text())
+    /// The folder must have a label.
+    pub fn set_allegiance(&self, line: &str) -> Result<(), OpenError> {
+        self.raise_format()?;
+        Ok(self.write_durably(LABEL, &Label::new(&self.name, Some(line.into())).to_text())?)
+    }
+
+    /// Replaces a missing or damaged label, for data that must not be set aside. It has no allegiance then.
+    pub fn mend_label(&self) -> Result<(), OpenError> {
+        if let Ok(None) | Err(OpenError::Corrupt(_)) = self.read_label() {
+            tracing::warn!("the folder's label is missing or damaged, and is written anew");
+            // It may have been of an earlier format.
+            self.write_durably(UNWIPED, "")?;
+            self.write_durably(LABEL, &Label::new(&self.name, None).to_text())?;
+        }
+        Ok(())
     }
 
     fn read_label(&self) -> Result<Option<Label>, OpenError> {
