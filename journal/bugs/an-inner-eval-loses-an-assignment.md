@@ -1,11 +1,13 @@
-# An `eval` inside an `eval` loses an assignment
+# An `eval` inside an `eval` lost an assignment
 
-**Open. Found by** a tester of [the fixes of sloppy code](sloppy-code-assigned-and-declared-wrongly.md), who compared random functions with Node.js. 0.2.0 has it too.
+**Found by** a tester of [the fixes of sloppy code](sloppy-code-assigned-and-declared-wrongly.md), who compared random functions with Node.js. 0.2.0 has it too.
 
-**How it shows.** In a handler, `eval("var b = 1; eval('b = 2'); b")` gives 1.
+**How it showed.** In a handler, `eval("var b = 1; eval('b = 2'); b")` gave 1.
 
-**Cause, by reading.** The engine's `add_eval_variables` marks local variables as captured only outside an `eval`, so the inner one gets a copy.
+**Cause.** The engine's `add_eval_variables` marked local variables as captured only outside an `eval`, so the inner one got a copy.
 
-**Left to try.** Dropping that condition.
+**Fix.** It always marks them. A frame's room for captured variables is counted by the same step.
 
-**Test.** `known_issue_an_eval_inside_an_eval_loses_an_assignment`.
+**Cost.** An `eval` that calls `eval` needs one more pointer for each variable.
+
+**Test.** `an_eval_inside_an_eval_shares_its_variables`.

@@ -4,7 +4,7 @@
 
 **Cause.** The engine gave a function with defaults two sets of variables, one for the defaults and one for the body. The language has a second variable only where the body declares it with `var`. Beside that, an `eval` made the engine add `arguments` and the function's own name as variables, even where they hid another, and in an order in which its declarations missed them.
 
-**Fix.** `PARAMETERS` in `build/corrections.rs`, with `guest/parameters.h`. The body reaches into the scope of the defaults, and a `var` starts as a copy.
+**Fix.** `build/corrections/parameters.rs`, with `guest/parameters.h`. The body reaches into the scope of the defaults, and a `var` starts as a copy.
 
 **Checked** against Node.js 20 with 72,864 functions, the product of lists of heads, parameters, defaults, bodies and ways to read. 279 differ, of two kinds. In one the engine throws a `SyntaxError` and gives no value, as the language demands for `eval("var arguments")` in a default. In the other, an `eval` declares the name of a parameter in a pattern without defaults. The language has one variable there, as we do, and Node.js has two.
 

@@ -4,7 +4,7 @@
 
 **Cause.** In strict code, a direct `eval` in a default was not given the function's `arguments`, so it threw or read those of an outer function. In sloppy code, which only `new Function` and an indirect `eval` make, the defaults shared the variable with a `var arguments` of the body.
 
-**Fix.** Three corrections of the engine, in `build/corrections.rs`. They cost nothing.
+**Fix.** Three corrections of the engine, in `build/corrections/parameters.rs`. They cost nothing.
 
 **Twin.** A tester of programs found that in sloppy code an `eval` inside an arrow in a default still had no `arguments`. The correction for inner functions applied only to strict code. It now hands over the function's own variable in both.
 

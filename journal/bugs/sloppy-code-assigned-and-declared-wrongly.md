@@ -2,7 +2,7 @@
 
 **Found by** a tester of the language, who compared random functions with Node.js 20. Deployed source is strict, so all of this needs `new Function` or an indirect `eval`.
 
-| How it showed | Cause | Fix, in `SLOPPY` of `build/corrections.rs` |
+| How it showed | Cause | Fix, in `build/corrections` |
 |---|---|---|
 | `with ({}) a = 1; let a` did not throw. | Inside a `with`, the engine assigns through an object that stands for the variable, and checked only reads of it. | Writes are checked too. |
 | `catch (f) { eval("var f") }` declared nothing in the function. | The search for an existing variable stopped at that of the `catch`. | It goes past it. |
@@ -14,9 +14,8 @@
 
 **Checked**, before the last three fixes, with about 360,000 random functions, strict and sloppy. No strict one differs. The sloppy ones that we read differ in the order below, or where an `eval` declares the name of a parameter in a list with a rest parameter and no defaults. The language has one variable there, as we do, and Node.js has two.
 
-**Still open.** A failed assignment to a property does not throw in a class's computed key. At run time the engine asks the function whether it is strict, so this needs new instructions. And `let e; eval("{ function e() {} }")` throws, where the language only leaves the function in its block. The parser has by then made a variable for it. Both were found while testing the last three fixes, and no patch was tried for either.
-Nor was one for a later tester's find, in strict code too: an assignment to a constant before its declaration throws a `TypeError`, which `known_issue_assigning_to_a_constant_…` shows.
+Testing these fixes showed more: [a class's keys](a-classs-keys-ran-as-sloppy-code.md), [a block's function](a-blocks-function-reaches-too-far.md) and [an early assignment to a constant](an-early-assignment-threw-the-wrong-error.md).
 
 **Cost.** None that is known.
 
-**Tests.** `with_assigns_to_no_variable_before_its_declaration`, `an_eval_declares_its_variables_in_the_function`, `strict_code_cannot_assign_to_the_name_of_a_sloppy_function`, `sloppy_code_throws_for_just_the_assignments_that_it_must`, `a_blocks_function_in_an_eval_…` and `known_issue_sloppy_code_misjudges_…`.
+**Tests.** `with_assigns_to_no_variable_before_its_declaration`, `an_eval_declares_its_variables_in_the_function`, `strict_code_cannot_assign_to_the_name_of_a_sloppy_function`, `sloppy_code_throws_for_just_the_assignments_that_it_must` and `a_blocks_function_in_an_eval_…`.

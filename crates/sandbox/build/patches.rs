@@ -1,4 +1,4 @@
-//! The changes to the engine's source: those of `corrections.rs` and `short_cuts.rs`, and the hooks of `guest/names.h`.
+//! The changes to the engine's source: those of `corrections/` and `short_cuts.rs`, and the hooks of `guest/names.h`.
 
 use anyhow::{Result, ensure};
 
@@ -42,19 +42,8 @@ pub fn replace(mut source: String, changes: &[(&str, &str)]) -> Result<String> {
 }
 
 pub fn apply(source: String) -> Result<String> {
-    let mut source = [
-        corrections::SCOPES,
-        corrections::PARAMETERS,
-        corrections::SLOPPY,
-        corrections::ITERATORS,
-        corrections::VALUES,
-        corrections::DATES,
-        corrections::STACK,
-        CLOCK,
-        short_cuts::ENGINE,
-    ]
-    .into_iter()
-    .try_fold(source, replace)?;
+    let mut source =
+        corrections::ALL.iter().copied().chain([CLOCK, short_cuts::ENGINE]).try_fold(source, replace)?;
     for (member, added) in MEMBERS {
         source.insert_str(only_place(&source, member)?, added);
     }

@@ -1,4 +1,4 @@
-// The longer parts of build/corrections.rs. The engine's internals are declared by now.
+// The longer parts of build/corrections. The engine's internals are declared by now.
 
 // Emits what lets closures keep the values that a scope's variables have now.
 static void detach_closures(JSFunctionDef *function, int scope, DynBuf *code) {

@@ -36,6 +36,7 @@ static const uint8_t *next_part(void);
 
 #include "corrections.h"
 #include "parameters.h"
+#include "block_functions.h"
 #include "short_cuts.h"
 #include "clone.h"
 #include "tape_in.h"

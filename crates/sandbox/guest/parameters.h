@@ -1,4 +1,4 @@
-// The longer parts of `PARAMETERS` in build/corrections.rs.
+// The longer parts of build/corrections/parameters.rs.
 
 // The `arguments` of a function with defaults is in their scope too, once `settle_parameters` has put it there.
 static int find_parameter(JSContext *realm, JSFunctionDef *function, JSAtom name) {

@@ -239,35 +239,108 @@ fn a_blocks_function_in_an_eval_is_assigned_past_a_catch_and_a_with() {
 }
 
 #[test]
-#[should_panic(expected = r#"known issue: ["7", "7", "SyntaxError"]"#)]
-fn known_issue_sloppy_code_misjudges_a_classs_keys_and_a_blocks_function_in_an_eval() {
-    let outcomes = [
-        "(class { [Object.freeze({}).a = 1]() {} })",
-        "(class { [Object.freeze({ a: 1 }).a++]() {} })",
-        "let e; eval('{ function e() {} }')",
-    ]
-    .map(|code| sloppy(&format!("{code}; return 7")));
-    assert!(outcomes == ["TypeError", "TypeError", "7"], "known issue: {outcomes:?}");
+fn an_eval_inside_an_eval_shares_its_variables() {
+    for (body, expected) in [
+        ("'use strict'; return eval(`var b = 1; eval('b = 7'); b`)", "7"),
+        ("'use strict'; return eval(`var b = 1; (() => eval('b = 7'))(); b`)", "7"),
+        ("'use strict'; return eval(`var b = 1; const f = eval('() => b'); b = 7; f()`)", "7"),
+        ("'use strict'; return eval(`var b = 7; eval('() => b')`)()", "7"),
+        ("return (0, eval)(`'use strict'; function b() {} eval('b = 7'); b`)", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+    assert_eq!(Space::new().result("return eval(`var b = 1; eval('b = 7'); b`)"), "7");
 }
 
 #[test]
-#[should_panic(expected = "known issue: TypeError")]
-fn known_issue_assigning_to_a_constant_before_its_declaration_throws_another_error() {
-    let outcome = sloppy("'use strict'; a = 1; const a = 2; return 7");
-    assert!(outcome == "ReferenceError", "known issue: {outcome}");
+fn a_blocks_function_is_hoisted_past_no_lexical_variable() {
+    for (body, expected) in [
+        ("var b = 7; { { function b() {} } let b = 4 } return b", "7"),
+        ("{ { function b() {} } class b {} } return b", "ReferenceError"),
+        ("{ function b() {} } let b = 7; return b", "7"),
+        ("return eval('{ function b() {} } const b = 7; b')", "7"),
+        ("let e = 7; eval('{ function e() {} }'); return e", "7"),
+        ("{ const e = 7; eval(`eval('{ function e() {} }')`) } return typeof e", "undefined"),
+        ("let e = 7; return eval('{ function e() { return 1 } var r = e() } r') + e", "8"),
+        ("let e; return (() => { eval('{ function e() {} }'); return typeof e })()", "function"),
+        ("{ { function b() {} } { let b } } return typeof b", "function"),
+        ("let e; eval('function e() {}')", "SyntaxError"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: 1")]
-fn known_issue_an_eval_inside_an_eval_loses_an_assignment() {
-    let outcome = Space::new().result("return eval(`var b = 1; eval('b = 2'); b`)");
-    assert!(outcome == "2", "known issue: {outcome}");
+fn a_blocks_function_is_copied_out_as_it_is_at_its_declaration() {
+    for (body, expected) in [
+        ("{ b = 7; function b() {} b = 1 } return b", "7"),
+        ("eval('{ b = 7; function b() {} }'); return b", "7"),
+        ("{ function b() { return 1 } function b() { return 7 } } return b()", "7"),
+        ("if (1) function b() { return 7 } else function b() { return 1 } return b()", "7"),
+        ("var b = 0; if (b) function b() {} return b", "0"),
+        ("var b; if (0) var b; else function b() {} return typeof b", "function"),
+        ("const r = b(); l: function b() { return 7 } var b; return r", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
 }
 
 #[test]
-#[should_panic(expected = r#"known issue: ["function", "function"]"#)]
-fn known_issue_a_blocks_function_reaches_too_far_in_sloppy_code() {
-    let outcomes = ["var b = 0; { { function b() {} } let b = 4 }", "{ b = 1; function b() {} }"]
-        .map(|code| sloppy(&format!("{code} return typeof b")));
-    assert!(outcomes == ["number", "number"], "known issue: {outcomes:?}");
+fn a_classs_keys_are_strict_and_the_code_after_it_is_not() {
+    for (body, expected) in [
+        ("(class { [Object.freeze({}).a = 1]() {} })", "TypeError"),
+        ("(class { [Object.freeze({ a: 1 }).a++]() {} })", "TypeError"),
+        ("(class { [delete [].length]() {} })", "TypeError"),
+        ("(class extends (undeclared = Object) {})", "ReferenceError"),
+        ("(class { [class {}]() {} [(1).a = 1]() {} })", "TypeError"),
+        ("(class { [eval('var v = 1')]() {} }); return typeof v", "undefined"),
+        (
+            "const it = (function* () { class a { [(yield, (1).a = 1)]() {} } })(); it.next(); it.next()",
+            "TypeError",
+        ),
+        ("const a = class {}; (1).a = 1; return a.name", "a"),
+        ("try { (class { [null.a]() {} }) } catch { (1).a = 1 } return 7", "7"),
+        (
+            "const it = (function* () { try { class a { [yield]() {} } } finally { (1).a = 1 } })(); it.next(); return it.return(7).value",
+            "7",
+        ),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+}
+
+#[test]
+fn a_constant_cannot_be_reached_before_its_declaration() {
+    for (body, expected) in [
+        ("'use strict'; a = 1; const a = 2", "ReferenceError"),
+        ("(() => [a] = [1])(); const a = 2", "ReferenceError"),
+        ("eval('a = 1'); const a = 2", "ReferenceError"),
+        ("for (const a of [a = 1]);", "ReferenceError"),
+        ("(class a { [a = 1]() {} })", "ReferenceError"),
+        ("(class a { static b = a = 1 })", "TypeError"),
+        ("const a = 2; a = 1", "TypeError"),
+        ("const f = () => a = 1, a = 2; f()", "TypeError"),
+        ("let b; try { a = b = 7 } catch { return b } const a = 2", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+    let deployed = "try { (() => a = 1)() } catch (error) { return error.name } const a = 2";
+    assert_eq!(Space::new().result(deployed), r#""ReferenceError""#);
+}
+
+#[test]
+fn a_lexical_variable_clashes_with_every_var_in_its_block() {
+    for (body, expected) in [
+        ("eval('var a; const a = 1')", "SyntaxError"),
+        ("eval('var a; { var a; const a = 1 }')", "SyntaxError"),
+        ("eval('{ function a() {} } var a; const a = 1')", "SyntaxError"),
+        ("eval('const a = 1; function a() {}')", "SyntaxError"),
+        ("'use strict'; eval('var a; { { var a } let a }')", "SyntaxError"),
+        ("var a; { var a; function a() {} }", "SyntaxError"),
+        ("(function (a) { { var a; let a } })", "SyntaxError"),
+        ("return (function (a) { var a; { var a } { let a } return a })(7)", "7"),
+        ("return eval('var a; { var a = 7 } { let a } a')", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
 }

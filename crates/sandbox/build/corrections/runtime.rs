@@ -1,0 +1,114 @@
+//! Iterators, values, dates and the stack.
+
+/// An async iterator is closed when the language says, and that is awaited.
+pub const ITERATORS: &[(&str, &str)] = &[
+    (
+        "static __exception int js_parse_for_in_of(",
+        "static int guard_async_loop(JSParseState *, int);
+        static void set_flag(JSParseState *, int, bool);\n$0",
+    ),
+    (
+        "/* on stack: enum_obj */\n    }",
+        "$0 int is_in_turn = is_async ? guard_async_loop(s, label_cont) : 0;
+        if (is_in_turn < 0) return -1;",
+    ),
+    ("/* call the next method */", "set_flag(s, is_in_turn, false);"),
+    ("emit_op(s, OP_iterator_get_value_done);", "$0 set_flag(s, is_in_turn, true);"),
+    // A plain iterator is closed if a promise that it gives is rejected.
+    (
+        "static JSValue js_async_from_sync_iterator_next(",
+        "static JSValue closer_of(JSContext *, JSValueConst);\n$0",
+    ),
+    (
+        "if (JS_IsException(value_wrapper_promise)) {",
+        "bool closes = !done && magic != GEN_MAGIC_RETURN;
+        $0 if (closes) JS_IteratorClose(ctx, s->sync_iter, true);",
+    ),
+    (
+        "resolve_reject[1] = JS_UNDEFINED;\n\n        res = perform_promise_then(ctx, value_wrapper_promise,",
+        "resolve_reject[1] = closes ? closer_of(ctx, s->sync_iter) : JS_UNDEFINED;
+        res = perform_promise_then(ctx, value_wrapper_promise,",
+    ),
+    (
+        "JS_FreeValue(ctx, resolve_reject[0]);\n        JS_FreeValue(ctx, value_wrapper_promise);",
+        "$0 JS_FreeValue(ctx, resolve_reject[1]);",
+    ),
+];
+
+pub const VALUES: &[(&str, &str)] = &[
+    // Of a negative BigInt and a negative number, the one with the greater exponent is the lesser.
+    ("if (f != e) {\n            if (f < e)", "if (f != e) { if ((f < e) != a_sign)"),
+    // Spreading a string into an object gives its characters.
+    (
+        "bool is_enumerable;\n\n    if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)",
+        "bool is_enumerable;
+        if (JS_IsString(source)) {
+            if (JS_IsException(val = JS_ToObject(ctx, source))) return -1;
+            ret = JS_CopyDataProperties(ctx, target, val, excluded, setprop);
+            return JS_FreeValue(ctx, val), ret;
+        }
+        if (!JS_IsObject(source))",
+    ),
+    // RFC 3339 allows lower case.
+    ("string_skip_char(sp, &p, 'T')", "string_skip_char(sp, &p, 'T') || string_skip_char(sp, &p, 't')"),
+    ("if (sgn != 'Z') {", "if (sgn != 'Z' && sgn != 'z') {"),
+    // The source of a regular expression escapes every line terminator.
+    (
+        "case '/':\n            if (!bra) {",
+        r#"case 0x2028: case 0x2029: string_buffer_puts8(b, "\\u202"); c += '8' - 0x2028; break;
+        case '/': if (!bra) {"#,
+    ),
+    // A long string that was made with `+` is a rope, which has a tag of its own.
+    (
+        "} else if (tag1 == tag2) {\n        res = js_strict_eq2(",
+        "} else if (tag1 == tag2 || (tag_is_string(tag1) && tag_is_string(tag2))) { res = js_strict_eq2(",
+    ),
+    (
+        "/* fast path for float64/int */\n        goto float64_compare;\n    } else {",
+        "$0 if (tag1 == JS_TAG_STRING_ROPE) tag1 = JS_TAG_STRING;
+        if (tag2 == JS_TAG_STRING_ROPE) tag2 = JS_TAG_STRING;",
+    ),
+    // A tagged template's strings are frozen, also when they come from bytecode.
+    (
+        "        JS_PreventExtensions(ctx, obj);\n    }\n    return obj;",
+        "if (seal_template_obj(ctx, obj)) goto fail; } return obj;",
+    ),
+    // A literal's computed key is converted before its value is computed.
+    (
+        "if (js_parse_assign_expr(s))\n                goto fail;\n            if (name == JS_ATOM_NULL) {",
+        "if (name == JS_ATOM_NULL) emit_op(s, OP_to_propkey); $0",
+    ),
+];
+
+/// The parser of dates that are not in ISO's form takes any number that fits nowhere else for the year.
+pub const DATES: &[(&str, &str)] = &[
+    // A date has one year, which is not between its other numbers.
+    ("bool has_year = false;", "$0 bool year_is_last = false;"),
+    (
+        "if (p - p_start > 2) {",
+        "bool is_year = p - p_start > 2 || val < 1 || val > 31;
+        if (year_is_last || (is_year && has_year)) return false;
+        year_is_last = is_year && num_index > 0; $0",
+    ),
+    (
+        "fields[0] = val;\n                    has_year = true;\n                }\n            }\n        } else",
+        "if (has_year) return false; $0",
+    ),
+    // Neither the offset after a zone's name nor the tenth digit of a fraction starts a year.
+    ("if (has_time && string_get_tzoffset(", "if ((has_time || !*is_local) && string_get_tzoffset("),
+    ("if (p - p_start == 9)\n                break;", ""),
+];
+
+/// Recursion that the engine's own check misses ends the run, and no `catch` follows.
+pub const STACK: &[(&str, &str)] = &[
+    // It measures the stack that is in memory, of which WebAssembly gives a function none unless it needs some.
+    (
+        "sp = js_get_stack_pointer() - alloca_size;",
+        r#"if (__builtin_constant_p(alloca_size)) { char frame[64]; __asm__ volatile("" : : "r"(frame)); } $0"#,
+    ),
+    // A built-in iterator calls the one that it wraps directly.
+    (
+        "p->u.cfunc.cproto == JS_CFUNC_iterator_next) {",
+        "$0 if (js_check_stack_overflow(ctx->rt, 0)) return *pdone = false, JS_ThrowStackOverflow(ctx);",
+    ),
+];
