@@ -14,4 +14,4 @@
 
 **Tests.** `a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_load` and `an_outage_in_a_starved_handlers_turn_lets_writers_go_on`.
 
-A tester of this fix nested the values. A handler that read `a + b`, with 6 s of loads in all, ended after 146 s, and the writer was held for most of that. By reading, each new job begins its doubling anew. It is slow, but it ends, so it was left.
+A tester of this fix [nested the values](nested-values-held-writers-for-minutes.md).

@@ -11,3 +11,5 @@
 **Cost.** One turn can hold direct writes for as long as the run takes. They were held without end before.
 
 **Test.** `an_unused_turn_lapses_and_the_next_is_longer`.
+
+**Why there is no bound.** Any bound starves the runs that need longer. The doubled time only says when a turn lapses. The turn ends with the run's wave, so writes wait for one attempt, which the limits of a run bound.

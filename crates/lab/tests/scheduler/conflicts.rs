@@ -337,6 +337,24 @@ fn a_handler_gets_through_a_derived_values_slow_loads_and_through_one_very_slow_
 }
 
 #[test]
+fn nesting_the_values_that_a_handler_waits_for_takes_few_more_turns() {
+    let turns = [vec!["@d/a", "@d/b"], vec!["@d/sum"], vec!["@d/top"]].map(|reads| {
+        let (mut world, ops) = chase(25, 120);
+        let others = (0..20).map(|n| Op::Follow(format!("cold/b{n}/").leak()));
+        let b = ops[..5].iter().cloned().chain(others).collect();
+        let (sum, top) = (vec![get("@d/a"), get("@d/b")], vec![get("@d/sum")]);
+        world.deploy("d", vec![("a", ops), ("b", b), ("sum", sum), ("top", top)]);
+        let event = world.post("slow", reads.into_iter().map(get).collect());
+        write_rate_until(&mut world, |it| it.is_done(&event), 300_000);
+        assert!(world.is_done(&event), "it starves");
+        let turns = world.total(|stats| stats.turns_taken);
+        world.finish();
+        turns
+    });
+    assert!(turns.iter().all(|turns| *turns < 20), "{turns:?} turns");
+}
+
+#[test]
 fn an_outage_in_a_starved_handlers_turn_lets_writers_go_on() {
     for is_derived in [false, true] {
         let (mut world, event) = post_a_chase(150, 400, is_derived);

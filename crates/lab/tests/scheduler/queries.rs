@@ -1,5 +1,7 @@
 //! Clients' reads that are slow, many or large.
 
+use std::collections::BTreeMap;
+
 use tidewell_executor::Config;
 use tidewell_model::request::{LoadFault, QueryCall, Response, Selection};
 use tidewell_model::run::ListQuery;
@@ -97,6 +99,44 @@ fn two_callers_of_a_query_that_cannot_end_leave_writers_most_of_the_time() {
     }
     assert!(prompt_writes > 600, "{prompt_writes} of 800 writes");
     world.finish();
+}
+
+/// How many of 800 writes did not wait, beside calls that each have 8 s of loads. Each adds `salt` to its steps.
+fn prompt_writes_beside_endless_calls(salt: impl Fn(u64) -> u64) -> usize {
+    let mut world = World::default();
+    world.deploy_plain(&["p"]);
+    // After so much, no neighbours are loaded ahead.
+    let large = ["a", "b", "c", "d"];
+    world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
+    world.fault("far/", LoadFault::Delay(160));
+    let loads = (0..50).map(|n| Op::Follow(format!("far/{n}/").leak()));
+    let ops = Vec::from_iter(large.into_iter().chain(["pointer"]).map(get).chain(loads));
+    let (mut calls, mut prompt_writes) = (BTreeMap::new(), 0);
+    for round in 0..800 {
+        if round % 26 == 0 {
+            let new = |salt: &u64| query(&world, [ops.clone(), vec![Op::Add(*salt)]].concat(), None);
+            let call = calls.entry(salt(round)).or_insert_with_key(new).clone();
+            world.start_read_within(SPACE, call, PATIENCE);
+        }
+        let write = world.put("pointer", world.now);
+        world.run_for(100);
+        prompt_writes += usize::from(world.answers.contains_key(&write));
+    }
+    world.finish();
+    prompt_writes
+}
+
+#[test]
+fn callers_of_a_query_with_too_many_loads_leave_writers_most_of_the_time() {
+    let prompt_writes = prompt_writes_beside_endless_calls(|_| 0);
+    assert!(prompt_writes > 500, "{prompt_writes} of 800 writes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: writes wait most of the time")]
+fn known_issue_queries_that_cannot_end_and_all_differ_hold_writes_most_of_the_time() {
+    let prompt_writes = prompt_writes_beside_endless_calls(|round| round);
+    assert!(prompt_writes > 400, "known issue: writes wait most of the time, {prompt_writes} of 800 did not");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! while its job, or what that waits for, runs, but only so long during a load, and twice as long after each further loss.
 //! A handler's has that long for each of its loads, up to a total that doubles too. So slow loads hold others up for a
 //! bounded time, and the job still gets through in the end. A turn waits as long as the shields that it began with.
-//! A derived value that a handler waits for is treated like that handler.
+//! A derived value that a handler waits for is treated like that handler, and they count their losses together.
 //! Once it has waited a while for loads, other programs' runs commit in waves that do not end it.
 //! Reads may come faster than they finish, so of the jobs that only read, a turn waits just for the oldest loser.
 //!
@@ -131,13 +131,14 @@ impl Contention {
 impl Space {
     /// Something that a job read has changed.
     pub(in crate::space) fn lose(&mut self, id: JobId, cause: Cause) {
-        let job = self.job(id);
-        if job.spoiled {
+        if self.job(id).spoiled {
             return;
         }
+        let earlier = self.handler_behind(id).map_or(0, |handler| self.jobs[&handler].losses.count);
+        let job = self.job(id);
         // A query that only waits for a wave is evaluated again before each, whatever handlers do.
         if cause == Cause::Client || job.wait != Wait::Wave {
-            job.losses.count += 1;
+            job.losses.count = job.losses.count.max(earlier) + 1;
             job.losses.to_clients |= cause == Cause::Client;
         }
         if let Wait::Rest(until) = job.wait {
@@ -157,8 +158,15 @@ impl Space {
 
     pub(in crate::space) fn shield_if_starved(&mut self, id: JobId, now: Millis) {
         let losses = self.job(id).losses;
-        if losses.count < LOSSES_ALLOWED {
+        if losses.count < LOSSES_ALLOWED || self.is_hopeless(id) {
             return;
+        }
+        // The handler's shield outlasts this job, so the turn goes on for the next value that it needs.
+        if let Some(handler) = self.handler_behind(id) {
+            let shared = &mut self.job(handler).losses;
+            shared.count = shared.count.max(losses.count);
+            shared.to_clients |= losses.to_clients;
+            self.shield_if_starved(handler, now);
         }
         mark!("a job that keeps losing is shielded");
         self.shield(id, now + self.patience_of(id));

@@ -3,6 +3,7 @@
 //! A read is dropped when its asker gives up, so no time goes to answers that nobody awaits. Long queries that shared the
 //! thread evenly would all end together and too late, so one of them at a time gets every other slice.
 //! A query that writes have sent from load to load until it was dropped gets its turn at once when it is called again.
+//! If it is dropped even then, it gets no turn at all for a while.
 
 use std::collections::BTreeSet;
 
@@ -32,7 +33,15 @@ const AFTER_A_TURN_IN_VAIN: Millis = 30_000;
 struct Starved {
     call: QueryCall,
     to_clients: bool,
+    /// It has had its turn in vain.
+    is_hopeless: bool,
     until: Millis,
+}
+
+impl Starved {
+    fn is_repeated_by(&self, query: &Query) -> bool {
+        matches!(&query.selection, Selection::Query(call) if **call == self.call)
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +54,6 @@ pub struct QueryLine {
     starved: Option<Box<Starved>>,
     /// Its repeat. There is one at a time, or their turns would follow one another.
     favoured: Option<JobId>,
-    no_favour_until: Millis,
 }
 
 impl QueryLine {
@@ -88,10 +96,13 @@ impl Space {
     pub(in crate::space) fn admit_queries(&mut self) {
         let due: Vec<_> = self.queries.early.extract_if(.., |query| query.min_seq <= self.seq).collect();
         for query in due {
-            let is_repeat = |it: &mut Box<Starved>| matches!(&query.selection, Selection::Query(call) if **call == it.call);
             let favoured = self.queries.line.favoured.and_then(|id| self.jobs.get(&id));
             let is_free = favoured.is_none_or(|job| job.losses.count < LOSSES_OF_A_WHOLE_CALL);
-            let starved = self.queries.line.starved.take_if(|it| is_free && is_repeat(it));
+            let starved = self
+                .queries
+                .line
+                .starved
+                .take_if(|it| is_free && !it.is_hopeless && it.is_repeated_by(&query));
             let losses = starved
                 .as_ref()
                 .map(|it| Losses { count: LOSSES_OF_A_WHOLE_CALL, to_clients: it.to_clients });
@@ -106,19 +117,23 @@ impl Space {
     /// With a single loss it has only waited for one load, which no turn would make quicker.
     fn remember_if_starved(&mut self, id: JobId, now: Millis) {
         let (job, line) = (&self.jobs[&id], &mut self.queries.line);
-        if line.favoured == Some(id) {
-            (line.starved, line.no_favour_until) = (None, now + AFTER_A_TURN_IN_VAIN);
-        }
+        let is_hopeless = line.favoured == Some(id);
         if let Task::Answer(query) = &job.task
             && let Selection::Query(call) = &query.selection
-            && job.has_waited
-            && job.losses.count > 1
-            && now >= line.no_favour_until
+            && (is_hopeless || job.has_waited && job.losses.count > 1 && line.starved.is_none())
         {
-            let (to_clients, until) = (job.losses.to_clients, now + REPEAT_WITHIN);
-            line.starved
-                .get_or_insert_with(|| Box::new(Starved { call: (**call).clone(), to_clients, until }));
+            let until = now + if is_hopeless { AFTER_A_TURN_IN_VAIN } else { REPEAT_WITHIN };
+            let (call, to_clients) = ((**call).clone(), job.losses.to_clients);
+            line.starved = Some(Box::new(Starved { call, to_clients, is_hopeless, until }));
         }
+    }
+
+    /// Whether the job repeats a call that has just had a whole turn in vain, so that shorter ones are of no use.
+    pub(in crate::space) fn is_hopeless(&self, id: JobId) -> bool {
+        let (Task::Answer(query), Some(starved)) = (&self.jobs[&id].task, &self.queries.line.starved) else {
+            return false;
+        };
+        starved.is_hopeless && starved.is_repeated_by(query)
     }
 
     pub(super) fn start_query(&mut self, query: Box<Query>, losses: Losses) {

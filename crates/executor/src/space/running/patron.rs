@@ -35,6 +35,13 @@ impl Space {
         job.is_writer() || self.jobs.get(&job.patron.job).is_some_and(|patron| patron.is_writer())
     }
 
+    /// The handler whose work is lost with that of a derived value. An index keeps what its earlier batches did.
+    pub(in crate::space) fn handler_behind(&self, id: JobId) -> Option<JobId> {
+        let job = &self.jobs[&id];
+        let is_value = matches!(job.task, Task::Derive(cell) if !self.cache[cell].is_index());
+        (is_value && self.works_for_a_handler(id)).then_some(job.patron.job)
+    }
+
     /// Makes a job, and all that it waits for, work for the patron, unless they do for an earlier one.
     pub(super) fn demand(&mut self, mut id: JobId, patron: Patron) {
         while let Some(job) = self.jobs.get(&id) {
