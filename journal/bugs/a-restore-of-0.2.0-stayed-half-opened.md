@@ -1,11 +1,13 @@
-# A whole restore that 0.2.0 left half opened cannot be finished
+# A whole restore that 0.2.0 left half opened could not be finished
 
 **Found by** a tester of the operator's tools, by reading. It was confirmed with 1,100 spaces and a command that was killed after it had opened 1,000. After the upgrade, another run was refused, the other 100 could not be deleted, and no backup could be taken.
 
 **Cause.** 0.2.0 had no seal, and could not finish such a restore either: it said to restore into another empty cluster. Its headers are those of a restore that has only begun, in one of whose spaces a client has written first. There the rows are missing, so nothing may be opened.
 
-**Not fixed in code.** No data is lost. The backup restores whole into another cluster, and the opened spaces serve, so `tidewell export` gets what was written to them since. Both were tried. The changelog has the step.
+**Fix.** Rows are written only once all spaces are closed. So documents or programs in any closed space prove that the open ones were opened by the restore, after its last row. A run that finds an unsealed restore of its backup asks each space how far it is, with the new step `Probe`. If it has that proof, it only seals and opens.
 
-**What a fix would take.** Rows in any closed space prove that all spaces were begun, and so that the open ones were opened by the restore. No step of a restore can ask for that today.
+**Cost.** Such a run makes one more call for each space, one after another.
 
-**Test.** `known_issue_a_whole_restore_that_an_earlier_release_left_half_opened_cannot_be_finished`.
+**Still open.** If none of the closed spaces has a document or a program, there is no proof, and the run is refused as before. Other rows were not taken as proof, since some are written without a restore. No data is lost: the backup restores whole into another cluster, and `tidewell export` gets what was written to the opened spaces since.
+
+**Tests.** In `cli/tests/api/put_back.rs`: `a_whole_restore_that_an_earlier_release_left_half_opened_is_finished`, `a_whole_restore_opens_nothing_if_a_client_has_written_…` and `known_issue_a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_is_refused`.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::process::Output;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -173,4 +174,54 @@ fn a_whole_restore_can_be_run_again_wherever_it_was_interrupted() {
         assert_eq!(in_space(&new, &pieces[1].space).doc("doc"), 1);
         written.iter().for_each(|space| assert_eq!(space.doc("doc"), 2));
     }
+}
+
+/// Leaves what 0.2.0 did when it was interrupted: the first of two spaces is open, and the other has no seal.
+fn run_again_when_half_opened(prepare: impl Fn(&Space)) -> ([Space; 2], Output) {
+    let (old, new) = (new_space(), new_space());
+    ["a", "b"].into_iter().for_each(|name| prepare(&Space::on(old.cluster.clone(), name)));
+    let backup = back_up(&old);
+    let (id, pieces) = opened(backup.path());
+    for Piece { space, rows } in &pieces {
+        take_step(&new, id, space, RestoreStep::Begin);
+        take_step(&new, id, space, RestoreStep::Write(rows.clone()));
+    }
+    take_step(&new, id, &pieces[0].space, RestoreStep::Seal);
+    take_step(&new, id, &pieces[0].space, RestoreStep::Open(pieces[0].rows[0].value.clone()));
+    let spaces = [0, 1].map(|at| Space::on(new.cluster.clone(), &pieces[at].space));
+    spaces[0].put("doc", 2);
+    (spaces, run(&new, "restore --from", backup.path()))
+}
+
+#[test]
+fn a_whole_restore_that_an_earlier_release_left_half_opened_is_finished() {
+    let (spaces, output) = run_again_when_half_opened(|space| _ = space.put("doc", 1));
+    stdout(&output);
+    assert_eq!(spaces.each_ref().map(|space| space.doc("doc")), [2, 1]);
+    back_up(&spaces[0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the empty space stays closed")]
+fn known_issue_a_whole_restore_that_an_earlier_release_left_with_only_empty_spaces_closed_is_refused() {
+    let (_, output) = run_again_when_half_opened(|space| {
+        space.put("doc", 1);
+        space.send("POST commit", json!({ "delete": ["doc"] })).is(200);
+    });
+    let is_refused = String::from_utf8_lossy(&output.stderr).contains("is not empty");
+    assert!(!is_refused, "known issue: the empty space stays closed");
+    stdout(&output);
+}
+
+#[test]
+fn a_whole_restore_opens_nothing_if_a_client_has_written_to_one_of_its_spaces_first() {
+    let (old, new) = (new_space(), new_space());
+    ["a", "b"].into_iter().for_each(|name| _ = Space::on(old.cluster.clone(), name).put("doc", 1));
+    let backup = back_up(&old);
+    let (id, pieces) = opened(backup.path());
+    take_step(&new, id, &pieces[0].space, RestoreStep::Begin);
+    Space::on(new.cluster.clone(), &pieces[1].space).put("doc", 2);
+    assert_contains(stderr(&run(&new, "restore --from", backup.path())), "is not empty");
+    let occupancy = new.send_with("GET /v1/restore", &[], "").is(200);
+    assert_eq!(occupancy["restoring"], json!({ "Begun": id }));
 }

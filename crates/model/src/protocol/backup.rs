@@ -167,6 +167,17 @@ pub enum RestoreStep {
     Open(Bytes),
     /// For a space that is in use, and no step of a whole restore.
     PutBack(PutBack),
+    /// Writes nothing, and comes alone. The answer is one of [`found`], or none if the restore has not begun here.
+    Probe,
+}
+
+/// What a probe finds.
+pub mod found {
+    /// A restore has opened the space, or a client has written to it first.
+    pub const OPEN: &str = "open";
+    pub const BEGUN: &str = "begun";
+    /// It is closed, and has documents or programs.
+    pub const WRITTEN: &str = "written";
 }
 
 /// A step in making a space that is in use what it was. They come under the id of a run, not of a backup.

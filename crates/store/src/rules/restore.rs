@@ -3,14 +3,14 @@
 //! Until its last step the space has only a stand-in for a header, which makes it refuse all else. So an effect for
 //! it waits at its source, and a restore that was cut short leaves nothing half in use.
 
-use tidewell_model::backup::{RestoreStep, Restoring, StoredRow};
+use tidewell_model::backup::{RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
 use tidewell_model::{ErrorCode, Millis, Name, Seq, Text};
 
 use super::{Cache, Edit};
 use crate::format::contents::secrets_in;
-use crate::format::rows::{PERIODS, RECEIPTS, SIZE, STAMPED_KEYS};
-use crate::format::{Header, decode, decode_start, tables_of};
+use crate::format::rows::{DOCS, PERIODS, PROGRAMS, RECEIPTS, SIZE, STAMPED_KEYS};
+use crate::format::{Family, Header, Span, decode, decode_start, tables_of};
 use crate::problem::{Problem, Result};
 
 pub(super) fn refusal(space: &Name, reason: &str) -> Problem {
@@ -23,9 +23,15 @@ impl Edit<'_> {
         let is_sealed = self.header.restoring == Some(Restoring::Sealed(backup));
         let is_begun = is_sealed || self.header.restoring == Some(Restoring::Begun(backup));
         let is_vacant = is_begun || self.header == Header::default();
+        let is_open = !is_vacant && !self.header.is_stand_in();
         let not_empty = |space| refusal(space, "is not empty, and a backup goes only into an empty cluster");
         match step {
             RestoreStep::PutBack(step) => return self.put_back(backup, step),
+            RestoreStep::Probe if is_begun => {
+                let is_written = self.has_any(&DOCS)? || self.has_any(&PROGRAMS)?;
+                return Ok(Some(if is_written { found::WRITTEN } else { found::BEGUN }.into()));
+            }
+            RestoreStep::Probe => return Ok(is_open.then(|| found::OPEN.into())),
             RestoreStep::Check(rows) => rows.iter().try_for_each(|row| match row.table {
                 Table::Spaces if !is_vacant => Err(not_empty(self.space())),
                 Table::Spaces => self.saved_header(&row.value).map(drop),
@@ -40,12 +46,21 @@ impl Edit<'_> {
             RestoreStep::Seal if is_begun => self.header.restoring = Some(Restoring::Sealed(backup)),
             RestoreStep::Open(header) if is_sealed => self.open(self.saved_header(&header)?)?,
             // A repeat.
-            RestoreStep::Seal | RestoreStep::Open(_) if !is_vacant && !self.header.is_stand_in() => {}
+            RestoreStep::Seal | RestoreStep::Open(_) if is_open => {}
             RestoreStep::Write(_) | RestoreStep::Seal | RestoreStep::Open(_) => {
                 return Err(refusal(self.space(), "is not being restored from this backup"));
             }
         }
         Ok(None)
+    }
+
+    fn has_any<K, R>(&self, family: &Family<K, R>) -> Result<bool> {
+        let mut has_any = false;
+        self.stored.scan(family, &Span::all(), |_, _| {
+            has_any = true;
+            Ok(false)
+        })?;
+        Ok(has_any)
     }
 
     /// Retryable, since a compaction that has fallen behind the restore soon makes room.

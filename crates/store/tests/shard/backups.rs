@@ -393,24 +393,6 @@ fn a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone() {
     world.put("a", "doc", "1");
 }
 
-/// 0.2.0 opened spaces without a seal, and its closed ones are read as merely begun.
-#[test]
-#[should_panic(expected = "known issue: the space stays closed")]
-fn known_issue_a_whole_restore_that_an_earlier_release_left_half_opened_cannot_be_finished() {
-    let [old, new] = &mut [Mode::Warm; 2].map(World::new);
-    old.put("a", "doc", "1");
-    let steps = steps_for(rows_of(old)).map(|step| Request::Restore(7, step));
-    for (space, taken) in [("opened", 4), ("closed", 2)] {
-        steps[..taken].iter().for_each(|step| _ = new.ok(space, step.clone()));
-    }
-    // The command takes each step in all spaces before the next, and stops at a refusal.
-    let again = steps.iter().try_for_each(|step| {
-        ["opened", "closed"].into_iter().try_for_each(|space| new.call(space, step.clone()).map(drop))
-    });
-    assert_eq!(new.get("opened", "doc").as_deref(), Some("1"));
-    assert!(!new.status("closed").is_being_restored, "known issue: the space stays closed: {again:?}");
-}
-
 #[test]
 #[should_panic(expected = "known issue: the readable documents stay closed too")]
 fn known_issue_a_bad_block_in_an_only_copy_leaves_a_restored_space_closed() {

@@ -1,15 +1,17 @@
 //! `tidewell restore`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewell_model::Name;
-use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow};
+use tidewell_model::backup::{Occupancy, Piece, RestoreStep, Restoring, StoredRow, found};
 use tidewell_model::storage::Table;
 use tidewell_store::{Contents, Kind};
 use ureq::http::Method;
 
 use super::archive::{Archive, Manifest};
-use super::{NOTHING, one_space, steps_of, take_all};
+use super::{NOTHING, one_space, steps_of, take_all, take_steps};
 use crate::client::{Client, Request, is_refusal};
 use crate::commands::connection::{Connection, InSpace};
 use crate::output;
@@ -97,16 +99,32 @@ impl Run<'_> {
             is_header(row) || (!accepts_lost_secrets && Kind::of(row) == Kind::Secret)
         })?;
         let firsts = pieces.iter().map(|piece| (piece.space.clone(), piece.rows[0].clone()));
-        let headers = firsts.filter(|(_, row)| is_header(row)).collect();
+        let headers = Vec::from_iter(firsts.filter(|(_, row)| is_header(row)));
         // A space that a client has begun by now may have versions of the old cluster. A later one cannot.
         let restoring = self.check_has_room(Request::new(Method::POST, "/v1/restore/begin").repeatable())?;
-        let is_written = matches!(restoring, Some(Restoring::Sealed(_)));
+        let is_written = match restoring {
+            Some(Restoring::Sealed(_)) => true,
+            Some(Restoring::Begun(_)) => self.is_half_opened(&headers)?,
+            _ => false,
+        };
         if is_written {
             // Some spaces may be open already.
             pieces.iter_mut().for_each(|piece| piece.rows.retain(|row| !is_header(row)));
         }
         self.take(steps_of(pieces, RestoreStep::Check))?;
         Ok((headers, is_written))
+    }
+
+    /// 0.2.0 opened spaces without a seal. Rows come only once all spaces are closed, so if a closed one has any,
+    /// the open ones were opened by the restore, after its last row.
+    fn is_half_opened(&self, headers: &[(Name, StoredRow)]) -> Result<bool> {
+        let mut states = BTreeSet::new();
+        for (space, _) in headers {
+            let probe = vec![(space.clone(), RestoreStep::Probe)];
+            let Some(state) = take_steps(&self.client, self.manifest.id, probe)? else { return Ok(false) };
+            states.insert(state);
+        }
+        Ok(states.contains(found::OPEN) && states.contains(found::WRITTEN))
     }
 
     /// Returns how far an earlier run has got.
