@@ -10,9 +10,7 @@ A doubt is made cheap instead of rare. A timer that is set in doubt is held (`ef
 
 Round trips count towards the bounds, and a timer's two readings may each be half a second off. Before, two clocks that were each just within a second of the majority could make a timer nearly 2 s early.
 
-**What failed.** At first any timer that was set in doubt was held, and an event that was accepted without a proven early bound could cancel any timer. Both let late events cancel timers after a plain restart of two stores, which `events_run_again_after_two_of_three_stores_restart` showed. So a cancel goes by the clocks that were heard.
-
-**Still open.** If those are a minority and all ahead, a cancel that came in time can miss its timer. It now counts if its wave commits at a proven time before the timer is due (`a_cancel_that_surely_runs_…`). Letting the wave wait for that proof would stop the whole space while half of the machines are down, and would decide nothing if the timer fell due meanwhile: the event's time stays a guess. Accepting no event without a proof would mend it, but then a restarted leader takes no posts while half of the machines are down, even with its shard whole. Neither was built. `known_issue_a_cancel_misses_its_timer_under_a_few_clocks_that_are_all_ahead` shows it.
+**What failed.** At first any timer that was set in doubt was held, and an event that was accepted without a proven early bound could cancel any timer. Both let late events cancel timers after a plain restart of two stores, which `events_run_again_after_two_of_three_stores_restart` showed. So a cancel went by the clocks that were heard. That let [a cancel miss its timer](a-cancel-missed-its-timer-under-fast-clocks.md) if they were a minority and all ahead.
 
 **Considered.** The age clock for held timers: a restore gives a space another shard's age.
 
@@ -24,4 +22,4 @@ Round trips count towards the bounds, and a timer's two readings may each be hal
 - A small cluster asks every second instead of every 5 s. In a large one, about four stores ask all others twice a second, and all nodes link to three of them. That has run with 120 machines in the model, and not on a real fleet.
 - One byte in each header and each pending event.
 
-**Tests.** `node/src/timekeeping/tests/random.rs` asserts that no timer is early and no doubt outlasts the faults, under wrong, jumping and suspended clocks, pauses, restarts, deaths, cut links and late messages. The former rules fail it in 997 of 1,000 seeds, and these passed 20,000. It excuses only [the moment after a missed suspend](a-missed-suspend-is-believed-for-a-moment.md). The other tests of that folder, and the last eight of `store/tests/shard/timers.rs`, show single cases.
+**Tests.** `node/src/timekeeping/tests/random.rs` asserts that no timer is early and no doubt outlasts the faults, under wrong, jumping and suspended clocks, pauses, restarts, deaths, cut links and late messages. The former rules fail it in 997 of 1,000 seeds, and these passed 20,000. It excuses only [the moment after a missed suspend](a-missed-suspend-is-believed-for-a-moment.md). The other tests of that folder, and the last five of `store/tests/shard/timers.rs`, show single cases.

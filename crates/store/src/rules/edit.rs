@@ -75,7 +75,7 @@ pub struct Edit<'a> {
     pub first_request: Option<RequestKey>,
     /// What has shown this edit that the space has lost commits.
     pub(super) rollback: Option<String>,
-    before: Header,
+    pub(super) before: Header,
     pub(super) writes: Writes,
 }
 

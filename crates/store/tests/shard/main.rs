@@ -25,6 +25,7 @@ mod splits;
 mod timers;
 mod tokens;
 mod triggers;
+mod unknown_time;
 mod watches;
 mod waves;
 mod world;

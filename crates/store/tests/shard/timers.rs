@@ -11,7 +11,7 @@ use crate::damage::spoil;
 use crate::shorthand::*;
 use crate::world::*;
 
-fn cancel() -> Effect {
+pub fn cancel() -> Effect {
     Effect::Cancel { key: "k".into() }
 }
 
@@ -31,15 +31,15 @@ fn with_timers_due(scenario: impl Fn(&mut World)) {
     });
 }
 
-fn run_next(world: &mut World, effects: Vec<Effect>) {
+pub fn run_next(world: &mut World, effects: Vec<Effect>) {
     assert_ne!(world.handle_next("a", Ok(json("1")), effects).source, Source::Timers);
 }
 
-fn finish_marker(world: &mut World) {
+pub fn finish_marker(world: &mut World) {
     assert_eq!(world.handle_next("a", failed(EventErrorCode::NoHandler), vec![]).source, Source::Timers);
 }
 
-fn sent(world: &mut World) -> Vec<String> {
+pub fn sent(world: &mut World) -> Vec<String> {
     let payload = |parcel| match parcel {
         Parcel::Letter { letter, .. } => letter.payload.to_string(),
         other => panic!("{other:?} is no letter"),
@@ -222,7 +222,7 @@ fn a_delay_counts_from_the_latest_time_at_which_its_event_may_have_been_accepted
     }
 }
 
-const HOUR: u64 = 3_600_000;
+pub const HOUR: u64 = 3_600_000;
 const WIDE_DOUBTS: [Doubt; 4] = [
     Doubt { later: HOUR, ..Doubt::NONE },
     Doubt { earlier: HOUR, ..Doubt::NONE },
@@ -320,47 +320,4 @@ fn a_doubt_after_an_events_acceptance_lets_no_late_event_cancel_its_timer() {
     run_next(world, vec![cancel()]);
     world.pass(200);
     assert_eq!(sent(world), ["1"]);
-}
-
-#[test]
-fn a_leader_that_has_heard_no_clock_yet_lets_no_late_event_cancel() {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    world.emit("a", vec![send_later("1", 100, Some("k"))]);
-    world.now.doubt.proven = Proven::Neither;
-    world.pass(200);
-    world.emit("a", vec![cancel()]);
-    world.now.doubt = Doubt::NONE;
-    world.pass(10);
-    assert_eq!(sent(world), ["1"]);
-}
-
-/// What a timer of a second sends, if its cancel is accepted at once by a leader whose unproven clock is an hour ahead.
-fn sent_after_a_cancel_under_a_fast_clock(runs_after_proof: bool) -> Vec<String> {
-    let world = &mut World::new(Mode::Warm);
-    world.install("a");
-    world.emit("a", vec![send_later("1", 1_000, Some("k")), send_later("2", 1_000, None)]);
-    let right = world.now;
-    (world.now.wall, world.now.doubt.proven) = (right.wall + HOUR, Proven::Neither);
-    world.post("a");
-    if runs_after_proof {
-        world.now = right;
-    }
-    run_next(world, vec![cancel()]);
-    (world.now.wall, world.now.doubt) = (right.wall, right.doubt);
-    world.pass(2_000);
-    sent(world)
-}
-
-#[test]
-fn a_cancel_that_surely_runs_before_its_timer_is_due_counts_whatever_clock_accepted_it() {
-    assert_eq!(sent_after_a_cancel_under_a_fast_clock(true), ["2"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the cancelled timer has fired")]
-fn known_issue_a_cancel_misses_its_timer_under_a_few_clocks_that_are_all_ahead() {
-    let sent = sent_after_a_cancel_under_a_fast_clock(false);
-    assert!(sent != ["1", "2"], "known issue: the cancelled timer has fired");
-    assert_eq!(sent, ["2"]);
 }

@@ -167,6 +167,10 @@ impl Edit<'_> {
                 row => row?,
             };
             let Some(pending) = pending else { continue };
+            if pending.request.reply_to.is_some() {
+                // Otherwise it would be sent again and again, for an answer that is refused.
+                self.check_events_can_be_timed()?;
+            }
             if let Some(now) = self.host_of(&pending.request.url).filter(|&now| now != host) {
                 moved.push((key, now));
                 continue;

@@ -1,4 +1,5 @@
-//! A handler's effects: `timers`, `held_timers`, `outbox` and `deliver` for sends, and `http`, `responses` and `secrets` for requests.
+//! A handler's effects: `timers`, `held_timers`, `unknown_time`, `outbox` and `deliver` for sends,
+//! and `http`, `responses` and `secrets` for requests.
 
 mod deliver;
 mod held_timers;
@@ -7,3 +8,4 @@ pub mod outbox;
 mod responses;
 pub mod secrets;
 mod timers;
+mod unknown_time;

@@ -61,11 +61,8 @@ impl Edit<'_> {
             return Ok(());
         };
         self.delete(&TIMER_KEYS, &name);
-        // Without a proof, its time is a guess. It was accepted before now, which may be better known.
-        let (now, Event { doubt, accepted_at, .. }) = (self.setting.now, cause);
-        let accepted =
-            now.doubt.ceiling(now.wall).clamp(doubt.floor(*accepted_at), doubt.earliest(*accepted_at));
-        if accepted <= due {
+        // One whose time is unknown has no floor, and was accepted only because it is in time.
+        if cause.doubt.floor(cause.accepted_at) <= due {
             return self.delete_timer(timer_key);
         }
         self.put(&TIMER_KEYS, &(name.0, timer_name(None, number)), &timer_key);

@@ -80,6 +80,9 @@ impl Edit<'_> {
             let error = EventError::new(EventErrorCode::LimitExceeded, message);
             return self.fail_unqueued(event, error);
         }
+        if event.source != Source::Timers {
+            self.check_events_can_be_timed()?;
+        }
         if self.header.pending_events == 0 {
             self.header.first_event = event.seq;
         }

@@ -1,0 +1,137 @@
+//! A leader that has heard too few clocks to prove any time.
+
+use std::sync::Arc;
+
+use tidewell_model::outbox::Effect;
+use tidewell_model::request::Request;
+use tidewell_model::wave::{Verdict, Wave};
+use tidewell_model::{Doubt, ErrorCode, Millis, Proven};
+
+use crate::http::{answer, requesting};
+use crate::shorthand::*;
+use crate::timers::{HOUR, cancel, finish_marker, run_next, sent};
+use crate::world::*;
+
+fn lose_the_time(world: &mut World, ahead: Millis) {
+    (world.now.wall, world.now.doubt.proven) = (world.now.wall + ahead, Proven::Neither);
+}
+
+fn find_the_time(world: &mut World, ahead: Millis) {
+    (world.now.wall, world.now.doubt) = (world.now.wall - ahead, Doubt::NONE);
+}
+
+fn timeouts() -> Vec<Effect> {
+    vec![send_later("1", 1_000, None), send_later("2", 1_000, Some("k"))]
+}
+
+#[track_caller]
+fn refuses_posts(world: &mut World) {
+    assert_eq!(code_of(world.call("a", post("1", None, 0))), ErrorCode::Unavailable);
+}
+
+/// The two cases look alike to the leader.
+#[test]
+fn a_cancel_that_may_be_in_time_or_late_is_refused_until_the_time_is_known() {
+    for (ahead, outage, expected) in [(HOUR, 0, &["1"][..]), (0, HOUR, &["1", "2"])] {
+        for is_set in [true, false] {
+            in_every_mode(|world| {
+                world.install("a");
+                world.post("a");
+                if is_set {
+                    run_next(world, timeouts());
+                }
+                lose_the_time(world, ahead);
+                world.now.wall += outage;
+                world.change_leader();
+                refuses_posts(world);
+                if !is_set {
+                    run_next(world, timeouts());
+                    refuses_posts(world);
+                }
+                find_the_time(world, ahead);
+                world.emit("a", vec![cancel()]);
+                world.pass(2_000);
+                assert_eq!(sent(world), expected);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_space_takes_events_while_only_timers_without_a_key_are_overdue() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 1_000, None), send_later("2", 2 * HOUR, Some("k"))]);
+        lose_the_time(world, HOUR);
+        world.post("a");
+        world.emit("a", vec![cancel()]);
+        run_next(world, vec![]);
+        find_the_time(world, HOUR);
+        world.now.wall += 3 * HOUR;
+        world.pass(10);
+        assert_eq!(sent(world), ["1"]);
+    });
+}
+
+#[test]
+fn a_cancel_that_a_fast_clock_has_accepted_counts_however_late_it_runs() {
+    in_every_mode(|world| {
+        world.install("a");
+        lose_the_time(world, HOUR);
+        world.emit("a", timeouts());
+        world.post("a");
+        find_the_time(world, HOUR);
+        world.pass(2_000);
+        run_next(world, vec![cancel()]);
+        finish_marker(world);
+        assert_eq!(sent(world), ["1"]);
+    });
+}
+
+#[test]
+fn a_held_timer_falls_due_and_hides_no_event_that_has_a_time() {
+    let world = &mut World::new(Mode::Warm);
+    world.install("a");
+    lose_the_time(world, 0);
+    world.emit("a", vec![send_later("1", 100, None)]);
+    find_the_time(world, 0);
+    world.post("a");
+    lose_the_time(world, 0);
+    world.pass(200);
+    refuses_posts(world);
+    run_next(world, vec![]);
+    finish_marker(world);
+    assert_eq!(sent(world), ["1"]);
+    world.post("a");
+}
+
+#[test]
+fn a_wave_that_fires_a_trigger_commits_once_the_time_is_known() {
+    let world = &mut World::new(Mode::Warm);
+    world.ok("a", deploy("p", code("p", &[], &["doc"])));
+    let runs = vec![handled(world.post("a").seq, timeouts())];
+    lose_the_time(world, HOUR);
+    let wave = Wave { handled: runs, writes: vec![write("doc", "1")], ..world.wave("a") };
+    assert_eq!(code_of(world.call("a", Request::Wave(Arc::new(wave.clone())))), ErrorCode::Unavailable);
+    find_the_time(world, HOUR);
+    assert_eq!(world.judge("a", wave), Verdict::Committed);
+    run_next(world, vec![cancel()]);
+    world.pass(2_000);
+    assert_eq!(sent(world), ["1"]);
+}
+
+#[test]
+fn a_request_whose_answer_was_refused_is_repeated_only_once_the_time_is_known() {
+    let world = &mut requesting(1);
+    world.emit("a", timeouts());
+    lose_the_time(world, HOUR);
+    let job = world.http.remove(0);
+    answer(world, job, 200);
+    world.pass(5_000);
+    assert!(world.http.is_empty() && world.pending("a").is_empty());
+    find_the_time(world, HOUR);
+    world.pass(2_000);
+    let job = world.http.remove(0);
+    answer(world, job, 200);
+    assert_eq!(world.pending("a").len(), 1);
+}
