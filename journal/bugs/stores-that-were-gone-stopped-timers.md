@@ -12,6 +12,8 @@
 
 **What stays open.** While over half of the machines with copies are down, a shard may still have two of its three. A restarted leader there fires no dated timer. It cannot tell this from two wrong clocks that are cut off from three right ones, where firing would be early.
 
-A tester of the fix lost four of six stores, so that each group had a majority or no survivor. `cluster recover` then takes nothing over and fences nobody, and the wait stays. Adding a store and removing a lost one ended it. A fix that is left to try is for the command to record the stores that were named as lost even then.
+**A hole in the fix.** A tester of it lost four of six stores, so that each group had a majority or no survivor. `cluster recover` then took nothing over and fenced nobody, and the wait stayed. It now also fences the named stores if they are all of some shard's members and fewer than half of the machines answer. The timekeeper hears of a fence at once, where it used to wait for the next change of the map. The cost is that such a store, if its disk turns up, needs `cluster salvage`, as after any other recovery.
 
-**Tests.** `silent_machines_that_hold_no_copy_or_only_lost_shards_stop_no_timers`, `a_minority_of_the_machines_with_copies_misleads_no_node`; `known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down`.
+A fenced store still counts while a group that kept its majority lists it. It may have returned under its name, so leaving it out would let two wrong clocks decide among five. Its copies are replaced once there is a machine for them, and then it stops counting.
+
+**Tests.** `silent_machines_that_hold_no_copy_or_only_lost_shards_stop_no_timers`, `a_minority_of_the_machines_with_copies_misleads_no_node`, `a_recovery_that_takes_over_no_group_ends_the_wait_for_the_lost_clocks`; `known_issue_timers_wait_after_a_restart_while_most_machines_with_copies_are_down`.

@@ -224,7 +224,8 @@ impl Member {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
         };
-        if !heirs.is_empty() || !resuming.is_empty() || answer.is_ok() && salvage.ends_roll_call() {
+        let ends_a_wait = answer.is_ok() && (salvage.ends_roll_call() || salvage.ends_wait_for_clocks(map));
+        if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
             self.fence(salvage.lost.iter().copied());
             for store in salvage.control_copies() {
                 let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());

@@ -104,6 +104,18 @@ impl Salvage {
         self.acts && self.holds_up_roll_call()
     }
 
+    /// Whether the members of a shard with no survivor must stop counting, so that the rest can agree on the time.
+    pub fn ends_wait_for_clocks(&self, atlas: &Atlas) -> bool {
+        let machine = |store| atlas.node(store).map(|info| &info.machine);
+        let all = BTreeSet::from_iter(atlas.stores().filter_map(machine));
+        let heard = BTreeSet::from_iter(self.holdings.keys().copied().filter_map(machine));
+        let is_lost = |members: &[NodeId]| members.iter().all(|member| self.lost.contains(member));
+        self.acts
+            && self.remedy == Remedy::TakeOver
+            && 2 * heard.len() < all.len()
+            && atlas.routes().any(|route| is_lost(&route.replicas))
+    }
+
     /// `heirs` gets the stores that are to take something over.
     pub fn plan_take_over(
         &self,

@@ -135,6 +135,7 @@ impl MembershipTask {
                 let bytes = badge.to_bytes();
                 *self.shared.badge.write() = badge;
                 switchboard.parts().transport.set_badge(bytes);
+                self.publish_fences(switchboard);
             }
             MemberAction::Map(change) => {
                 self.check_name_is_free(switchboard, &change).await?;
@@ -177,9 +178,12 @@ impl MembershipTask {
 
     fn publish(&self, switchboard: &Switchboard, change: MapChange) {
         let change = Arc::new(change);
-        // A recovery changes the map after it has set its fences.
-        switchboard.parts().timekeeper.set_fenced(self.member.atlas().fenced_stores());
+        self.publish_fences(switchboard);
         switchboard.publish(&change);
         self.shared.on_map(&change);
+    }
+
+    fn publish_fences(&self, switchboard: &Switchboard) {
+        switchboard.parts().timekeeper.set_fenced(self.member.atlas().fenced_stores());
     }
 }
