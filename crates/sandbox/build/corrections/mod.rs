@@ -4,6 +4,7 @@
 mod parameters;
 mod runtime;
 mod sloppy;
+mod syntax;
 mod variables;
 
 /// In order, since some change the text of earlier ones.
@@ -15,6 +16,7 @@ pub const ALL: &[&[(&str, &str)]] = &[
     sloppy::CLASSES,
     variables::DECLARATIONS,
     variables::CONSTANTS,
+    syntax::GRAMMAR,
     runtime::ITERATORS,
     runtime::VALUES,
     runtime::DATES,

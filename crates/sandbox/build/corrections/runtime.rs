@@ -49,6 +49,11 @@ pub const VALUES: &[(&str, &str)] = &[
         }
         if (!JS_IsObject(source))",
     ),
+    // `NaN` is an index that no typed array has, and so no name of a property.
+    (
+        "const uint8_t *r = str8(p), *r_end = str8(p) + len;",
+        r#"$0 if (len == 3 && !memcmp(r, "NaN", 3)) return JS_NAN;"#,
+    ),
     // RFC 3339 allows lower case.
     ("string_skip_char(sp, &p, 'T')", "string_skip_char(sp, &p, 'T') || string_skip_char(sp, &p, 't')"),
     ("if (sgn != 'Z') {", "if (sgn != 'Z' && sgn != 'z') {"),

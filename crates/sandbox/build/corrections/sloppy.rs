@@ -9,6 +9,17 @@ pub const WITH_AND_EVAL: &[(&str, &str)] = &[
             goto fail;
         } $0",
     ),
+    // Strict code asks whether the object of a `with` still has the name. A prototype could swallow the assignment.
+    (
+        "if (is_strict_mode(ctx))\n                        flags |= JS_PROP_NO_ADD;",
+        "if (is_strict_mode(ctx)) {
+            JSAtom name = JS_ValueToAtom(ctx, sp[-2]);
+            ret = name == JS_ATOM_NULL ? -1 : JS_HasProperty(ctx, sp[-3], name);
+            if (!ret) JS_ThrowReferenceErrorNotDefined(ctx, name);
+            JS_FreeAtom(ctx, name);
+            if (ret <= 0) goto exception;
+        }",
+    ),
     // An `eval` declares its variables past that of a `catch`, and keeps the value of one that it declares again.
     (
         "if (cv->var_name == hf->var_name) {\n                has_closure = 2;",

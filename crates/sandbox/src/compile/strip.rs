@@ -59,8 +59,12 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
 
     nameless::keep(&arena, &mut program);
 
-    let analysis =
+    let mut analysis =
         SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(&program);
+    // Oxc says this of a mere read in a pattern's default too. The engine refuses the real assignments.
+    analysis.diagnostics.retain(|it| {
+        !(it.message.starts_with("Cannot assign to '") && it.message.ends_with("' in strict mode"))
+    });
     first_error(source, &analysis.diagnostics)?;
     let scoping = analysis.semantic.into_scoping();
     let members = MemberUses::find(&program, &scoping).map_err(refuse)?;

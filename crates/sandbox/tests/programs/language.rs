@@ -344,3 +344,34 @@ fn a_lexical_variable_clashes_with_every_var_in_its_block() {
         assert_eq!(sloppy(body), expected, "{body}");
     }
 }
+
+#[test]
+fn a_default_in_an_assignment_may_read_arguments_and_call_eval() {
+    for code in ["[a = Math.max(...arguments)] = []", "({ a = eval('7') } = {})"] {
+        let body = format!("return (function () {{ let a; {code}; return a }})(7)");
+        assert_eq!(Space::new().result(&body), "7", "{code}");
+    }
+}
+
+#[test]
+fn a_typed_array_stores_nothing_at_nan() {
+    let body = "const a = new Int32Array(1); a[NaN] = 7; return [typeof a[NaN], Object.keys(a), Reflect.defineProperty(a, '€NaN'.slice(1), { value: 7 })]";
+    assert_eq!(Space::new().result(body), r#"["undefined",["0"],false]"#);
+    let deleted = "const o = { __proto__: new Int32Array(1), NaN };
+        with (o) (() => { 'use strict'; NaN = delete o.NaN })()";
+    assert_eq!(sloppy(deleted), "ReferenceError");
+}
+
+#[test]
+fn text_that_is_compiled_in_a_run_keeps_to_the_grammar() {
+    for (body, expected) in [
+        ("return Object.keys(new class { get\n*a() {} set\n*b() {} }).join()", "get,set"),
+        ("(class { get *a() {} })", "SyntaxError"),
+        ("({ get\n*a() {} })", "SyntaxError"),
+        ("var a; 1 + [a] = [7]", "SyntaxError"),
+        ("var a; !{ a } = { a: 7 }", "SyntaxError"),
+        ("var a, b; 0 ? 0 : [a] = { b } = [7], (() => [b] = [a])(); return b", "7"),
+    ] {
+        assert_eq!(sloppy(body), expected, "{body}");
+    }
+}

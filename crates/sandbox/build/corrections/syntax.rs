@@ -1,0 +1,17 @@
+//! What the parser accepts. A deploy has another parser before this one, so only `eval` and `new Function` show it.
+
+pub const GRAMMAR: &[(&str, &str)] = &[
+    // A field called `get` or `set` can have a generator on the next line.
+    (
+        "/* get x(), set x() */\n            name = JS_DupAtom(s->ctx, s->token.u.ident.atom);\n            \
+        if (next_token(s))\n                goto fail1;\n            if (",
+        "$0 s->token.val == '*' ||",
+    ),
+    // A pattern starts its assignment, and is no operand, as in `1 + [a] = b`.
+    ("typedef struct JSParseState {", "$0 const uint8_t *assignment_start;"),
+    ("JSAtom name0 = JS_ATOM_NULL;", "$0 s->assignment_start = s->token.ptr;"),
+    (
+        "if (js_parse_skip_parens_token(s, &skip_bits, false) == '=') {",
+        "if (s->token.ptr == s->assignment_start && js_parse_skip_parens_token(s, &skip_bits, false) == '=') {",
+    ),
+];
