@@ -22,6 +22,16 @@ fn a_document_comes_back_exactly_with_its_version() {
 }
 
 #[test]
+fn the_json_librarys_own_key_is_a_key_like_any_other() {
+    let value = r#"{"tags":{"$serde_json::private::RawValue":"1"}}"#;
+    let space = Space::running("on: { echo: (ctx, payload) => payload }");
+    space.send("POST commit", format!(r#"{{"set":{{"a":{value}}}}}"#)).is(200);
+    assert_contains(space.get("docs").text, value);
+    assert_contains(space.post("echo", value).text, value);
+    assert_contains(stdout(&space.command(&["export"]).output().unwrap()), value);
+}
+
+#[test]
 fn null_is_a_value_and_any_text_is_an_id() {
     let space = Space::new();
     space.put("a%20b+%C3%A9%3F%00//", "null");

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::time::Duration;
 
-use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use tidewell_model::ids::excerpt;
@@ -42,15 +41,28 @@ impl TokenKey {
     /// The claims of a token that this key signed, whatever their times say.
     pub(super) fn open(&self, token: &[u8]) -> Result<Claims, ApiError> {
         let key = DecodingKey::from_secret(self.0.as_bytes()).expect("the key is long enough");
+        check_signature(token, &key)?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         let opened = jsonwebtoken::decode::<Claims>(token, &key, &validation);
-        let claims = opened.map(|data| data.claims).map_err(|error| match error.kind() {
-            ErrorKind::InvalidSignature => unauthorized("the token was not signed for this cluster"),
-            _ => unauthorized(format!("the token is not valid: {}", excerpt(&error.to_string()))),
+        let claims = opened.map(|data| data.claims).map_err(|error| {
+            unauthorized(format!("the token is not valid: {}", excerpt(&error.to_string())))
         })?;
         claims.check_form().map_err(|cause| unauthorized(format!("the token is not valid: {cause}")))?;
         Ok(claims)
+    }
+}
+
+/// The library would parse the header first, and a stranger's could nest until the stack ends.
+fn check_signature(token: &[u8], key: &DecodingKey) -> Result<(), ApiError> {
+    let is_signed = str::from_utf8(token).ok().and_then(|token| {
+        let (message, signature) = token.rsplit_once('.')?;
+        jsonwebtoken::crypto::verify(signature, message.as_bytes(), key, Algorithm::HS256).ok()
+    });
+    match is_signed {
+        Some(true) => Ok(()),
+        Some(false) => Err(unauthorized("the token was not signed for this cluster with HS256")),
+        None => Err(unauthorized("the token is not valid: it is not a signed JWT")),
     }
 }
 

@@ -61,6 +61,7 @@ impl Verifier {
 
 #[cfg(test)]
 mod tests {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     use jsonwebtoken::{Algorithm, EncodingKey, Header};
     use serde_json::{Value, json};
     use tidewell_model::message::Issued;
@@ -95,6 +96,19 @@ mod tests {
     fn refuses_another_clusters_token() {
         let token = TokenKey::from_cluster_secret(b"another").sign(&Claims::admin(100));
         assert!(Verifier::new(key()).verify(token.as_bytes(), 0).is_err());
+    }
+
+    #[test]
+    fn an_unsigned_header_is_not_parsed() {
+        // With this key, a `Value` parses the string after it, and counts its depth anew.
+        let nest = |inner: String, _| {
+            let inner = inner.replace('\\', r"\u005c").replace('"', r"\u0022");
+            format!(r#"{}{{"$serde_json::private::RawValue":"{inner}"}}{}"#, "[".repeat(120), "]".repeat(120))
+        };
+        let header = format!(r#"{{"alg":"HS256","x":{}}}"#, (0..200).fold("1".into(), nest));
+        let token = format!("{}.e30.AAAA", BASE64_URL_SAFE_NO_PAD.encode(header));
+        let refusal = Verifier::new(key()).verify(token.as_bytes(), 0).unwrap_err();
+        assert!(refusal.message.contains("not signed for this cluster"), "{refusal:?}");
     }
 
     #[test]

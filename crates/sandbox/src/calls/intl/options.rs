@@ -1,13 +1,25 @@
 //! Reads a service's options, and notes what `resolvedOptions` is to say of them.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use icu_decimal::provider::{Baked, DecimalDigitsV1, DecimalSymbolsV1};
 use icu_locale::extensions::unicode::{Key, key};
 use icu_locale::{Locale, locale};
+use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::{Refusal, locale, range_error, unsupported};
+
+/// An option's value. A `Value` would not do, since a program's text could nest that without bound.
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum Given {
+    Text(String),
+    Flag(bool),
+    /// `None` if it is not finite.
+    Number(Option<f64>),
+}
 
 pub struct Options {
     /// With the keywords that the service has read, whether the tag or an option gave them.
@@ -15,12 +27,12 @@ pub struct Options {
     requested: Locale,
     /// With only those of them that the tag gave.
     shown: Locale,
-    given: Map<String, Value>,
+    given: BTreeMap<String, Given>,
     resolved: Map<String, Value>,
 }
 
 impl Options {
-    pub fn new(tags: &[String], given: Map<String, Value>) -> Result<Self, Refusal> {
+    pub fn new(tags: &[String], given: BTreeMap<String, Given>) -> Result<Self, Refusal> {
         let locales: Vec<_> = tags.iter().map(|tag| locale::parse(tag)).collect::<Result<_, _>>()?;
         let requested = locales.into_iter().find(locale::is_available).unwrap_or(locale!("en-US"));
         let locale = Locale::from(requested.id.clone());
@@ -30,11 +42,13 @@ impl Options {
     }
 
     pub fn text(&self, name: &str) -> Option<&str> {
-        self.given.get(name)?.as_str()
+        let Given::Text(text) = self.given.get(name)? else { return None };
+        Some(text)
     }
 
     pub fn flag(&self, name: &str) -> Option<bool> {
-        self.given.get(name)?.as_bool()
+        let Given::Flag(flag) = self.given.get(name)? else { return None };
+        Some(*flag)
     }
 
     pub fn choice(&self, name: &str, values: &[&'static str]) -> Result<Option<&'static str>, Refusal> {
@@ -53,7 +67,8 @@ impl Options {
     pub fn number(&self, name: &str, range: RangeInclusive<i16>) -> Result<Option<i16>, Refusal> {
         let Some(given) = self.given.get(name) else { return Ok(None) };
         let (least, most) = range.into_inner();
-        let number = given.as_f64().filter(|number| (least.into()..=most.into()).contains(number));
+        let number = if let Given::Number(number) = given { *number } else { None };
+        let number = number.filter(|number| (least.into()..=most.into()).contains(number));
         let number = number.ok_or_else(|| range_error(format!("{name} must be from {least} to {most}")))?;
         Ok(Some(number as i16))
     }
