@@ -10,7 +10,7 @@
 
 **A late deletion.** An attempt that the former tenant never took leaves no digest, so it can still arrive late, as a first attempt. The worst case was a deletion whose sender gave up and used another key: it erased the next tenant. The command and the SDK now read the space's seq first and send it as `seen`, which the store already took from the node. That costs a deletion one more request.
 
-A tester of that fix sent the late deletion while the name was empty, as a clean-up that runs twice does. No deletion had followed its `seen`, so it erased the next tenant. The header now keeps the last seq at which the space had no tenant, and a deletion that saw no later one gets 412. `a_deletion_that_saw_an_empty_space_spares_its_next_tenant` shows it.
+A tester of that fix sent the late deletion while the name was empty, as a clean-up that runs twice does. No deletion had followed its `seen`, so it erased the next tenant. The header now keeps the last seq at which the space had no tenant, and a deletion that saw no later one gets 412. `a_deletion_that_saw_an_empty_space_spares_its_next_tenant` shows it, and was seen to fail without that refusal.
 
 **What stays open, and why no fix is possible.** Take a request with the admin's token that was sent before the deletion and is held up, and the same bytes sent for the next tenant. The cluster sees the same in both histories, and must serve the second, as 0.2.0 documented. Only a sender that names the tenant parts them.
 

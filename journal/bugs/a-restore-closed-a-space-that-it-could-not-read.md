@@ -11,3 +11,5 @@
 **Cost.** The documents are read twice.
 
 **Tests.** `an_inspection_for_a_restore_finds_an_unreadable_document_and_leaves_the_space_open` and `a_failed_restore_says_what_it_has_left_and_what_to_do`.
+
+**Seen to fail.** `an_inspection_for_a_restore_finds_…` fails if the store skips the inspection.

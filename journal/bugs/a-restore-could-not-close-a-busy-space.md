@@ -9,3 +9,5 @@
 **Cost.** A command that is interrupted in that second can leave the space closed, until it is run again.
 
 **Test.** `a_restore_closes_a_space_whose_handlers_keep_its_followed_values_behind`.
+
+**Seen to fail.** The test fails if waves that write are let through, and also if the leader does not close the space after the wave.

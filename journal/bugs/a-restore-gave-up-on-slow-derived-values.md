@@ -9,3 +9,5 @@
 **Cost.** The space's writers are kept off for that long, unless the command is interrupted.
 
 **Test.** `closing_a_space_waits_for_derived_values_for_longer_than_for_any_other_answer`.
+
+**Seen to fail.** The test fails if the command does not ask again.

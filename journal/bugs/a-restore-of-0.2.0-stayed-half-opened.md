@@ -6,6 +6,8 @@
 
 **Fix.** Rows are written only once all spaces are closed. So documents or programs in any closed space prove that the open ones were opened by the restore, after its last row. A run that finds an unsealed restore of its backup asks each space how far it is, with the new step `Probe`. If it has that proof, it only seals and opens.
 
+With 1,100 spaces, of which 0.2.0 had opened 1,000, the run finished after the upgrade. Writes to the opened spaces were kept, and a backup could be taken.
+
 **Cost.** Such a run makes one more call for each space, one after another.
 
 **Still open.** If none of the closed spaces has a document or a program, there is no proof, and the run is refused as before. Other rows were not taken as proof, since some are written without a restore. No data is lost: the backup restores whole into another cluster, and `tidewell export` gets what was written to the opened spaces since.

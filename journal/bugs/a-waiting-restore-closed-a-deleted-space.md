@@ -9,3 +9,5 @@
 **Twins.** None in the leader's other memory. Turns, lines, waiters and channels end with the deletion, writes that a backup holds are checked again, a count or a sweep stops at its next step, and the deletion waits for requests in flight.
 
 **Tests.** `a_restore_that_waits_does_not_close_a_space_that_is_being_deleted` and `a_restore_that_has_waited_for_a_former_tenant_leaves_the_next_alone` in `crates/store/tests/shard/backups.rs`.
+
+**Seen to fail.** The second test fails if the deletion leaves the note. The first fails only if the rule is undone as well, since either half of the fix prevents its case. With the note dropped, no known request reaches the rule's refusal, which stays as a second guard.

@@ -13,3 +13,5 @@
 **What failed.** At first this check read the label before the folder was opened, so a store with a damaged label never started. `a_corrupt_disk_loses_nothing` caught that.
 
 **Test.** `a_store_that_an_earlier_release_has_fenced_is_salvaged_at_the_first_try`.
+
+**Seen to fail.** If the fenced store does not listen for its fences, the test waits in vain for the shard's copy.

@@ -10,4 +10,4 @@
 
 **Cost.** A handler whose values have lost keeps their turn for its own later loads.
 
-**Test.** `nesting_the_values_that_a_handler_waits_for_takes_few_more_turns` took 79 turns without the fix, and takes 7.
+**Test.** `nesting_the_values_that_a_handler_waits_for_takes_few_more_turns` took 79 turns without the fix, and takes 7. The tester's case now ends after 11 s, like a handler that reads `a` and `b` itself.

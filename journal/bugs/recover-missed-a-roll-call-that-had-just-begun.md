@@ -13,3 +13,5 @@
 **Cost.** A few more messages in a survey.
 
 **Tests.** `a_roll_call_that_begins_during_the_survey_is_heard_of` and `the_command_sees_what_a_survivor_waits_for_after_a_restart_just_after_its_takeover`.
+
+**Seen to fail.** The first test fails if the control group's stores are not asked again, and also if their later answer is ignored. The second fails if a survey does not begin the roll call.
