@@ -9,6 +9,10 @@
 **Fix.** Each store reports its room beyond the reserve. The planner gives it only copies that fit, and moves the shards off a nearly full one. A nearly full store takes in no rows as a learner. The refusal is a 429,
 since it passes. A write of the state that meets a full disk, as while a compaction fails, is repeated for 30 s.
 
+**A fetch still overshot.** A tester of the disks saw free disk fall to nothing where a fetch should stop at half the reserve. A trace of the files showed three causes. Rows in the write buffers were not counted (21 MiB).
+The disk is measured only five times a second (13 MiB). And each waiting copy wrote a first chunk twice a minute, for ever. Now the store gives its copies a number of bytes, less the buffers, and each chunk is taken from it.
+A copy without room drops its rows once and then writes nothing. That costs an early flush when the room runs out. The tests are `a_fetch_stops_at_its_room_between_two_measurements_and_then_writes_nothing` and `rows_count_as_buffered_until_they_are_on_the_disk`.
+
 **What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work.
 
 A compaction can still fill the disk, and a write of the log then stops the store: `known_issue_a_compaction_takes_more_than_the_reserve`. RocksDB's `SstFileManager` was read and not used. Its compaction buffer is compared with the free disk only

@@ -95,8 +95,8 @@ pub(crate) struct Context<T> {
     pub is_stalled: bool,
     /// Its disk has no room for new copies.
     pub is_nearly_full: bool,
-    /// Nor for any other rows that can wait.
-    pub is_reserve_spent: bool,
+    /// How many more bytes of snapshots the disk takes.
+    pub room_to_fetch: u64,
     /// Until then, this node's disk counts as slower than its peers'.
     pub slow_until: Millis,
 }
@@ -129,7 +129,7 @@ impl<T> Context<T> {
             draining: false,
             is_stalled: false,
             is_nearly_full: false,
-            is_reserve_spent: false,
+            room_to_fetch: u64::MAX,
             slow_until: 0,
             config,
         }

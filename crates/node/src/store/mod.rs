@@ -149,9 +149,11 @@ impl Driver {
                 self.host.replicas().set_stalled(self.switchboard.parts().duty.lanes.is_stuck());
                 (measured_since, busy) = (ended, Duration::ZERO);
                 self.host.replicas().engine_mut().compact_unread();
+                // First, so that rows which reach the disk meanwhile are not missed.
+                let buffered = self.host.replicas().engine_mut().buffered_bytes();
                 let room = self.reserve.room();
                 self.host.set_room(room);
-                self.host.replicas().set_reserve_spent(self.reserve.is_spent());
+                self.host.replicas().set_room_to_fetch(self.reserve.room_to_fetch().saturating_sub(buffered));
                 if room == Some(0) {
                     patience = Duration::ZERO;
                 }

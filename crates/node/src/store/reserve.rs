@@ -10,12 +10,12 @@ pub struct Reserve {
     folder: PathBuf,
     bytes: Option<ByteSize>,
     is_touched: bool,
-    is_spent: bool,
+    room_to_fetch: u64,
 }
 
 impl Reserve {
     pub fn new(folder: &Path, bytes: Option<ByteSize>) -> Self {
-        Self { folder: folder.into(), bytes, is_touched: false, is_spent: false }
+        Self { folder: folder.into(), bytes, is_touched: false, room_to_fetch: u64::MAX }
     }
 
     /// The free bytes beyond the reserve. A disk that cannot be measured is left to fail a write.
@@ -24,11 +24,11 @@ impl Reserve {
         let (free, size) = (volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize);
         let usual = MOST_BY_DEFAULT.min(size / 10);
         let reserve = self.bytes.map_or(usual, |bytes| bytes.as_u64());
-        let is_spent = free <= reserve.min(usual) / 2;
-        if is_spent && !self.is_spent {
+        let room_to_fetch = free.saturating_sub(reserve.min(usual) / 2);
+        if room_to_fetch == 0 && self.room_to_fetch > 0 {
             tracing::error!(free, "the disk is too full for its copies to fetch rows");
         }
-        self.is_spent = is_spent;
+        self.room_to_fetch = room_to_fetch;
         match (std::mem::replace(&mut self.is_touched, free <= reserve), self.is_touched) {
             (false, true) => {
                 tracing::error!(free, reserve, "the disk is nearly full, so its shards refuse new data")
@@ -39,8 +39,8 @@ impl Reserve {
         Some(free.saturating_sub(reserve))
     }
 
-    /// Whether, when last measured, the part was used up that copies may take to catch up.
-    pub fn is_spent(&self) -> bool {
-        self.is_spent
+    /// The bytes that copies may take to catch up, as last measured.
+    pub fn room_to_fetch(&self) -> u64 {
+        self.room_to_fetch
     }
 }

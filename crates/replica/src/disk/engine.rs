@@ -91,6 +91,12 @@ impl DiskEngine {
         self.spares.dropper()
     }
 
+    /// What has been written, and takes no disk yet.
+    pub fn buffered_bytes(&self) -> u64 {
+        let unwritten = self.buffers.iter().take(self.buffers.len() - self.written.len());
+        unwritten.map(|buffer| buffer.read().bytes() as u64).sum()
+    }
+
     fn start_buffer(&mut self) {
         self.write_back.give(Job::Write(self.buffers[0].clone()));
         let (empty, rest) = self.spares.take(&self.buffers);
@@ -251,6 +257,19 @@ mod tests {
             drop(engine);
             assert!((2 << 20..4 << 20).contains(&rocks.size(HashRange::ALL)));
         }
+    }
+
+    #[test]
+    fn rows_count_as_buffered_until_they_are_on_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+        let engine = &mut DiskEngine::open(&folder, true, 64 << 20).unwrap();
+        put(engine, b"key", &[7; 500_000]);
+        assert!(engine.buffered_bytes() >= 500_000);
+        let (done, flushed) = std::sync::mpsc::channel();
+        engine.flush(move |result| done.send(result).unwrap());
+        flushed.recv().unwrap().unwrap();
+        assert!(engine.buffered_bytes() < 500_000);
     }
 
     #[test]

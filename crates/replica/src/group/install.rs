@@ -8,7 +8,7 @@
 //! without the copy, or the group has lost the copy's history (`rollback.rs`). Always, only rows in a range that it claims.
 
 use tidewell_model::cluster::CONTROL_GROUP;
-use tidewell_model::{NodeId, mark};
+use tidewell_model::{Millis, NodeId, mark};
 
 use super::fetch::Goal;
 use super::recover::{Recovery, Step};
@@ -75,10 +75,13 @@ impl<T> Group<T> {
         let Phase::Recovering(recovery) = &self.phase else { return false };
         let Step::Installing(_, Install { pull, .. }) = &recovery.step else { return false };
         let is_new = self.is_learner(context) && self.record.applied == Position::default();
-        let lacks_room =
-            context.is_nearly_full && is_new || context.is_reserve_spent && self.id != CONTROL_GROUP;
+        let lacks_room = context.is_nearly_full && is_new || self.is_out_of_room(context);
         let has_begun = !pull.rehearsal && pull.from != Cursor::default();
         lacks_room && (has_begun || context.now < self.drop_at)
+    }
+
+    fn is_out_of_room(&self, context: &Context<T>) -> bool {
+        context.room_to_fetch == 0 && self.id != CONTROL_GROUP
     }
 
     /// `is_taken` says that another group on this node claims part of the snapshot's range: one that has
@@ -104,6 +107,16 @@ impl<T> Group<T> {
         if !rehearsal {
             if from == Cursor::default() && !self.make_room(context, &chunk.record) {
                 return;
+            }
+            if from == Cursor::default() && chunk.next.is_some() && self.is_out_of_room(context) {
+                // Each further attempt would leave a chunk on the disk, and has nothing to drop.
+                self.drop_at = Millis::MAX;
+                return;
+            }
+            context.room_to_fetch = context.room_to_fetch.saturating_sub(chunk.rows.len() as u64);
+            if self.is_out_of_room(context) {
+                // Rows may take less on the disk than they were counted for in memory.
+                context.engine.want_flush();
             }
             context.engine.rows(chunk.rows);
             if chunk.next.is_none() {
@@ -143,7 +156,7 @@ impl<T> Group<T> {
         (self.record.layout, self.record.contents) = (theirs.layout.clone(), Contents::Partial);
         context.engine.record(self.id, &self.record);
         self.drop_at = context.now + context.config.quiet_ms;
-        if context.is_nearly_full {
+        if context.is_nearly_full || self.is_out_of_room(context) {
             // The old rows give their disk back only after a flush.
             context.engine.want_flush();
         }

@@ -53,9 +53,9 @@ impl<E: Engine, T> Replicas<E, T> {
         self.context.is_nearly_full = is_nearly_full;
     }
 
-    /// The rest of the disk is for the log and for compactions, so no shard's copy takes in rows.
-    pub fn set_reserve_spent(&mut self, is_spent: bool) {
-        self.context.is_reserve_spent = is_spent;
+    /// Shards' copies take in so many more bytes of rows. The rest of the disk is for the log and for compactions.
+    pub fn set_room_to_fetch(&mut self, bytes: u64) {
+        self.context.room_to_fetch = bytes;
     }
 
     /// Then this node falls silent, since only a silent one is demoted and replaced.

@@ -211,7 +211,7 @@ fn rows_on(cluster: &Cluster, node: usize) -> u64 {
 
 fn fill_the_reserve(cluster: &mut Cluster, node: usize, is_full: bool) {
     cluster.core(node).set_nearly_full(is_full);
-    cluster.core(node).set_reserve_spent(is_full);
+    cluster.core(node).set_room_to_fetch(if is_full { 0 } else { u64::MAX });
 }
 
 /// The rows that it has may be all that fills its disk.
@@ -242,6 +242,24 @@ fn a_copy_with_no_room_for_a_snapshot_drops_its_old_rows_and_waits() {
         fill_the_reserve(&mut cluster, node, false);
         cluster.check();
     }
+}
+
+#[test]
+fn a_fetch_stops_at_its_room_between_two_measurements_and_then_writes_nothing() {
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    fill(&mut cluster);
+    let size = rows_on(&cluster, 0);
+    cluster.restart_without_rows(2);
+    cluster.core(2).set_room_to_fetch(size / 4);
+    for _ in 0..900 {
+        cluster.run(100);
+        assert!(rows_on(&cluster, 2) < size / 2, "{} of {size} bytes", rows_on(&cluster, 2));
+    }
+    let writes = cluster.core(2).engine_writes();
+    cluster.run(120_000);
+    assert_eq!((rows_on(&cluster, 2), cluster.core(2).engine_writes()), (0, writes));
+    fill_the_reserve(&mut cluster, 2, false);
+    cluster.check();
 }
 
 #[test]
