@@ -8,7 +8,7 @@
 
 **Fix.** Each envelope says whether its store has a bad file, and such a store counts as no sound source for any group. That guards the deletion, and also the giving up of a state on a full disk.
 
-**What it cost.** One bit of the envelope. A repair that lacks room waits for the operator while a neighbour has a bad file, even if that is in another shard.
+**What it cost.** One bit of the envelope. A repair that lacked room waited for the operator while a neighbour had a bad file, even in another shard. So such a store now vouches for the copies that it has read whole since.
 
 **What is left.** The store still sets its state aside beside such neighbours, or three stores with bad files would wait for each other for ever. With the same rows bad on both others, which is beyond the fault model, those rows answer 503 until the state is moved back.
 

@@ -1,13 +1,17 @@
 # Two stores with bad files wait for each other
 
-**Open. Found by** a tester of [the fix that caused it](a-store-with-a-bad-file-vouched-for-its-copies.md).
+**Partly open. Found by** a tester of [the fix that caused it](a-store-with-a-bad-file-vouched-for-its-copies.md).
 
-**How it shows.** Two of three stores each have one flipped byte, in different shards, and room for 0.6 of their state beyond the reserve. In 4 of 4 runs neither was repaired. The first one's free disk fell far into its reserve. In two runs most writes got 429, and in one the store exited. No read was wrong.
+**How it showed.** Two of three stores each had one flipped byte, in different shards, and room for 0.6 of their state beyond the reserve. In 4 of 4 runs neither was repaired. The first one's free disk fell far into its reserve. In two runs most writes got 429, and in one the store exited. No read was wrong.
 
-**Cause.** The first store gives up its state, and may delete that only on the word of two stores without a bad file. The second may give up its own only once the first has recovered. Why the fetch overshoots the reserve has not been traced; it did so before that fix too.
+**Cause.** The first store gave up its state, and could delete that only on the word of two stores without a bad file. The second may give up its own only once the first has recovered. The fetch also [overshot the reserve](repairs-ignored-the-disk-reserve.md).
 
-**Why that fix stays.** Without it these stores heal, but with one more bad block the last sound rows are deleted.
+**Fix.** A store with a bad file reads each copy from the disk, and its answers vouch for those that it has read whole. Any new error of a read or a compaction voids that, and so does a restart. Ranges would not do, since a file of the first level spans them all.
+The answer of a store that has fallen silent no longer counts either.
 
-**Left to try.** A store could vouch for each copy whose range no bad file overlaps, or that has been read whole since the file was listed.
+**What it cost.** One flag in an answer, a thread, and one more read of the state after each new bad block.
 
-**Test.** `known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other`.
+**What is left.** If the second store cannot read a copy that the first has yet to fetch, both still wait, as when only a compaction has met the block and the copy was never replaced. The old state then holds one of the last two sound copies of those rows, so it is kept.
+The repair's own compactions can still [fill the disk for a moment](repairs-ignored-the-disk-reserve.md).
+
+**Tests.** `a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since`, `a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met` and `a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since`. `known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other` shows the rest.

@@ -97,6 +97,8 @@ pub(crate) struct Context<T> {
     pub is_nearly_full: bool,
     /// How many more bytes of snapshots the disk takes.
     pub room_to_fetch: u64,
+    /// The copies that a bad file of this store is known to spare.
+    pub readable_copies: BTreeSet<ShardId>,
     /// Until then, this node's disk counts as slower than its peers'.
     pub slow_until: Millis,
 }
@@ -130,6 +132,7 @@ impl<T> Context<T> {
             is_stalled: false,
             is_nearly_full: false,
             room_to_fetch: u64::MAX,
+            readable_copies: BTreeSet::new(),
             slow_until: 0,
             config,
         }

@@ -69,6 +69,11 @@ pub trait Engine: View {
         false
     }
 
+    /// The groups whose rows have all been read since that damage was found.
+    fn readable_copies(&self) -> BTreeSet<ShardId> {
+        BTreeSet::new()
+    }
+
     /// Whether writes could go on without waiting if a flush began now.
     fn has_room_to_flush(&self) -> bool {
         !self.is_full()

@@ -200,6 +200,7 @@ struct EngineDisk {
     full: bool,
     is_clogged: bool,
     has_bad_file: bool,
+    readable_copies: BTreeSet<ShardId>,
 }
 
 /// An empty one stands for a wiped disk.
@@ -216,6 +217,10 @@ impl MemoryEngine {
     /// As when a compaction has met a bad block, which names no copy.
     pub fn list_bad_file(&self) {
         self.0.lock().has_bad_file = true;
+    }
+
+    pub fn prove_readable(&self, group: ShardId) {
+        self.0.lock().readable_copies.insert(group);
     }
 
     /// Loses what is not flushed.
@@ -295,6 +300,10 @@ impl Engine for MemoryEngine {
 
     fn has_bad_file(&self) -> bool {
         self.0.lock().has_bad_file
+    }
+
+    fn readable_copies(&self) -> BTreeSet<ShardId> {
+        self.0.lock().readable_copies.clone()
     }
 
     fn is_full(&self) -> bool {

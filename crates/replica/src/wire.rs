@@ -163,6 +163,8 @@ pub(crate) struct Answer {
     /// The copy knows that it may have forgotten everything.
     pub lost: bool,
     pub may_be_old: bool,
+    /// Its store has a bad file, but has read all of this copy since.
+    pub is_readable: bool,
     pub leading: bool,
     pub rumour: Rumour,
     /// For an asker that has lost track of it.
@@ -188,6 +190,7 @@ impl Answer {
             proposed: vec![],
             lost: true,
             may_be_old: true,
+            is_readable: false,
             leading: false,
             rumour,
             ticket: None,

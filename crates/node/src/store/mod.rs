@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidewell_model::Millis;
 use tidewell_model::time::TICK;
-use tidewell_replica::disk::{BadFiles, Disk, DiskEngine, DiskLog, Scrubber, Wiper};
+use tidewell_replica::disk::{BadFiles, Disk, DiskEngine, DiskLog, Scrubber, Voucher, Wiper};
 use tidewell_replica::{LogBatch, SnapshotJob, WriteError};
 
 use self::inbox::{Input, StoreInbox};
@@ -46,7 +46,7 @@ pub(crate) fn start(
     let node = config.replica.node;
     let (scrub, folder) = (Arc::default(), Some(disk.log.folder()));
     let (scrubber, period) = (Scrubber::new(&disk, Arc::clone(&scrub)), options.scrub_every);
-    let bad_files = BadFiles::of(&disk);
+    let (bad_files, voucher) = (BadFiles::of(&disk), Voucher::of(&disk));
     let wiper = Wiper::of(&disk, tidewell_store::holds_plain_secret)?;
     let mut host = StoreHost::open(config, disk.log.clone(), disk.engine, clock.elapsed())?;
     let held_copies = host.replicas().status().iter().any(|copy| copy.has_state);
@@ -81,6 +81,8 @@ pub(crate) fn start(
     stop.spawn("bad files", move || {
         bad_files.watch(&*watch_inbox, |intent| watch_inbox.mailbox.put(Input::Intent(intent)))
     })?;
+    let vouch_inbox = inbox.clone();
+    stop.spawn("vouch", move || -> anyhow::Result<()> { voucher.watch(&*vouch_inbox) })?;
     if let Some((wiper, inbox)) = wiper.zip(Some(inbox.clone())) {
         stop.spawn("wipe", move || wipe::wipe(wiper, &inbox))?;
     }

@@ -163,7 +163,12 @@ impl Buffer {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.text.len() + size_of_val(&self.versions[..]) + size_of_val(&self.chains[..]) + self.index_bytes
+        self.row_bytes() + size_of_val(&self.chains[..]) + self.index_bytes
+    }
+
+    /// About the most that its file takes.
+    pub fn row_bytes(&self) -> usize {
+        self.text.len() + size_of_val(&self.versions[..])
     }
 
     pub fn write(&mut self, batch: &[EngineWrite<'_>], number: BatchNumber) {

@@ -94,7 +94,7 @@ impl DiskEngine {
     /// What has been written, and takes no disk yet.
     pub fn buffered_bytes(&self) -> u64 {
         let unwritten = self.buffers.iter().take(self.buffers.len() - self.written.len());
-        unwritten.map(|buffer| buffer.read().bytes() as u64).sum()
+        unwritten.map(|buffer| buffer.read().row_bytes() as u64).sum()
     }
 
     fn start_buffer(&mut self) {
@@ -193,6 +193,10 @@ impl Engine for DiskEngine {
 
     fn has_bad_file(&self) -> bool {
         self.rocks.bad_file().is_some()
+    }
+
+    fn readable_copies(&self) -> BTreeSet<ShardId> {
+        self.rocks.readable_copies()
     }
 
     fn is_full(&self) -> bool {

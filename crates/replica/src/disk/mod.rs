@@ -23,6 +23,7 @@ mod salvage;
 mod scrub;
 mod spares;
 mod tuning;
+mod vouch;
 mod wipe;
 mod worker;
 mod write_back;
@@ -37,6 +38,7 @@ pub use log::DiskLog;
 pub use panics::is_panic_caught;
 pub use salvage::SalvageError;
 pub use scrub::{Copies, ScrubCounts, Scrubber};
+pub use vouch::Voucher;
 pub use wipe::{Wipe, Wiper};
 
 use self::rocks::Rocks;

@@ -293,12 +293,14 @@ impl<T> Group<T> {
     }
 
     /// How many others have told this recovery of a state with no known damage, which its log could go on from.
-    /// A store with a bad file vouches for none of its copies.
+    /// A store with a bad file vouches only for the copies that it has read since, and a silent one for none.
     pub fn sound_sources(&self, context: &Context<T>) -> usize {
         let Phase::Recovering(recovery) = &self.phase else { return 0 };
         let is_sound =
             |it: &&Answer| it.record.contents == Contents::Whole && it.last.index >= self.log().base().index;
-        let trusted = recovery.answers.iter().filter(|&(&node, _)| !context.peers.has_bad_file(node));
+        let trusted = recovery.answers.iter().filter(|&(&node, answer)| {
+            !context.peers.is_silent(node) && (answer.is_readable || !context.peers.has_bad_file(node))
+        });
         trusted.map(|(_, answer)| answer).filter(is_sound).count()
     }
 

@@ -285,16 +285,31 @@ fn a_copy_without_rows_counts_only_the_sound_ones_among_the_others() {
     }
 }
 
-/// Node 2 gets room only by deleting its old state, and node 1 is rid of its bad file only by giving up its own.
 #[test]
-#[should_panic(expected = "known issue: two stores with bad files wait for each other")]
-fn known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other() {
+fn a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since() {
+    let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+    fill(&mut cluster);
+    cluster.restart_without_rows(2);
+    fill_the_reserve(&mut cluster, 2, true);
+    let sound = |cluster: &Cluster| cluster.status(2, 1).map_or(0, |it| it.sound_sources);
+    cluster.await_that("both answers", |cluster| sound(cluster) == 2);
+    cluster.crash(1);
+    cluster.run(1_500);
+    assert_eq!(sound(&cluster), 1);
+}
+
+/// Node 2 gets room only by deleting its old state, and node 1 is rid of its bad file only by giving up its own.
+fn can_one_of_two_stores_with_bad_files_go_on(is_readable: bool) -> bool {
     let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
     fill(&mut cluster);
     cluster.core(1).engine_mut().list_bad_file();
     cluster.run(500);
     cluster.restart_without_rows(2);
     fill_the_reserve(&mut cluster, 2, true);
+    cluster.run(20_000);
+    if is_readable {
+        cluster.core(1).engine_mut().prove_readable(1);
+    }
     let mut can_go_on = false;
     for _ in 0..600 {
         cluster.run(100);
@@ -302,7 +317,18 @@ fn known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other() {
     }
     assert!(!cluster.status(2, 1).unwrap().has_state);
     let other = cluster.status(1, 1).unwrap();
-    can_go_on |= other.others == Others::Whole && other.voters.len() == 3;
+    can_go_on || other.others == Others::Whole && other.voters.len() == 3
+}
+
+#[test]
+fn a_store_with_a_bad_file_vouches_for_a_copy_that_it_has_read_since() {
+    assert!(can_one_of_two_stores_with_bad_files_go_on(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: two stores with bad files wait for each other")]
+fn known_issue_two_stores_with_bad_files_and_little_room_wait_for_each_other() {
+    let can_go_on = can_one_of_two_stores_with_bad_files_go_on(false);
     assert!(can_go_on, "known issue: two stores with bad files wait for each other");
 }
 

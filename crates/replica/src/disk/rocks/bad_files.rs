@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use parking_lot::Mutex;
+use tidewell_model::ShardId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Rocks;
 use crate::WriteError;
@@ -18,6 +20,15 @@ const LIST: &str = "BAD_FILES";
 pub(super) struct BadFileList {
     folder: Arc<DataFolder>,
     names: Mutex<BTreeSet<String>>,
+    readable: Mutex<Readable>,
+}
+
+#[derive(Default)]
+struct Readable {
+    /// The hashes of the errors so far. A compaction meets the same one again and again.
+    errors: BTreeSet<u64>,
+    /// The copies that have been read whole since the last new error.
+    groups: BTreeSet<ShardId>,
 }
 
 impl BadFileList {
@@ -26,12 +37,17 @@ impl BadFileList {
             Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
             bytes => String::from_utf8_lossy(&bytes?).lines().map(String::from).collect(),
         };
-        Ok(Self { folder: folder.clone(), names: names.into() })
+        Ok(Self { folder: folder.clone(), names: names.into(), readable: Mutex::default() })
     }
 
     /// Lists the file of rows that an error of RocksDB calls unreadable, and says whether there is one.
     pub fn note(&self, error: &str) -> bool {
         let Some(name) = unreadable_file(error) else { return false };
+        let mut readable = self.readable.lock();
+        if readable.errors.insert(xxh3_64(error.as_bytes())) {
+            readable.groups.clear();
+        }
+        drop(readable);
         let mut names = self.names.lock();
         if names.insert(name.into()) {
             tracing::error!(error, "a file of the state is damaged");
@@ -64,6 +80,21 @@ impl Rocks {
             names.retain(|name| files.iter().any(|file| file.name == *name));
         }
         names.first().cloned()
+    }
+
+    /// The copies that the known damage has been shown to spare.
+    pub fn readable_copies(&self) -> BTreeSet<ShardId> {
+        self.bad_files.readable.lock().groups.clone()
+    }
+
+    /// Counts the copy among those if `read` succeeds, and no new damage has turned up meanwhile.
+    pub fn prove_readable(&self, group: ShardId, read: impl FnOnce() -> bool) -> bool {
+        let errors = self.bad_files.readable.lock().errors.len();
+        let is_read = read();
+        let mut readable = self.bad_files.readable.lock();
+        let is_proved = is_read && readable.errors.len() == errors;
+        readable.groups.extend(is_proved.then_some(group));
+        is_proved
     }
 
     /// Has the next start set the state aside. The store must stop with the returned error.

@@ -44,8 +44,9 @@ impl Rereader {
         Self { rocks, opened: None }
     }
 
-    /// Fails only for damage. `pace` is told of the bytes as they are read.
-    pub fn reread(&mut self, territory: Territory, pace: &impl Fn(u64)) -> Result<(), ReadError> {
+    /// Fails only for damage, and says whether it has read every row. `pace` is told of the bytes as they are read.
+    pub fn reread(&mut self, territory: Territory, pace: &impl Fn(u64)) -> Result<bool, ReadError> {
+        let mut is_complete = true;
         for table in territory.tables(self.rocks.periods()) {
             let (mut next, end) =
                 (row_key(table, territory.start()).to_vec(), end_key(table, territory.end()));
@@ -65,13 +66,14 @@ impl Rereader {
                 }
                 if errors.len() == ATTEMPTS {
                     tracing::warn!(%error, ?table, "the scrub skips some rows");
+                    is_complete = false;
                     break;
                 }
                 errors.push(error);
                 std::thread::sleep(RETRY_PAUSE);
             }
         }
-        Ok(())
+        Ok(is_complete)
     }
 
     /// Says whether it has come to the end. Otherwise it leaves `next` at the row to go on from.

@@ -255,6 +255,53 @@ fn known_issue_a_compaction_takes_more_than_the_reserve() {
     assert!(old + bytes_in_files(&rocks) <= disk, "known issue: the disk is overfilled");
 }
 
+#[test]
+fn a_copy_is_vouched_for_once_it_reads_whole_and_until_new_damage_is_met() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let disk = crate::disk::Disk::open(&folder, 64 << 20).unwrap();
+    let (rocks, voucher) = (&disk.engine.rocks, crate::disk::Voucher::of(&disk));
+    let vouched = || {
+        voucher.read_unproved(&Stalling(2.into()));
+        Vec::from_iter(rocks.readable_copies())
+    };
+    write_a_bad_block(rocks);
+    let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+    let ReadError(error) = rocks.snapshot().scan(all, &mut |_, _| true).unwrap_err();
+    assert!(vouched().is_empty() && vouched().is_empty());
+
+    rocks
+        .write([EngineWrite::DeleteRange { table: Table::Data, start: &[], end: None }].into_iter())
+        .unwrap();
+    write_noise(rocks, 0..100);
+    assert!(vouched() == [1] && rocks.bad_file().is_some());
+    rocks.bad_files.note(&error);
+    assert_eq!(rocks.readable_copies().len(), 1);
+    let meet_more_damage = || rocks.bad_files.note(&error.replace("offset ", "offset 1"));
+    assert!(!rocks.prove_readable(2, meet_more_damage) && rocks.readable_copies().is_empty());
+}
+
+#[test]
+fn a_bad_file_keeps_a_store_unready_while_its_copy_is_demoted_but_not_with_two_copies() {
+    use crate::disk::Copies;
+
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Arc::new(DataFolder::lock(dir.path(), "store").unwrap());
+    let disk = crate::disk::Disk::open(&folder, 64 << 20).unwrap();
+    let is_unready =
+        |copy: &crate::GroupStatus| crate::disk::BadFiles::of(&disk).await_removal(|| vec![copy.clone()]);
+    let mut copy = Stalling(2.into()).list().remove(0);
+    copy.role = crate::Role::Learner;
+    copy.voters.remove(0);
+    write_a_bad_block(&disk.engine.rocks);
+    assert!(!is_unready(&copy));
+    let all = Scan { table: Table::Data, start: &[], end: None, reverse: false };
+    disk.engine.rocks.snapshot().scan(all, &mut |_, _| true).unwrap_err();
+    assert!(is_unready(&copy));
+    copy.route.as_mut().unwrap().replicas.remove(0);
+    assert!(!is_unready(&copy));
+}
+
 /// A store that stalls at its second look at its sound group.
 struct Stalling(std::cell::Cell<u32>);
 
