@@ -23,3 +23,6 @@ Three leads were true and are mended with it. A read that failed with EIO listed
 A bad block in an only copy's table of spaces makes its whole shard answer 503 after a start, as it did before. One copy is outside the fault model, so the manual only says so.
 
 **Tests.** `stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn` with real processes, `of_stores_that_ask_for_a_turn_only_one_finds_the_others_whole`, `a_compaction_that_meets_a_bad_block_lists_…`, `a_compaction_that_cannot_write_still_stops_all_writes`, `writes_go_on_right_at_a_bad_block` and `only_a_failed_read_makes_a_file_bad`.
+
+Each was seen to fail with one line of the fix undone: clearing the compaction's error, clearing no other, the order of turns, the shield, the repeated write, and EIO. The test with real processes passed when stores took no turns, so it now checks when each one went.
+`a_bad_file_keeps_a_store_unready_while_its_copy_is_demoted_…` fails if only voters are counted.

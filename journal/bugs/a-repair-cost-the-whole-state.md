@@ -19,3 +19,4 @@
 **What is left.** A copy still waits for all voters if the records cannot be read, if its machine has restarted too, or if the one other voter has no entry of its last term. A tester found that damage at the end of any file is enough for the first, since every file spans the records. Skipping that file could bring back an outdated record, so none is kept. Without records it does not know whose word counts. After a reboot it [cannot tell its disk from an old one](a-restart-in-a-split-waited-for-a-dead-voter.md). And a voter from an earlier term may lack committed entries, so the copy would have to take that one's rows and keep its own log, which was not built. `known_issue_a_store_without_its_state_waits_for_a_dead_voter_in_three_cases` shows them.
 
 **Tests.** `a_bad_block_that_a_read_has_found_does_not_stay_…`, `a_file_in_which_a_read_has_failed_…`, `states_that_all_stores_have_set_aside_can_be_moved_back`, `dropping_a_damaged_copys_rows_does_not_cost_the_whole_state` and `a_state_is_given_up_before_its_replacement_ends_…`. The fourth fix has `a_store_that_has_given_up_its_state_goes_on_beside_a_dead_voter` and `a_state_that_is_set_aside_leaves_its_records_behind`, and is among the random faults of the replicas' simulation.
+The first of those two fails if the copy does not count as lagging, or the flush before a turn is left out, and the second if no records are kept. `a_state_is_given_up_before_…` fails if the other stores' condition is ignored, and `a_state_that_is_given_up_costs_…` if the log goes too.

@@ -16,4 +16,4 @@ A start also takes the overwritten versions of a document for deleted rows, and 
 
 **What is left.** Deleted rows that share their piece with live ones wait for an ordinary compaction. The check for room has no test.
 
-**Test.** `a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk`.
+**Test.** `a_restart_between_a_deletion_and_its_compaction_still_frees_the_disk`. It fails if a start looks for no deleted rows.

@@ -10,4 +10,4 @@
 
 **What it cost.** Nothing: the wait is 3 s, where it was 2 to 8.
 
-**Test.** `a_store_that_has_stalled_waits_anew_before_it_gives_up_its_state`.
+**Test.** `a_store_that_has_stalled_waits_anew_before_it_gives_up_its_state`. It fails without the check for a stall.

@@ -241,6 +241,12 @@ fn stores_whose_compactions_all_meet_a_bad_block_give_up_their_states_in_turn() 
     }
     assert!((0..3).all(|node| log_of(&space, node).contains("a file of the state is damaged")));
     let space = whole(space.into_cluster());
+    // A store waits for three seconds after the one before it is whole again.
+    let notes = space.cluster.nodes.iter().flat_map(|node| node.data.join("corrupt-1/DAMAGED").metadata());
+    let mut times = Vec::from_iter(notes.map(|note| note.modified().unwrap()));
+    times.sort();
+    let are_apart = times.windows(2).all(|pair| pair[1].duration_since(pair[0]).unwrap().as_secs() >= 3);
+    assert!(times.len() == 3 && are_apart, "{times:?}");
     for (node, name) in names.iter().enumerate() {
         let small = Space::on(space.cluster.clone(), name);
         assert!((0..9).all(|id| small.get(&format!("docs/{id}")).text == value(990 + node)));
