@@ -3,7 +3,7 @@ import { v7 } from "uuid";
 import { Carrier, type Request } from "./carrier.js";
 import type { ClientOptions } from "./client.js";
 import type { Untyped } from "./context.js";
-import { UnavailableError } from "./errors.js";
+import { ConflictError, UnavailableError } from "./errors.js";
 import { checkedName } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { Tokens } from "./tokens.js";
@@ -46,6 +46,8 @@ const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 export class Admin {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
+  /** The `seen` of unfinished deletions, for a repeat under the caller's own key. */
+  readonly #tenants = new Map<string, string>();
 
   constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
     const carrier = new Carrier("", options.fetch ?? fetch, undefined);
@@ -61,23 +63,31 @@ export class Admin {
 
   /** Erases it for good, and returns once that has completed. It goes on even if this call times out. */
   async deleteSpace(space: string, options: WriteOptions = {}): Promise<void> {
+    const path = pathOf(space);
     const deadline = Date.now() + (options.timeoutMs ?? this.#timeoutMs);
-    // It names the present tenant, so that an attempt which arrives late spares the next.
-    const { seq, deleting } = await this.#transport.request(
-      { path: pathOf(space) },
-      deadline,
-      options.signal,
-    );
-    const path = `${pathOf(space)}?seen=${deleting ? 0 : seq}`;
-    const request = { method: "DELETE", path, key: options.key ?? v7() } as const;
-    const ask = () => this.#transport.request(request, deadline, options.signal);
-    let { status } = await ask();
+    const ask = (request: Request) => this.#transport.request(request, deadline, options.signal);
+    // An error's key carries `seen` after this mark, so that a repeat from any process means the same tenant.
+    const mark = `~${space}~seen~`;
+    const [key = v7(), carried] = options.key?.split(mark) ?? [];
+    let seen = carried ?? this.#tenants.get(key + mark);
+    let isOpen = seen !== undefined;
     try {
-      while (status !== "deleted") ({ status } = await ask());
+      if (seen === undefined) {
+        const { seq, deleting } = await ask({ path });
+        seen = this.#tenants.get(key + mark) ?? `${deleting ? 0 : seq}`;
+        if (options.key !== undefined) this.#tenants.set(key + mark, seen);
+      }
+      const request = { method: "DELETE", path: `${path}?${new URLSearchParams({ seen })}`, key } as const;
+      while ((await ask(request)).status !== "deleted") isOpen = true;
     } catch (error) {
-      // Any other error would say that nothing has changed, but the deletion goes on.
-      throw error instanceof UnavailableError ? error : new UnavailableError(request.key, error);
+      const openKey = seen === undefined ? options.key : key + mark + seen;
+      if (error instanceof UnavailableError) throw new UnavailableError(openKey, error.cause);
+      // Any other error would say that nothing has changed, but the deletion may go on.
+      if (isOpen && !(error instanceof ConflictError)) throw new UnavailableError(openKey, error);
+      this.#tenants.delete(key + mark);
+      throw error;
     }
+    this.#tenants.delete(key + mark);
   }
 
   timers(space: string, options: CallOptions = {}): AsyncGenerator<PendingTimer> {

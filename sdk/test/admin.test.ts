@@ -62,6 +62,44 @@ test("a deletion that has begun is not said to have changed nothing when its tok
     const fetch = async () => answers.shift() ?? Response.json(expired, { status: 401 });
     const token = () => (canRenew || answers.length > 0 ? signed : Promise.reject(new Error("no token")));
     const admin = new Admin({ url: "http://127.0.0.1:1", token, fetch });
-    await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
+    for (const _ of ["the first call", "its repeat"]) {
+      const open = { name: "UnavailableError", key: "k~a~seen~5" };
+      await assert.rejects(admin.deleteSpace("a", { key: "k" }), open);
+    }
   }
+});
+
+test("every repeat of a deletion has the first call's key and tenant", async () => {
+  for (const own of [undefined, "mine"]) {
+    const deletions = new Set<string>();
+    let [seq, isDown, controller] = [5, true, new AbortController()];
+    const fetch: typeof globalThis.fetch = async (url, init) => {
+      if (init?.method !== "DELETE") return Response.json({ seq: seq++ });
+      deletions.add(`${url} ${new Headers(init.headers).get("idempotency-key")}`);
+      if (isDown) throw controller.abort();
+      return Response.json({ status: "deleted" });
+    };
+    const fresh = () => new Admin({ url: "http://127.0.0.1:1", token: "t", fetch });
+    const fail = (admin: Admin, key: string | undefined) => {
+      controller = new AbortController();
+      return admin.deleteSpace("a", { key, signal: controller.signal }).catch((error) => error.key);
+    };
+    const first = fresh();
+    const key = await fail(first, own);
+    assert.deepEqual([await fail(first, own ?? key), await fail(fresh(), key)], [key, key]);
+    isDown = false;
+    await fresh().deleteSpace("a", { key });
+    assert.equal(deletions.size, 1);
+    assert.match([...deletions].join(), own ? /seen=5 mine$/ : /seen=5 [-0-9a-f]{36}$/);
+  }
+});
+
+test("a deletion that cannot read its space gives the caller's key back", async () => {
+  const admin = new Admin({
+    url: "http://127.0.0.1:1",
+    token: "t",
+    fetch: () => Promise.reject(),
+    timeoutMs: 50,
+  });
+  await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
 });
