@@ -4,7 +4,9 @@
 
 **Cause.** A node whose clock is wrong refuses good tokens. The SDK asks a second node for that reason, but the command did not.
 
-**Fix.** It passes over the first 401 if it knows another node.
+**Fix.** If it knows other nodes, a 401 is final only once one of them agrees. If none answers, the error says so, and `watch` keeps trying.
+
+**What failed.** The first fix passed over the first 401, not the first node. Another tester of the clients restarted all nodes, and the one with a wrong clock was back first, so it was asked twice and `watch` ended.
 
 **Cost.** A bad token takes one more request to report.
 

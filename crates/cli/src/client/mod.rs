@@ -90,15 +90,18 @@ impl Client {
         let deadline = Instant::now() + if request.is_impatient { SHORT_PATIENCE } else { PATIENCE };
         // The last two are of nodes that never got the request, and of those that may have.
         let (mut refusals, mut obstacle, mut last_failure) = (0, None, None);
-        let mut wants_second_opinion = self.urls.len() > 1;
+        let mut first_to_refuse_token = None;
         loop {
             let url = &self.urls[self.current.get()];
             let failure = match self.attempt(url, request) {
-                // A node whose clock is wrong refuses good tokens.
-                Ok(Reply { status: 401, .. }) if wants_second_opinion => {
-                    (wants_second_opinion, refusals) = (false, 0);
-                    self.try_another_node();
-                    continue;
+                // A node whose clock is wrong refuses good tokens, so it takes another to agree.
+                Ok(reply @ Reply { status: 401, .. })
+                    if self.urls.iter().any(|other| other != url)
+                        && *first_to_refuse_token.get_or_insert(url) == url =>
+                {
+                    let cause = reply.success().err();
+                    obstacle = cause.map(|cause| anyhow!("only {url} answers, and it says: {cause}"));
+                    None
                 }
                 Ok(reply) if !matches!(reply.status, 429 | 502..=504) => {
                     let is_open = last_failure.is_some() || matches!(reply.status, 408 | 500..);

@@ -23,7 +23,7 @@ pub struct Files {
     cluster_folder: PathBuf,
     reported: Listing,
     last_seen: Listing,
-    /// Of all files, since an import that is missing may have any name.
+    /// Of all files, in hidden folders too, since an import that is missing may have any name.
     paths: Vec<PathBuf>,
     restless_looks: u32,
 }
@@ -39,14 +39,14 @@ impl Files {
         let mut files = Self { root, cluster_folder, reported, last_seen, paths, restless_looks: 0 };
         files.have_changed(false);
         files.reported = files.last_seen.clone();
+        files.note_paths();
         Ok(files)
     }
 
     /// A change counts once two looks in a row agree, so that half a file is not deployed.
     pub fn have_changed(&mut self, counts_any_new_file: bool) -> bool {
-        let paths = self.paths();
-        let now = self.list(&paths);
-        let has_new_paths = paths != self.paths && counts_any_new_file;
+        let now = self.list(&self.walk(|_| false));
+        let has_new_paths = counts_any_new_file && self.note_paths();
         if has_new_paths {
             self.reported.clear();
         }
@@ -55,15 +55,24 @@ impl Files {
         let has_settled = self.restless_looks == 0 && now != self.reported;
         if has_settled {
             self.reported = now.clone();
+            self.note_paths();
         }
-        (self.last_seen, self.paths) = (now, paths);
+        self.last_seen = now;
         has_settled
     }
 
-    fn paths(&self) -> Vec<PathBuf> {
+    /// Says whether they have changed. Hidden folders can be large, so not every look does this.
+    fn note_paths(&mut self) -> bool {
+        let paths = self.walk(|hidden| hidden.file_type().is_dir() && hidden.file_name() != ".git");
+        std::mem::replace(&mut self.paths, paths) != self.paths
+    }
+
+    fn walk(&self, takes_hidden: fn(&DirEntry) -> bool) -> Vec<PathBuf> {
         let is_own = |entry: &DirEntry| {
             let name = entry.file_name().to_string_lossy();
-            !name.starts_with('.') && name != "node_modules" && entry.path() != self.cluster_folder
+            (!name.starts_with('.') || takes_hidden(entry))
+                && name != "node_modules"
+                && entry.path() != self.cluster_folder
         };
         let entries =
             WalkDir::new(&self.root).min_depth(1).sort_by_file_name().into_iter().filter_entry(is_own);
@@ -86,6 +95,21 @@ impl Files {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_file_in_a_hidden_folder_counts_only_after_an_error() {
+        for had_problems in [true, false] {
+            let [project, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let hidden = project.path().join(".generated");
+            std::fs::create_dir(&hidden).unwrap();
+            std::fs::write(project.path().join("program.ts"), "1").unwrap();
+            let mut files = Files::under(project.path(), cluster.path()).unwrap();
+            let mut notices = || (0..3).any(|_| files.have_changed(had_problems));
+            assert!(!notices());
+            std::fs::write(hidden.join("x.ts"), "1").unwrap();
+            assert_eq!(notices(), had_problems);
+        }
+    }
 
     #[test]
     fn a_save_counts_although_other_files_keep_changing() {

@@ -81,6 +81,13 @@ fn one_nodes_refusal_of_the_token_is_not_final() {
     let run = |urls: [String; 2]| get_from(&urls.join(",")).output().unwrap();
     assert_eq!(stdout(&run([refusing(), node("200 OK", "2")])), "2\n");
     assert_contains(stderr(&run([refusing(), refusing()])), "expired");
+
+    let electing = address_of(|mut stream, number| {
+        read_head(&stream);
+        let status = if number == 0 { "503 Service Unavailable" } else { "200 OK" };
+        stream.write_all(&response(status, "2")).unwrap();
+    });
+    assert_eq!(stdout(&run([refusing(), format!("http://{electing}")])), "2\n");
 }
 
 #[test]
