@@ -11,7 +11,7 @@ since it passes. A write of the state that meets a full disk, as while a compact
 
 **A fetch still overshot.** A tester of the disks saw free disk fall to nothing where a fetch should stop at half the reserve. A trace of the files showed three causes. Rows in the write buffers were not counted (21 MiB).
 The disk is measured only five times a second (13 MiB). And each waiting copy wrote a first chunk twice a minute, for ever. Now the store gives its copies a number of bytes, less the buffers, and each chunk is taken from it.
-A copy without room drops its rows once and then writes nothing. That costs an early flush when the room runs out. The tests are `a_fetch_stops_at_its_room_between_two_measurements_and_then_writes_nothing` and `rows_count_as_buffered_until_they_are_on_the_disk`.
+A copy without room drops its rows once and then writes nothing. That costs a few early flushes when the room runs out, whose files bring the next compaction nearer. With real processes, a fetch that should stop at 32 MiB stopped at 25, since chunks that were asked for are still taken, and free disk then stayed there. But its sixteenth file set off a compaction, which filled the disk for two seconds, as below. The tests are `a_fetch_stops_at_its_room_between_two_measurements_and_then_writes_nothing` and `rows_count_as_buffered_until_they_are_on_the_disk`.
 
 **What is left.** The log that a repair keeps is not cut when the disk is nearly full, though it then grows only by accepted work.
 
