@@ -47,3 +47,28 @@ test("the console waits for an answer that keeps coming, but not for one that ha
     Promise.all(["/steady", "/stopping"].map((path) => api.send("GET", path).then(Number, (it) => it.name)))`);
   assert.deepEqual(outcomes, [7, "TimeoutError"]);
 });
+
+test("a large write gets its token after its place, and leaves the place if there is none", async (t) => {
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
+  const page = await (await browse(t))(url);
+  const outcomes = await page.evaluate(`(async () => {
+    const [now, sent] = [Date.now, []];
+    let [tokens, release] = [0, () => {}];
+    const released = new Promise((resolve) => { release = resolve; });
+    // The second call fails the writes that share it, up to four.
+    const token = async () => {
+      if (++tokens === 2) throw new RangeError();
+      return "e30." + btoa(JSON.stringify({ exp: Date.now() / 1000 + 60 })).replaceAll("=", "") + "." + tokens;
+    };
+    const fetch = async (url, { headers }) => {
+      if (headers && sent.push(headers.get("authorization").at(-1)) === 4) release();
+      await released;
+      Date.now = () => now() + 100_000;
+      return Response.json({ seq: 1 });
+    };
+    const client = new loaded.Client({ url: "${url}", space: "s", token, fetch, timeoutMs: ${PATIENCE_MS} });
+    await Promise.allSettled(Array.from({ length: 12 }, (_, n) => client.put("d" + n, "x".repeat(1e5))));
+    return sent.join("");
+  })()`);
+  assert.match(`${outcomes}`, /^11113{4,7}$/);
+});

@@ -24,7 +24,7 @@ export class Rebuffs {
     return this.#by.size < Math.min(NODES_TO_AGREE, this.nodes.count) ? "leave" : "final";
   }
 
-  /** After a failure of another kind, in which the token may have grown old. */
+  /** After a wait or a failure of another kind, in which the token may have grown old. */
   allowRenewal(): void {
     this.#isRenewed = false;
   }

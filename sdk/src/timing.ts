@@ -5,7 +5,7 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 /** Calls `action` after `ms`, unless the function that it returns is called first. */
 export function after(ms: number, action: () => void): () => void {
-  const timer = setTimeout(action, Math.min(ms, LONGEST_TIMER_MS));
+  const timer = setTimeout(action, Math.max(0, Math.min(ms, LONGEST_TIMER_MS)));
   return () => clearTimeout(timer);
 }
 

@@ -14,7 +14,7 @@ import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
 import { backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
-import { hasFewConnections, placeForUpload } from "./uploads.js";
+import { hasFewConnections, type Place, placeForUpload } from "./uploads.js";
 
 export interface CallOptions {
   /** How long to keep trying. The default is the client's. */
@@ -90,6 +90,19 @@ export class Transport {
     this.#openKeys.delete(oldest);
   }
 
+  /** Leaves `place` unless it gives a token. */
+  async #token(stop: Stop, place?: Place): Promise<{ token: string; renewAt: number }> {
+    stop.listener = place?.leave;
+    try {
+      const { text, renewAt } = await this.tokens.get();
+      stop.throwIfStopped();
+      return { token: checkedToken(text), renewAt };
+    } catch (error) {
+      place?.leave();
+      throw error;
+    }
+  }
+
   async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
     let attemptMs = FIRST_ATTEMPT_MS;
     let rebuffs: Rebuffs | undefined;
@@ -98,9 +111,9 @@ export class Transport {
     };
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
-      const token = checkedToken((await this.tokens.get()).text);
-      stop.throwIfStopped();
+      let { token, renewAt } = await this.#token(stop);
       const place = needsPlace ? await placeForUpload(this.nodes, stop) : undefined;
+      if (place) ({ token, renewAt } = await this.#token(stop, place));
       const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
@@ -120,6 +133,8 @@ export class Transport {
         trail.unanswered = wasUnanswered;
         if (answer.status !== 401) throw refusal(answer.status, answer.body?.error);
         rebuffs ??= new Rebuffs(this.nodes, this.tokens);
+        // A token that grew old in a queue or on a slow link says nothing of the next.
+        if (Date.now() >= renewAt) rebuffs.allowRenewal();
         const next = rebuffs.add(url, token);
         if (next === "final") throw refusal(answer.status, answer.body?.error);
         if (next === "renew") continue;

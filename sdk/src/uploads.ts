@@ -24,7 +24,10 @@ export function placeForUpload(nodes: Nodes, stop: Stop): Promise<Place> {
       const count = (step: number) => underWay.set(url, (underWay.get(url) ?? 0) + step);
       if (underWay.get(url) === UPLOADS_TO_A_NODE) return false;
       count(1);
+      let hasLeft = false;
       const leave = () => {
+        if (hasLeft) return;
+        hasLeft = true;
         count(-1);
         // By then a node that has failed this upload has been left.
         setTimeout(admit);

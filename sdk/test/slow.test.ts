@@ -3,9 +3,11 @@ import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { UnsecuredJWT } from "jose";
 import { Client, type RequestError } from "tidewell";
 import WebSocket from "ws";
 import { probeDuringUpload } from "../src/body.js";
+import { after } from "../src/timing.js";
 import { pretendNode } from "./pretend.js";
 import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
 
@@ -73,6 +75,23 @@ describe("slowness", { concurrency: true }, () => {
     await eventually("the watch", () => isAsked);
   });
 
+  test("tokens that grow old on their way are renewed, however often", async () => {
+    const expired = { error: { code: "unauthorized", message: "the token has expired", retryable: false } };
+    const token = () => new UnsecuredJWT({}).setExpirationTime(Date.now() / 1000 + 3).encode();
+    let attempts = 0;
+    const fetch = async () =>
+      ++attempts > 2 ? Response.json({ seq: 1 }) : sleep(3000, Response.json(expired, { status: 401 }));
+    const client = new Client({
+      url: "http://127.0.0.1:1",
+      space: "s",
+      token,
+      fetch,
+      timeoutMs: PATIENCE_MS,
+    });
+    await client.commit({});
+    assert.equal(attempts, 3);
+  });
+
   test("a watch that no node would take fails, and is not tried for ever", async (t) => {
     const [{ url }, errors] = [await pretendNode(t), [] as Error[]];
     const client = new Client({ url, space: "s", token: "t".repeat(33_000), WebSocket });
@@ -118,4 +137,10 @@ describe("slowness", { concurrency: true }, () => {
     await script.prints(/finished/);
     await eventually("the script to end", () => !script.isRunning);
   });
+});
+
+test("a timer that is overdue is not set below zero, of which Node.js 24 warns", (t) => {
+  const set = t.mock.method(globalThis, "setTimeout");
+  after(-5, () => {})();
+  assert.equal(set.mock.calls[0]?.arguments[1], 0);
 });
