@@ -209,6 +209,17 @@ fn a_request_that_was_failing_when_all_nodes_died_goes_on_under_its_key() {
 }
 
 #[test]
+fn a_programs_authorization_header_replaces_the_urls_user() {
+    let server = Server::start(vec!["200 OK".into()]);
+    let space = caller_on(cluster_that_may_reach(&server));
+    let url = server.url().replace("://", "://ada:hunter2@");
+    space.run("ask", json!({ "url": url, "headers": { "Authorization": "Bearer own" } }));
+    let request = eventually("the request", || server.requests().pop());
+    let sent: Vec<_> = request.lines().filter_map(|line| line.strip_prefix("authorization: ")).collect();
+    assert_eq!(sent, ["Bearer own"]);
+}
+
+#[test]
 fn secrets_are_write_only_and_need_the_right_to_deploy() {
     let space = Space::running(CALLER);
     let message = space.send("PUT secrets/api", "hunter2").fails(400, "bad_request");

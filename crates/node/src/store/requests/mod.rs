@@ -141,7 +141,9 @@ fn request_for(job: &HttpJob, method: Method, mut url: Url) -> anyhow::Result<Re
     if !url.username().is_empty() || url.password().is_some() {
         let pair = format!("{}:{}", url.username(), url.password().unwrap_or_default());
         let encoded = BASE64_STANDARD.encode(&*percent_decode_str(&pair).decode_utf8_lossy());
-        request = request.header(AUTHORIZATION, format!("Basic {encoded}"));
+        if !job.headers.iter().any(|(name, _)| AUTHORIZATION == name.as_str()) {
+            request = request.header(AUTHORIZATION, format!("Basic {encoded}"));
+        }
         url.set_username("").and(url.set_password(None)).expect("an allowed URL has a host");
     }
     for (name, value) in &job.headers {
