@@ -8,6 +8,6 @@
 
 Always firing the first value would be simpler, but would run the triggers of programs that have come to rely on a quiet deploy.
 
-**Cost.** In doubt the first value fires, without `before`: after 16,384 writes, or a handover between the value's first wave and its first value.
+**Cost.** In doubt the first value fires, without `before`: after a handover between the value's first wave and its first value.
 
 **Test.** `a_first_value_fires_its_own_program_only_if_it_holds_a_change`.

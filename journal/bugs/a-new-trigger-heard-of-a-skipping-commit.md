@@ -12,4 +12,4 @@
 
 **Cost.** After such a deploy, writes wait as they do after a skipping commit. The new trigger is not told what the deploy itself does to those values, since one evaluation gives both changes.
 
-**Tests.** `a_new_trigger_hears_nothing_of_an_earlier_import`, `writes_wait_for_a_newly_followed_value_…`, `a_newly_followed_value_…` and `a_new_follower_…`.
+**Tests.** `a_new_trigger_hears_nothing_of_an_earlier_import`, `writes_wait_for_a_newly_followed_value_…`, `writes_are_told_apart_from_an_import_that_…`, `a_write_that_waits_too_long_for_…`, `a_newly_followed_value_…` and `a_new_follower_…`.

@@ -12,8 +12,12 @@
 
 **Limits.** If both kinds of write changed its inputs, it fires once for both: no state between them could be computed.
 
-**A wave without room for its inputs.** The store cannot follow an input that is still marked stale, so the value fired. The real executor made such waves in the scheduler's tests, with 100 or 400 bytes of room, whenever a client read the value. Now a followed value that has been stuck, or was stale at a handover, takes room only after all that it rests on (`committing/overdue.rs`). A read of it can wait some waves longer. It loses that place once it goes out of date anew, or steady writes to its inputs could starve it.
+**A wave without room for its inputs.** The store cannot follow an input that is still marked stale, so the value fired. The real executor made such waves in the scheduler's tests, with 100 or 400 bytes of room, whenever a client read the value. Now a followed value that has been stuck, or was stale at a handover, takes room only after all that it rests on (`committing/overdue.rs`). A read of it can wait some waves longer. It loses that place only if a wave has left it out and a commit that fires triggers then changes what it read: it will fire anyway, and steady writes could starve it.
 
-**Still open.** It fires if its wave has no room for all the marks of other values, or if a second import makes it stale again between its computation and its wave while its inputs fill that wave. To mute it in that doubt would lose ordinary writes' triggers. Both are reasoned from the code: one try with 70 other stale values and 100 bytes of room did not show the first. To hold the value back until a wave has room for all marks was not built, since writes to unrelated values could starve it. `known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire` shows the store's side with hand-made waves.
+**A second import just before its wave.** At first any change cost the value that place, so it went ahead of its inputs and fired for the two imports. Now it keeps it. So steady imports that fill every wave with its inputs can keep a read of it waiting until they pause.
 
-**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.
+**A wave without room for the marks of others.** The store could not trust the graph, so the value fired. Now the wave names the values whose part of the graph it leaves up to date, and the store follows those. Only a value in a cycle that a full wave splits is still in doubt, and it holds an error.
+
+**A write that overtook its wave.** The store found the note of a write that the value did not hold yet, and fired for the import alone. Now it refuses that wave as a conflict, and the value is computed again. Under steady writes the holder takes a turn.
+
+**Tests.** `a_value_that_cannot_be_computed_after_an_import_fires_only_for_…`, `an_import_does_not_mute_a_value_that_could_not_be_computed_after_a_write`, and `a_value_that_cannot_be_computed_stays_muted_through_…`, which are two, and `…_stays_muted_though_what_it_reads_fills_many_waves`. `overdue::a_muted_value_…` and `a_write_that_overtakes_…` show the last three cases with the real executor. The scheduler's random histories now demand every ordinary write's trigger also where loads fail.

@@ -6,12 +6,10 @@
 
 **Cause.** The check used the footprint that serves conflicts, which stands for everything beyond 1,024 edges. And the executor dropped its record of writes at 16,384 ids.
 
-**Fix.** The check follows all edges. A full record joins the ids that have most in common into stretches, so writes under other prefixes stay apart from the inputs.
+**Fix.** The check follows all edges. The store notes each written id on disk from the deploy until the first values are stored, as it does for muted values. If the executor's record overflows, it leaves those values to the store: each goes after its inputs and names its deploy, and the store follows the graph through its notes.
 
-**Cost.** One walk through all that a first value rests on, if anything was written before it is stored.
+**What failed.** At first a full record joined neighbouring ids into stretches. A listing within a stretch still counted as written, and so did an input that had left the cache. What a value reads is not known until it has been computed, so no record of bounded size is exact.
 
-**Inputs within a joined stretch** counted as written. Now the document settles it: one that exists is unwritten if its version is no later than the deploy, and an absent one if it is not in a second record, of deletions alone. That record can double the memory of the first.
+**Cost.** One walk through all that a first value rests on, if anything was written before it is stored. Until then each written id takes a small row, and so does each program of the deploy or upgrade. The header has one more field.
 
-**Still open.** A listing within a joined stretch counts as written, since the cache need not hold its documents. So does an input that has left the cache, or an absent one within a joined stretch of deletions. Only the listing has a test. What a value reads is not known until it has been computed, so no record of bounded size is exact. An exact one would have to be on disk, as that for muted values is. That has not been tried.
-
-**Tests.** `a_wide_first_value_fires_…`, `a_first_value_is_told_apart_from_many_writes_to_other_documents`, `a_first_value_whose_input_lies_among_…` and `known_issue_a_first_value_fires_if_its_listing_lies_among_very_many_written_ids`.
+**Tests.** `a_wide_first_value_fires_…`, `a_first_value_is_told_apart_from_…`, which are two, `a_first_value_whose_input_lies_among_…`, `a_first_value_whose_listing_lies_among_…` and `writes_are_noted_only_until_first_values_are_stored`.

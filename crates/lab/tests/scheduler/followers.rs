@@ -24,7 +24,7 @@ pub fn following(ops: Vec<Op>) -> World {
     world
 }
 
-fn slow_down_waves(world: &mut World, delay: Millis) {
+pub fn slow_down_waves(world: &mut World, delay: Millis) {
     world.filter = Box::new(move |message| {
         Some(if matches!(message, Message::Call { request: Request::Wave(_), .. }) { delay } else { 0 })
     });
@@ -242,9 +242,10 @@ fn a_first_value_whose_input_lies_among_very_many_written_ids_fires_only_if_that
 }
 
 #[test]
-#[should_panic(expected = "a write to a neighbour fired")]
-fn known_issue_a_first_value_fires_if_its_listing_lies_among_very_many_written_ids() {
-    assert_eq!(first_values_told(list("a/25005/"), neighbours()), 0, "a write to a neighbour fired");
+fn a_first_value_whose_listing_lies_among_very_many_written_ids_fires_only_if_that_has_changed() {
+    assert_eq!(first_values_told(list("a/25005/"), neighbours()), 0);
+    assert_eq!(first_values_told(list("a/25005/"), ["a/25005/1".into()].into_iter().chain(neighbours())), 1);
+    assert_eq!(first_values_told(list("a/25005/"), neighbours().chain(["a/25005/1".into()])), 1);
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod metered;
 mod muting;
 mod oracle;
 mod outbox;
+mod overdue;
 mod queries;
 mod random;
 mod reference;

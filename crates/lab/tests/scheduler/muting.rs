@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use tidewell_executor::Config;
 use tidewell_model::index::Ask;
 use tidewell_model::request::{LoadFault, Refusal, Request, Response};
-use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
+use tidewell_model::wave::Wave;
 use tidewell_model::{ErrorCode, Json, Message};
 
 use crate::followers::{NOTHING, following, told};
 use crate::language::{Op, get, id, increment, list, name};
 use crate::user::SPACE;
-use crate::world::{Setup, World};
+use crate::world::World;
 
-fn import(world: &mut World, doc: &str, value: u64) -> Result<(), ErrorCode> {
+pub fn import(world: &mut World, doc: &str, value: u64) -> Result<(), ErrorCode> {
     let call = world.commit_as(SPACE, vec![(id(doc), Some(Json::of(&value)))], true);
     world.answer(call).map(drop).map_err(|refusal| match refusal {
         Refusal::Error(error) => error.code,
@@ -92,8 +91,7 @@ fn a_value_that_cannot_be_computed_after_an_import_holds_up_no_handler() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: other programs wait through the outage")]
-fn known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_programs() {
+fn an_outage_of_a_followed_value_after_an_import_holds_up_no_other_program() {
     let mut world = following(vec![get("imported"), get("far")]);
     world.deploy_plain(&["other"]);
     world.settle();
@@ -104,7 +102,7 @@ fn known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_prog
     world.run_for(20_000);
     let has_gone_on = world.is_done(&event);
     world.run_until("the event ends", |world| world.is_done(&event));
-    assert!(has_gone_on, "known issue: other programs wait through the outage");
+    assert!(has_gone_on, "other programs wait through the outage");
 }
 
 /// Returns once the write is taken.
@@ -129,7 +127,7 @@ fn beside_a_failed_load(is_indirect: bool) -> World {
     world
 }
 
-fn told_once_mended(mut world: World) -> usize {
+pub fn told_once_mended(mut world: World) -> usize {
     world.run_for(100);
     world.clear_faults();
     world.settle();
@@ -218,7 +216,8 @@ fn a_value_that_cannot_be_computed_stays_muted_through_any_number_of_other_write
 }
 
 /// The first wave of a holder that finds all values stale, and an import that no wave has consumed.
-fn first_wave_after_an_upgrade(mut world: World) -> Arc<Wave> {
+fn first_wave_after_an_upgrade() -> Arc<Wave> {
+    let mut world = World::default();
     let derived =
         vec![("far", vec![get("@p/near")]), ("near", vec![get("imported")]), ("own", vec![get("other")])];
     world.deploy_following("p", &["@p/"], derived);
@@ -246,20 +245,7 @@ fn first_wave_after_an_upgrade(mut world: World) -> Arc<Wave> {
 
 #[test]
 fn the_first_wave_after_an_upgrade_names_the_followed_values_that_no_change_bears_on() {
-    assert_eq!(first_wave_after_an_upgrade(World::default()).untouched, [id("@p/own")]);
-}
-
-#[test]
-fn the_first_wave_after_an_upgrade_has_room_for_those_values_before_any_other() {
-    let executor = Config { derived_bytes: 100, ..Config::new(0, 0) };
-    let mut world = World::new(Setup { executor, ..Setup::default() });
-    let names = Vec::from_iter((0..50).map(|n| format!("v{n}")));
-    world.deploy("a", names.iter().map(|name| (name.as_str(), vec![get("other")])).collect());
-    let first = first_wave_after_an_upgrade(world);
-    assert_eq!(first.stale_count, ALL_STALE);
-    let is_marked =
-        |it: &DerivedUpdate| matches!(it, DerivedUpdate::Mark { id, stale: true } if id.as_str() == "@p/own");
-    assert!(first.derived.iter().any(is_marked), "{:?}", first.derived);
+    assert_eq!(first_wave_after_an_upgrade().untouched, [id("@p/own")]);
 }
 
 /// A skipping commit waits in vain for a followed value whose input has an outage.
@@ -322,38 +308,20 @@ fn a_new_trigger_hears_nothing_of_an_earlier_import() {
     }
 }
 
-/// How often a value fires that could not be computed after an import, once it is read. It reads twenty others, which
-/// fill several waves.
-fn told_through_small_waves(derived_bytes: usize, doc: &str, moves: bool) -> usize {
-    let executor = Config { derived_bytes, ..Config::new(0, 0) };
-    let mut world = World::new(Setup { executor, ..Setup::default() });
-    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
-    let reads = ["broken", "imported", "written"].map(get);
-    let mut values = Vec::from_iter(names.iter().map(|name| (name.as_str(), reads.to_vec())));
-    values.push(("v", names.iter().map(|name| get(&format!("@p/{name}"))).collect()));
-    world.deploy_following("p", &["@p/v"], values);
-    world.settle();
-    world.fault("broken", LoadFault::Fail);
-    world.evict();
-    import(&mut world, "imported", 100).unwrap();
-    write(&mut world, doc, false);
-    world.run_for(100);
-    world.clear_faults();
-    if moves {
-        world.evict();
-    }
-    world.value("@p/v");
-    told_once_mended(world)
-}
-
 #[test]
-fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
-    for derived_bytes in [100, 400, 1_600] {
-        for (doc, changes) in [("other", 0), ("written", 1)] {
-            for moves in [false, true] {
-                let told = told_through_small_waves(derived_bytes, doc, moves);
-                assert_eq!(told, changes, "{derived_bytes} {doc} {moves}");
-            }
-        }
+fn writes_are_told_apart_from_an_import_that_a_new_trigger_waits_for() {
+    for by_handler in [false, true] {
+        let mut world = World::default();
+        world.deploy("p", vec![("v", vec![get("slow"), get("imported"), get("written")])]);
+        world.settle();
+        world.fault("slow", LoadFault::Delay(500));
+        world.evict();
+        import(&mut world, "imported", 100).unwrap();
+        let call = world.deploy_following("ear", &["@p/v"], vec![]);
+        world.answer(call).unwrap();
+        write(&mut world, "written", by_handler);
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))], "{by_handler}");
+        world.finish();
     }
 }

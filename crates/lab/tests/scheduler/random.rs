@@ -284,29 +284,43 @@ fn act_and_harm(seed: u64, has_indexes: bool) {
 
 #[test]
 fn triggers_hear_of_each_change_of_a_derived_value_once_and_of_nothing_else() {
-    for seed in seeds(0..300) {
-        let mut dice = Dice { has_indexes: seed.is_multiple_of(3), has_triggers: true, ..Dice::new(seed) };
-        let mut setup = dice.setup(seed);
-        setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
-        let mut world = World::new(setup);
-        world.deploy_plain(&["sink", "away:sink"]);
-        world.deploy_following("ear", &["@"], Vec::new());
-        PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
-        let (pause, calm, imports) =
-            (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]), dice.pick(&[0, 10]));
-        for _ in 0..150 {
-            match dice.below(100) {
-                0..2 => dice.remove_and_bring_back(&mut world),
-                chance if chance < imports => drop(world.commit_as(SPACE, dice.writes(), true)),
-                _ => dice.act(&mut world),
+    seeds(0..300).for_each(|seed| follow_and_harm(seed, false));
+}
+
+#[test]
+fn triggers_hear_of_each_write_through_long_outages() {
+    seeds(0..100).for_each(|seed| follow_and_harm(seed, true));
+}
+
+fn follow_and_harm(seed: u64, has_outages: bool) {
+    let mut dice = Dice { has_indexes: seed.is_multiple_of(3), has_triggers: true, ..Dice::new(seed) };
+    let mut setup = dice.setup(seed);
+    setup.executor.derived_bytes = dice.pick(&[100, 4 << 20]);
+    let mut world = World::new(setup);
+    world.deploy_plain(&["sink", "away:sink"]);
+    world.deploy_following("ear", &["@"], Vec::new());
+    PROGRAMS.iter().for_each(|program| dice.deploy(&mut world, program));
+    let (pause, calm, imports) = (dice.pick(&[1, 4, 30]), dice.pick(&[15, 60, 10_000]), dice.pick(&[0, 10]));
+    for _ in 0..150 {
+        match dice.below(100) {
+            0..2 => dice.remove_and_bring_back(&mut world),
+            chance if chance < imports => drop(world.commit_as(SPACE, dice.writes(), true)),
+            97.. if has_outages => {
+                world.clear_faults();
+                world.run_for(500);
+                world.fault(dice.pick(&["a/", "a/1", "b/1", "@p1/"]), LoadFault::Flaky(10_000));
+                world.evict();
+                world.commit_as(SPACE, dice.writes(), true);
+                world.run_for(dice.pick(&[2_000, 4_000]));
             }
-            if dice.below(calm) == 0 {
-                dice.harm(&mut world);
-            }
-            world.run_for(dice.below(pause + 1));
+            _ => dice.act(&mut world),
         }
-        world.finish();
+        if dice.below(calm) == 0 {
+            dice.harm(&mut world);
+        }
+        world.run_for(dice.below(pause + 1));
     }
+    world.finish();
 }
 
 #[test]

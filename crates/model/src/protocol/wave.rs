@@ -1,5 +1,7 @@
 //! A wave: one atomic commit of many runs.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::event::{LogLine, Outcome};
@@ -149,6 +151,8 @@ pub struct Wave {
     pub stale_count: u64,
     /// Though some are stale, those that triggers follow are current, or cannot be computed for a failed load.
     pub followed_are_current: bool,
+    /// They are not current, but would be without some that have long waited through an outage. Those are marked stale.
+    pub followed_are_parked: bool,
     /// Its writes leave no followed value to be computed.
     pub spares_followed: bool,
     /// It has no runs, and is to be refused if writes must still wait for the followed values.
@@ -156,6 +160,11 @@ pub struct Wave {
     /// The followed values that no mark or change bore on when the holder found that all values count as stale.
     /// If an upgrade made them so, any change of these is its correction. Sorted.
     pub untouched: Vec<DocId>,
+    /// Those of its values that the store may have to follow through the graph, and whose part of it the wave leaves up to
+    /// date. A first value of which the holder cannot say whether it is initial has the seq of its deploy.
+    pub traceable: BTreeMap<DocId, Option<Seq>>,
+    /// Some value that its own program follows has yet to be stored for the first time, so writes must still be noted.
+    pub awaits_first_values: bool,
     /// In the order in which they ran.
     pub handled: Vec<Handled>,
     /// Logs of derived values that this wave recomputed.

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::IndexSpec;
 use crate::limits::{SOURCE_BYTES, SOURCE_MAP_BYTES};
-use crate::{ApiError, CodeHash, ErrorCode, Json, Name, Text};
+use crate::wave::is_under;
+use crate::{ApiError, CodeHash, DocId, ErrorCode, Json, Name, Text};
 
 /// Starts the last line of a source that has an inline source map.
 pub const MAP_COMMENT: &str = "//# sourceMappingURL=data:application/json;";
@@ -39,6 +40,13 @@ impl Manifest {
     /// Whether an executor must hear of direct writes, though no event is pending.
     pub fn derives(&self) -> bool {
         !self.derived.is_empty() || !self.indexes.is_empty()
+    }
+
+    /// The derived values of the program that its own triggers follow.
+    pub fn own_followed_values<'a>(&'a self, program: &'a Name) -> impl Iterator<Item = DocId> + 'a {
+        let names = self.derived.iter().filter(|_| !self.triggers.is_empty());
+        let ids = names.map(|name| DocId::derived(program, name));
+        ids.filter(|id| self.triggers.iter().any(|prefix| is_under(id, prefix)))
     }
 }
 

@@ -90,6 +90,9 @@ pub struct Header {
     pub muted_since: Seq,
     /// How many rows of the graph are muted. Writes are noted while there are any.
     pub muted_marks: u64,
+    /// The last deploy of a program that follows a value of its own, or 0 once all such values have been stored. Writes
+    /// are noted until then.
+    pub first_values_since: Seq,
     pub has_noted_writes: bool,
     /// `None` if no timer is held.
     pub stopwatch: Option<Stopwatch>,

@@ -22,7 +22,8 @@ pub const DOCS: Family<DocId, Versioned> = Family::new(Data, b'd', "document");
 pub const DERIVED: Family<DocId, Versioned> = Family::new(Data, b'v', "derived value");
 pub const INDEXES: Family<DocId, Versioned> = Family::new(Data, b'i', "row of an index");
 pub const GRAPH: Family<DocId, GraphRow> = Family::new(Data, b'g', "graph node");
-/// The seq of the last write that fired triggers, while a muted value was stale. A deploy is under `@program/`.
+/// The seq of the last write that fired triggers, while a muted value was stale or a first value was awaited.
+/// A deploy is under `@program/`. A derived value's id says that an upgrade's correction of it must fire.
 pub const WRITTEN: Family<Text, Seq> = Family::new(Data, b'a', "note of a write");
 /// It counts only while the header says `Joining`.
 pub const JOINING: Family<(), Joining> = Family::new(Data, b'j', "list of new triggers");

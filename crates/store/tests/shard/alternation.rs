@@ -295,6 +295,20 @@ fn writes_wait_for_a_newly_followed_value_that_is_behind_an_import() {
 }
 
 #[test]
+fn a_write_that_waits_too_long_for_a_newly_followed_value_is_refused() {
+    for skips in [false, true] {
+        let world = &mut unfollowed();
+        world.ok("a", change(true));
+        world.ok("a", deploy("q", code("ear", &[], &["@p/"])));
+        let call = world.send("a", change(skips));
+        world.pass(4_000);
+        assert!(!world.replies.contains_key(&call));
+        world.pass(4_000);
+        assert_eq!(code_of(world.replies.remove(&call).unwrap()), ErrorCode::Unavailable);
+    }
+}
+
+#[test]
 fn a_new_follower_mutes_no_value_that_was_followed_before() {
     for (program, fired) in [("q", 1), ("r", 2)] {
         let world = &mut unfollowed();
@@ -339,24 +353,30 @@ fn a_newly_followed_value_that_cannot_be_computed_holds_no_write_and_stays_muted
 }
 
 #[test]
-#[should_panic(expected = "known issue: the correction stays muted")]
-fn known_issue_a_wave_without_room_for_its_marks_leaves_a_correction_muted() {
-    let fired = [true, false].map(|has_room| {
-        let world = &mut upgraded(true);
-        world.commit_wave("a", |wave| {
-            (wave.stale_count, wave.untouched) = (if has_room { 1 } else { ALL_STALE }, vec![id("@p/d")]);
-            wave.derived.extend(has_room.then(|| DerivedUpdate::Mark { id: id("@p/d"), stale: true }));
-        });
-        correct(world, &[]);
-        world.pending("a").len()
-    });
-    assert!(fired != [1, 0], "known issue: the correction stays muted");
-    assert_eq!(fired, [1, 1]);
+fn corrections_fire_though_the_first_wave_has_no_room_for_their_marks() {
+    for (untouched, fired) in [("@p/d", 1), ("@p/other", 0)] {
+        for is_marked_later in [false, true] {
+            let world = &mut upgraded(true);
+            world.commit_wave("a", |wave| {
+                (wave.stale_count, wave.untouched) = (ALL_STALE, vec![id(untouched)])
+            });
+            world.change_leader();
+            world.pass(100);
+            world.commit_wave("a", |wave| wave.stale_count = ALL_STALE);
+            if is_marked_later {
+                world.commit_wave("a", |wave| {
+                    (wave.stale_count, wave.followed_are_current) = (1, true);
+                    wave.derived.push(DerivedUpdate::Mark { id: id("@p/d"), stale: true });
+                });
+            }
+            correct(world, &["@p/d"]);
+            assert_eq!(world.pending("a").len(), fired, "{untouched} {is_marked_later}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the value fires for the import")]
-fn known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fire() {
+fn a_muted_value_is_spared_only_if_the_store_can_follow_its_inputs() {
     let reading_inner = |value| {
         let mut update = derived("@p/d", value);
         if let DerivedUpdate::Set { node: Some(node), .. } = &mut update {
@@ -364,7 +384,8 @@ fn known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fir
         }
         update
     };
-    let fired = [(0, false), (ALL_STALE, false), (1, true)].map(|(stale_count, postpones_input)| {
+    let waves = [(0, false, false), (ALL_STALE, true, false), (ALL_STALE, false, false), (1, false, true)];
+    let fired = waves.map(|(stale_count, is_traceable, postpones_input)| {
         let world = &mut following();
         world.commit_wave("a", |wave| wave.derived = vec![derived("@p/inner", "1"), reading_inner("1")]);
         world.ok("a", change(true));
@@ -378,11 +399,12 @@ fn known_issue_a_wave_without_room_for_its_marks_or_nodes_lets_a_muted_value_fir
             let postponed = DerivedUpdate::Mark { id: id("@p/inner"), stale: true };
             let inner = if postpones_input { postponed } else { derived("@p/inner", "2") };
             (wave.stale_count, wave.derived) = (stale_count, vec![reading_inner("2"), inner]);
+            wave.traceable.extend(is_traceable.then(|| (id("@p/d"), None)));
         });
         world.pending("a").len()
     });
-    assert!(fired != [0, 1, 1], "known issue: the value fires for the import");
-    assert_eq!(fired, [0; 3]);
+    // A holder sends the last two only for a value whose input another write has changed.
+    assert_eq!(fired, [0, 0, 1, 1]);
 }
 
 #[test]

@@ -75,6 +75,13 @@ fn write_keys_and_tokens(world: &mut World) {
     keys::delete(world, "z", "key");
 }
 
+/// In a space of its own, since it takes no more writes.
+fn follow_a_value_behind_an_import(world: &mut World) {
+    world.ok("j", deploy("p", code("first", &["d"], &["x"])));
+    world.ok("j", Request::Commit(Commit { skips_triggers: true, ..commit(&[("doc", Some("1"))]) }));
+    world.ok("j", deploy("p", code("second", &["d"], &["@p/"])));
+}
+
 #[test]
 fn the_stored_format_has_not_changed() {
     let world = &mut World::new(Mode::Warm);
@@ -86,12 +93,13 @@ fn the_stored_format_has_not_changed() {
     write_keys_and_tokens(world);
     world.ok("a", deploy("r", code("old", &[], &[])));
     world.ok("a", Request::Upgrade { from: CodeHash::of("old"), to: code("source", &["d"], &["x"]) });
+    follow_a_value_behind_an_import(world);
     // Starts the request that has a secret.
     world.pass(10);
 
     let rows = &world.disk.tables.0;
     let families: BTreeSet<_> = rows.keys().map(|(table, key)| (table, key.get(10))).collect();
-    assert_eq!(families.len(), 31, "the header and every family of rows");
+    assert_eq!(families.len(), 33, "the header and every family of rows");
     let mut dump = String::new();
     for ((table, key), row) in rows {
         writeln!(dump, "{table:?} {} {}", key.escape_ascii(), row.escape_ascii()).unwrap();

@@ -6,6 +6,8 @@
 //! marked stale. That and the change rows are all that the next holder of the lease needs. A wave that has no
 //! room even for its marks says that everything is stale, until later ones have brought the rest.
 
+use std::collections::BTreeMap;
+
 use tidewell_model::event::LogLine;
 use tidewell_model::hops::Hops;
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, GraphNode, Input};
@@ -25,6 +27,7 @@ pub struct DerivedPart {
     pub undo: Vec<(CellIx, Ledger)>,
     pub logs: Vec<(DocId, Vec<LogLine>)>,
     pub stale_count: u64,
+    pub traceable: BTreeMap<DocId, Option<Seq>>,
     lacks_marks: bool,
     /// What values, inputs, logs and removals have taken.
     bytes: usize,
@@ -61,16 +64,16 @@ impl Space {
         let for_awaited = ANSWER_BYTES.saturating_sub(self.graph.rows.bytes + self.journal.bytes());
         self.graph.unsent_bytes = 0;
         self.on_rows_sent();
-        let mut unsent = std::mem::take(&mut self.graph.unsent);
-        // Only this wave's marks can tell the store that their changes are corrections.
-        unsent.sort_by_key(|ix| self.followers.untouched.binary_search(&self.cache[*ix].id).is_err());
+        let (unsent, mut overdue) = (std::mem::take(&mut self.graph.unsent), Vec::new());
         for ix in self.with_inputs_first(unsent) {
             self.drop_unchanged_value(ix);
             let (before, logs) = (self.cache[ix].ledger, part.logs.len());
             let update = if self.cache[ix].id.is_index_row() {
                 self.row_update(ix, &mut part)
             } else {
-                let max_bytes = match self.goes_after_its_inputs(ix) {
+                let is_overdue = self.goes_after_its_inputs(ix);
+                overdue.extend(is_overdue.then_some(ix));
+                let max_bytes = match is_overdue {
                     // An input's mark may have been left as it was.
                     true if part.mark_bytes == 0 => 0,
                     false if awaited.contains(&ix) => max_bytes + for_awaited,
@@ -88,6 +91,7 @@ impl Space {
         }
         part.stale_count =
             if part.lacks_marks { ALL_STALE } else { part.stale_count + self.graph.dirty_count };
+        part.traceable = self.sort_out_overdue(overdue);
         part.values().for_each(|ix| self.assert_is_current(ix));
         part
     }
@@ -132,6 +136,7 @@ impl Space {
             && cell.pending() == cell.stored()
         {
             cell.ledger.value_changed = false;
+            self.newborn.forget(&cell.id);
             self.cache.set_pending(ix, None);
         }
     }
@@ -208,7 +213,12 @@ impl Space {
         let stored = if stale { StoredNode::Stale } else { StoredNode::Fresh };
         let cell = &mut self.cache[ix];
         let before = cell.ledger;
-        cell.ledger = Ledger { stored, stored_bytes: before.stored_bytes, ..Ledger::default() };
+        cell.ledger = Ledger {
+            stored,
+            stored_bytes: before.stored_bytes,
+            is_overdue: before.is_overdue && stale,
+            ..Ledger::default()
+        };
         let id = cell.id.clone();
         let value = cell.pending().filter(|_| before.value_changed).cloned().flatten();
         let node = cell.node.as_mut()?;
@@ -272,6 +282,7 @@ impl Space {
             (ledger.stored, ledger.stored_bytes) = (before.stored, before.stored_bytes);
             ledger.value_changed |= before.value_changed;
             ledger.inputs_changed |= before.inputs_changed;
+            ledger.is_overdue |= before.is_overdue;
             ledger.hops = nearest(ledger.hops, before.hops);
             self.list_unsent(ix);
             let cell = &self.cache[ix];

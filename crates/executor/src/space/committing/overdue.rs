@@ -1,18 +1,53 @@
 //! A followed value that could not be computed for a while takes a wave's room only after all that it rests on.
 //!
-//! The store follows its inputs to tell whether it fires, and takes one that is still marked stale for written.
+//! The store follows its inputs to tell whether it fires, and takes one that is still marked stale for written. The same
+//! goes for a first value that the witness has left to the store.
 
-use tidewell_model::HashSet;
+use std::collections::BTreeMap;
+
+use tidewell_model::{DocId, HashSet, Seq};
 
 use crate::cache::{CellIx, Edge, Status};
 use crate::space::Space;
+use crate::space::deriving::graph::downstream;
 
 impl Space {
     pub(super) fn goes_after_its_inputs(&self, ix: CellIx) -> bool {
         let cell = &self.cache[ix];
         cell.ledger.value_changed
-            && cell.node.as_ref().is_some_and(|node| node.is_overdue && node.status == Status::Clean)
+            && cell.node.as_ref().is_some_and(|node| node.status == Status::Clean)
+            && (cell.ledger.is_overdue || self.newborn.left_to_store.contains_key(&cell.id))
             && self.followers.follow(&cell.id)
+    }
+
+    /// Comes after a cut that has come across such values. Returns those that the store can follow.
+    pub(super) fn sort_out_overdue(&mut self, overdue: Vec<CellIx>) -> BTreeMap<DocId, Option<Seq>> {
+        let cache = &self.cache;
+        let is_unsent = |ix: &CellIx| cache[*ix].ledger.value_changed;
+        let (unsent, sent): (Vec<_>, Vec<_>) = overdue.into_iter().partition(is_unsent);
+        self.followers.held_back.retain(|id| cache.find(id).as_ref().is_some_and(is_unsent));
+        self.followers.held_back.extend(unsent.iter().map(|ix| cache[*ix].id.clone()));
+        if sent.is_empty() {
+            return BTreeMap::new();
+        }
+        // No order puts each value of a cycle after the others.
+        let early = downstream(cache, self.graph.unsent.iter().map(|ix| &cache[*ix].id), |_| {});
+        let ids = sent.iter().filter(|ix| !early.contains(ix)).map(|ix| &cache[*ix].id);
+        ids.map(|id| (id.clone(), self.newborn.left_to_store.get(id).copied())).collect()
+    }
+
+    /// These have committed. A value that has read one will fire anyway, so it need not risk starving behind its inputs.
+    pub(in crate::space) fn on_firing_writes<'a>(&mut self, ids: impl Iterator<Item = &'a DocId>) {
+        if self.followers.held_back.is_empty() {
+            return;
+        }
+        for ix in downstream(&self.cache, ids, |_| {}) {
+            let cell = &mut self.cache[ix];
+            if self.followers.held_back.remove(&cell.id) {
+                cell.ledger.is_overdue = false;
+                self.newborn.left_to_store.remove(&cell.id);
+            }
+        }
     }
 
     /// Moves what such values rest on in front of them.

@@ -48,6 +48,7 @@ pub struct Waves {
     /// What the last wave said.
     pub said_all_stale: bool,
     pub said_followed_are_current: bool,
+    said_followed_are_parked: bool,
 }
 
 impl Waves {
@@ -113,11 +114,14 @@ impl Space {
         }
         self.followers.has_a_value_to_catch = false;
         let derived = self.cut_derived(cx.config.derived_bytes);
-        let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
+        let followed_are_current = derived.stale_count == 0 || self.followed_are_current(false);
+        let followed_are_parked = !followed_are_current && self.followed_are_current(true);
         let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
             | (!std::mem::replace(&mut self.waves.said_followed_are_current, followed_are_current)
                 && followed_are_current
-                && !self.followers.is_empty());
+                && !self.followers.is_empty())
+            | (!std::mem::replace(&mut self.waves.said_followed_are_parked, followed_are_parked)
+                && followed_are_parked);
         let keeps_turn = self.wave_keeps_turn();
         self.board_queries(cx);
         let awaited = has_news
@@ -143,10 +147,13 @@ impl Space {
             asks_to_write: !followed_are_current
                 && self.followers.must_catch_up.is_some_and(|at| at <= cx.now),
             untouched: self.followers.untouched.clone(),
+            awaits_first_values: self.awaits_first_values(&derived.updates),
+            traceable: derived.traceable,
             writes,
             derived: derived.updates,
             stale_count: derived.stale_count,
             followed_are_current,
+            followed_are_parked,
             handled: runs.iter().map(|run| run.handled.clone()).collect(),
             derived_logs: derived.logs,
             takes_turn,
@@ -209,6 +216,7 @@ impl Space {
                 cx.stats.waves_committed += 1;
                 self.commit_runs(cx, fate.seq);
                 self.commit_derived(&flight.wave.derived, &flight.undo, fate.seq);
+                self.on_firing_writes(flight.wave.writes.iter().map(|write| &write.id));
                 self.answer_riding_queries(cx, fate.seq);
                 self.contention.on_committed();
                 self.oversize.on_committed();

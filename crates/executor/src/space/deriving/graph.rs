@@ -64,7 +64,7 @@ pub fn nearest(one: Option<Hops>, other: Option<Hops>) -> Option<Hops> {
 
 /// The nodes that depend on any of the ids. Jobs that do are passed to `on_job`.
 pub fn downstream<'a>(
-    cache: &'a Cache,
+    cache: &Cache,
     ids: impl Iterator<Item = &'a DocId>,
     mut on_job: impl FnMut(JobId),
 ) -> HashSet<CellIx> {
@@ -130,7 +130,6 @@ impl Space {
         let node = self.node(ix);
         let was = node.status;
         node.status = was.max(status);
-        node.is_overdue &= was != Status::Clean;
         if status == Status::Dirty {
             node.hops = nearest(node.hops, hops);
         }
@@ -237,7 +236,7 @@ impl Space {
 
     pub(in crate::space) fn mark_clean(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        node.hops = None;
+        (node.hops, node.is_parked) = (None, false);
         let (was, was_stuck) = (std::mem::take(&mut node.status), std::mem::take(&mut node.stuck));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
@@ -249,12 +248,17 @@ impl Space {
         }
     }
 
-    pub(in crate::space) fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
+    /// Writes may go on without it.
+    pub(super) fn mark_overdue(&mut self, ix: CellIx) {
         if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
             // So it gets a stale mark of its own.
             self.mark(ix, Status::Dirty, None);
         }
-        self.node(ix).is_overdue = true;
+        self.cache[ix].ledger.is_overdue = true;
+    }
+
+    pub(in crate::space) fn mark_stuck(&mut self, ix: CellIx, now: Millis) {
+        self.mark_overdue(ix);
         if !std::mem::replace(&mut self.node(ix).stuck, true) {
             self.graph.stuck.push(ix);
         }
@@ -309,7 +313,7 @@ impl Space {
         stale.iter().for_each(|ix| self.cache.set_pending(*ix, Some(None)));
         for ix in stale {
             self.make_dirty(ix);
-            self.node(ix).is_overdue = true;
+            self.mark_overdue(ix);
         }
     }
 

@@ -120,6 +120,9 @@ impl Space {
         self.notice_lapsed_turn(change.seq);
         self.withdraw_readers_of(cx, &change);
         self.causes.on_commit(change.seq);
+        if !change.skips_triggers {
+            self.on_firing_writes(change.docs.iter().map(|(id, _)| id));
+        }
         for (id, value) in change.docs {
             self.causes.on_client_write(&id, change.seq);
             self.newborn.on_write(&id, value.is_none(), change.seq);

@@ -1,7 +1,8 @@
 //! Which changes of followed values are owed to commits that skip triggers alone, and so fire nothing.
 //!
 //! A value's stale mark tells which kind of write left it stale. Other writes do not wait for a muted value that cannot be
-//! computed, and what it reads is not known until it can. So they are all noted until then.
+//! computed, and what it reads is not known until it can. So they are all noted until then. The same notes tell whether a
+//! first value holds a change, where more was written than its holder can remember.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,16 @@ use crate::rules::Edit;
 const NOTES_DELETED_PER_WAVE: usize = 512;
 /// Stands for the seq of a mark that is older than any commit that skipped triggers.
 const NEVER_MUTED: Seq = 0;
+/// Stands for the seq of a note that cannot be read.
+const MALFORMED: Seq = Seq::MAX;
+
+/// Those of a wave's changed values that fire less than others.
+pub(super) struct Spared<'w> {
+    /// These fire nothing.
+    pub muted: BTreeSet<&'w DocId>,
+    /// These are as their deploys gave them, though the holder could not tell.
+    pub initial: BTreeSet<&'w DocId>,
+}
 
 /// What a wave is about to change.
 struct Pending<'a> {
@@ -26,6 +37,9 @@ struct Pending<'a> {
     writes: BTreeSet<&'a str>,
     /// The values that are known to rest on no write since a seq.
     spared: BTreeSet<(Seq, DocId)>,
+    seen: Seq,
+    /// A write after `seen` has counted against a value.
+    is_overtaken: bool,
 }
 
 impl<'a> Pending<'a> {
@@ -37,7 +51,13 @@ impl<'a> Pending<'a> {
             DerivedUpdate::Set { .. } | DerivedUpdate::Row { .. } => None,
         });
         let writes = wave.writes.iter().map(|write| write.id.as_str()).collect();
-        Self { nodes: nodes.collect(), writes, spared: BTreeSet::new() }
+        Self { nodes: nodes.collect(), writes, spared: BTreeSet::new(), seen: wave.seen, is_overtaken: false }
+    }
+
+    /// Whether a noted write is after `since`.
+    fn counts(&mut self, write: Option<Seq>, since: Seq) -> bool {
+        self.is_overtaken |= write.is_some_and(|seq| seq > self.seen && seq != MALFORMED);
+        write > Some(since)
     }
 }
 
@@ -46,37 +66,48 @@ fn key_of_program(name: &str) -> Text {
 }
 
 impl Edit<'_> {
-    /// Those of the wave's changed values that fire nothing.
-    pub(super) fn muted_values<'w>(&mut self, wave: &'w Wave) -> Result<BTreeSet<&'w DocId>> {
+    /// It is `None` if one of them would fire for a write that the wave has not seen, and so does not hold.
+    pub(super) fn spared_values<'w>(&mut self, wave: &'w Wave) -> Result<Option<Spared<'w>>> {
         let changed = wave.derived.iter().filter_map(DerivedUpdate::written).map(|(id, ..)| id);
-        let (mut muted, mut pending) = (self.joining_values(changed)?, None);
+        let mut spared = Spared { muted: self.joining_values(changed)?, initial: BTreeSet::new() };
         let is_muted_wave = self.is_muted_wave(wave);
-        if !is_muted_wave && self.header.muted_marks == 0 {
-            return Ok(muted);
+        if !is_muted_wave && self.header.muted_marks == 0 && wave.traceable.is_empty() {
+            return Ok(Some(spared));
         }
+        let mut pending = None;
         for (id, value, _) in wave.derived.iter().filter_map(DerivedUpdate::written) {
-            if !self.is_followed(id)? || self.is_corrected(wave, id) {
+            if !self.is_followed(id)? || self.is_corrected(wave, id)? {
                 continue;
             }
             let row = self.graph_row(id)?.unwrap_or_default();
+            let is_traceable = wave.stale_count != ALL_STALE || wave.traceable.contains_key(id);
             let is_muted = match row.stale_since {
                 since if is_muted_wave && since.is_none_or(|seq| seq >= self.header.muted_since) => true,
-                Some(since) if row.is_muted && value.is_some() && wave.stale_count != ALL_STALE => {
+                Some(since) if row.is_muted && value.is_some() && is_traceable => {
                     mark!("a muted value is computed after other writes");
                     self.is_spared(id, since, pending.get_or_insert_with(|| Pending::of(wave)))?
                 }
                 _ => false,
             };
-            muted.extend(is_muted.then_some(id));
+            if is_muted {
+                spared.muted.insert(id);
+            } else if let Some(&Some(since)) = wave.traceable.get(id)
+                && self.header.first_values_since != 0
+                && self.is_spared(id, since, pending.get_or_insert_with(|| Pending::of(wave)))?
+            {
+                spared.initial.insert(id);
+            }
         }
-        Ok(muted)
+        Ok(pending.is_none_or(|pending| !pending.is_overtaken).then_some(spared))
     }
 
-    /// Only the first wave after an upgrade can tell, as it takes the earlier release's changes off the record.
-    fn is_corrected(&self, wave: &Wave, id: &DocId) -> bool {
-        self.header.followed_values() == Followed::Correcting
-            && self.header.muted_since == 0
-            && wave.untouched.binary_search(id).is_ok()
+    /// Only the first wave after an upgrade can name them, as it takes the earlier release's changes off the record.
+    fn is_corrected(&self, wave: &Wave, id: &DocId) -> Result<bool> {
+        Ok(match (self.header.followed_values(), self.header.muted_since) {
+            (Followed::Correcting, 0) => wave.untouched.binary_search(id).is_ok(),
+            (Followed::Correcting, _) => self.last_write(id.as_str().into())?.is_some(),
+            _ => false,
+        })
     }
 
     fn graph_row(&self, id: &DocId) -> Result<Option<GraphRow>> {
@@ -92,7 +123,7 @@ impl Edit<'_> {
             }
             let program = id.derived_parts().map_or("", |(program, _)| program);
             let node = self.node_after(&id, pending)?;
-            if node.stale || self.is_written(key_of_program(program), since)? {
+            if node.stale || pending.counts(self.last_write(key_of_program(program))?, since) {
                 return Ok(false);
             }
             for input in node.inputs {
@@ -105,14 +136,16 @@ impl Edit<'_> {
                         false
                     }
                     Input::Doc(id) => {
-                        pending.writes.contains(id.as_str()) || self.is_written(id.as_str().into(), since)?
+                        pending.writes.contains(id.as_str())
+                            || pending.counts(self.last_write(id.as_str().into())?, since)
                     }
                     // Any deploy may add to a listing of derived values.
                     Input::Range(range) if range.prefix.starts_with('@') => {
-                        self.has_write_in(&IdRange::under("@"), since)?
+                        pending.counts(self.write_in(&IdRange::under("@"), since)?, since)
                     }
                     Input::Range(range) => {
-                        holds_any(&range, &pending.writes) || self.has_write_in(&range, since)?
+                        holds_any(&range, &pending.writes)
+                            || pending.counts(self.write_in(&range, since)?, since)
                     }
                 };
                 if is_written {
@@ -141,20 +174,21 @@ impl Edit<'_> {
         }
     }
 
-    fn is_written(&self, key: Text, since: Seq) -> Result<bool> {
+    fn last_write(&self, key: Text) -> Result<Option<Seq>> {
         let note = absent_if_malformed(self.stored.get(&WRITTEN, &key).map(Some))?;
-        Ok(note.is_none_or(|seq| seq > Some(since)))
+        Ok(note.unwrap_or(Some(MALFORMED)))
     }
 
-    fn has_write_in(&self, range: &IdRange, since: Seq) -> Result<bool> {
+    /// The seq of some write in the range after `since`.
+    fn write_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
         let span = Span::under(&range.prefix).after(range.above.as_ref()).before(range.below.as_ref());
-        let mut has_one = false;
+        let mut found = None;
         self.stored.scan(&WRITTEN, &span, |key, row| {
-            has_one = str::from_utf8(key).is_ok_and(|id| range.contains(id))
-                && decode::<Seq>(row).is_none_or(|seq| seq > since);
-            Ok(!has_one)
+            let seq = decode(row).unwrap_or(MALFORMED);
+            found = (seq > since && str::from_utf8(key).is_ok_and(|id| range.contains(id))).then_some(seq);
+            Ok(found.is_none())
         })?;
-        Ok(has_one)
+        Ok(found)
     }
 
     pub(super) fn note_change(&mut self, change: &Change) {
@@ -164,8 +198,14 @@ impl Edit<'_> {
         }
     }
 
+    fn takes_notes(&self) -> bool {
+        self.header.muted_marks > 0
+            || self.header.first_values_since != 0
+            || self.header.followed_values() == Followed::Correcting
+    }
+
     fn note(&mut self, keys: impl Iterator<Item = Text>, seq: Seq) {
-        if self.header.muted_marks > 0 {
+        if self.takes_notes() {
             for key in keys {
                 self.put(&WRITTEN, &key, &seq);
                 self.header.has_noted_writes = true;
@@ -173,14 +213,20 @@ impl Edit<'_> {
         }
     }
 
-    /// Comes after the wave's marks. Notes that are left over do no harm, as they are older than any later mark.
+    /// Comes after the wave's marks. Notes that are left over do no harm, as they are older than any later mark or deploy.
     pub(in crate::rules) fn note_wave(&mut self, wave: &Wave, seq: Seq) -> Result<()> {
         if wave.stale_count == 0 {
             // A malformed row is not counted off.
             self.header.muted_marks = 0;
         }
+        if !wave.awaits_first_values && self.header.first_values_since <= wave.seen {
+            self.header.first_values_since = 0;
+        }
+        if self.header.followed_values() == Followed::Correcting && self.header.muted_since == 0 {
+            self.note(wave.untouched.iter().map(|id| id.as_str().into()), NEVER_MUTED);
+        }
         self.note(wave.writes.iter().map(|write| write.id.as_str().into()), seq);
-        if self.header.muted_marks == 0 && self.header.has_noted_writes {
+        if !self.takes_notes() && self.header.has_noted_writes {
             let mut keys = Vec::new();
             self.stored.scan(&WRITTEN, &Span::all(), |key, _| {
                 keys.push(key.to_vec());
@@ -213,7 +259,7 @@ impl Edit<'_> {
         let old = if matters { absent_if_malformed(self.get(&GRAPH, id))? } else { None }.unwrap_or_default();
         let stale_since = match old.stale_since {
             _ if !is_stale => None,
-            None if self.is_corrected(wave, id) => Some(NEVER_MUTED),
+            None if self.is_corrected(wave, id)? => Some(NEVER_MUTED),
             since => since.or(Some(self.header.seq)),
         };
         let is_skipped = stale_since == Some(self.header.seq) && self.is_muted_wave(wave);

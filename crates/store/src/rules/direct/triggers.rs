@@ -11,6 +11,7 @@ use tidewell_model::watch::{Target, TargetMap};
 use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
+use super::muting::Spared;
 use crate::format::Span;
 use crate::format::rows::{PROGRAMS, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
@@ -131,14 +132,17 @@ impl Edit<'_> {
                 return Ok(Err(Verdict::TooLarge));
             }
         }
-        let muted = self.muted_values(wave)?;
+        let Some(Spared { muted, initial }) = self.spared_values(wave)? else {
+            return Ok(Err(Verdict::Conflict));
+        };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
             if !self.follows_derived_values()? || muted.contains(id) {
                 continue;
             }
             let after = value.and_then(|value| value.as_ref().ok());
-            let is_initial = matches!(update, DerivedUpdate::Set { is_initial: true, .. });
+            let is_initial =
+                matches!(update, DerivedUpdate::Set { is_initial: true, .. }) || initial.contains(id);
             let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
                 continue;
             };

@@ -1,0 +1,241 @@
+//! Followed values that are computed only after other writes have gone on without them.
+
+use tidewell_executor::Config;
+use tidewell_model::request::{LoadFault, Request};
+use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
+use tidewell_model::{ErrorCode, Json, Message};
+
+use crate::followers::{NOTHING, following, slow_down_waves, told};
+use crate::language::{Op, get, increment, name};
+use crate::muting::{import, told_once_mended, write};
+use crate::user::SPACE;
+use crate::world::{Setup, World};
+
+fn with_small_waves(derived_bytes: usize) -> World {
+    World::new(Setup { executor: Config { derived_bytes, ..Config::new(0, 0) }, ..Setup::default() })
+}
+
+/// Leaves `@p/v` muted, and then writes a document.
+fn mute(world: &mut World, doc: &str) {
+    world.settle();
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    import(world, "imported", 100).unwrap();
+    write(world, doc, false);
+    world.run_for(100);
+}
+
+/// `@p/v` reads twenty values, which fill several small waves.
+fn deploy_above_many(world: &mut World, reads: Vec<Op>) {
+    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
+    let mut values = Vec::from_iter(names.iter().map(|name| (name.as_str(), reads.clone())));
+    values.push(("v", names.iter().map(|name| get(&format!("@p/{name}"))).collect()));
+    world.deploy_following("p", &["@p/v"], values);
+}
+
+fn muted_above_many(derived_bytes: usize, doc: &str) -> World {
+    let mut world = with_small_waves(derived_bytes);
+    deploy_above_many(&mut world, ["broken", "imported", "written"].map(get).to_vec());
+    mute(&mut world, doc);
+    world.clear_faults();
+    world
+}
+
+/// Has a handler read the value, and returns while the first wave with any value is on its way.
+fn compute_until_a_wave_is_cut(world: &mut World) {
+    slow_down_waves(world, 20);
+    let has_value = |wave: &Wave| wave.derived.iter().any(|update| update.written().is_some());
+    let waves = world.record(
+        move |message| matches!(message, Message::Call { request: Request::Wave(wave), .. } if has_value(wave)),
+    );
+    world.post("p", vec![get("@p/v")]);
+    world.run_until("a value is in a wave", |_| !waves.borrow().is_empty());
+}
+
+const WRITES: [(&str, usize); 2] = [("other", 0), ("written", 1)];
+
+#[test]
+fn a_value_that_cannot_be_computed_stays_muted_though_what_it_reads_fills_many_waves() {
+    for derived_bytes in [100, 400, 1_600] {
+        for (doc, changes) in WRITES {
+            for moves in [false, true] {
+                let mut world = muted_above_many(derived_bytes, doc);
+                if moves {
+                    world.evict();
+                }
+                world.value("@p/v");
+                assert_eq!(told_once_mended(world), changes, "{derived_bytes} {doc} {moves}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_muted_value_stays_muted_if_a_second_import_comes_just_before_its_wave() {
+    for derived_bytes in [100, 400, 1_600, 4 << 20] {
+        for (doc, changes) in WRITES {
+            let mut world = muted_above_many(derived_bytes, doc);
+            compute_until_a_wave_is_cut(&mut world);
+            import(&mut world, "imported", 200).unwrap();
+            world.value("@p/v");
+            assert_eq!(told_once_mended(world), changes, "{derived_bytes} {doc}");
+        }
+    }
+}
+
+#[test]
+fn a_muted_value_is_told_while_writes_to_its_inputs_keep_filling_the_waves() {
+    for by_handler in [false, true] {
+        let mut world = muted_above_many(400, "other");
+        compute_until_a_wave_is_cut(&mut world);
+        for count in 1..=300 {
+            if by_handler {
+                world.post("p", [increment("written"), vec![get("@p/v")]].concat());
+            } else {
+                world.put("written", count);
+                world.post("p", vec![get("@p/v")]);
+            }
+            world.run_for(10);
+        }
+        assert_ne!(told(&world), NOTHING, "{by_handler}");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_muted_value_stays_muted_in_a_wave_without_room_for_the_marks_of_others() {
+    for (doc, changes) in WRITES {
+        let mut world = with_small_waves(400);
+        let names = Vec::from_iter((0..70).map(|n| format!("v{n}")));
+        world.deploy("crowd", names.iter().map(|name| (name.as_str(), vec![get("shared")])).collect());
+        let sum = ["broken", "imported", "written"].map(get).to_vec();
+        world.deploy_following("p", &["@p/v"], vec![("v", sum)]);
+        mute(&mut world, doc);
+        slow_down_waves(&mut world, 100);
+        let lacks_marks = |wave: &Wave| {
+            let mut values = wave.derived.iter().filter_map(DerivedUpdate::written);
+            wave.stale_count == ALL_STALE && values.any(|(id, ..)| id.as_str() == "@p/v")
+        };
+        let waves = world.record(
+            move |message| matches!(message, Message::Call { request: Request::Wave(wave), .. } if lacks_marks(wave)),
+        );
+        world.run("p", Vec::new());
+        world.post("p", Vec::new());
+        world.run_for(20);
+        world.clear_faults();
+        world.post("p", vec![get("@p/v")]);
+        world.run_for(20);
+        world.put("shared", 1);
+        assert_eq!(told_once_mended(world), changes, "{doc}");
+        assert!(!waves.borrow().is_empty());
+    }
+}
+
+#[test]
+fn a_write_that_overtakes_a_muted_values_wave_does_not_make_the_import_fire_alone() {
+    let mut world = following(["broken", "imported", "written"].map(get).to_vec());
+    mute(&mut world, "other");
+    world.clear_faults();
+    compute_until_a_wave_is_cut(&mut world);
+    write(&mut world, "written", false);
+    world.settle();
+    assert_eq!(told(&world), [(Some(0), Some(101))]);
+    world.finish();
+}
+
+#[test]
+fn a_value_that_has_been_muted_fires_for_a_later_write() {
+    for by_handler in [false, true] {
+        let mut world = following(["broken", "imported", "written"].map(get).to_vec());
+        mute(&mut world, "other");
+        world.clear_faults();
+        world.settle();
+        write(&mut world, "written", by_handler);
+        world.settle();
+        assert_eq!(told(&world), [(Some(100), Some(101))]);
+        world.finish();
+    }
+}
+
+#[test]
+fn a_first_value_is_told_apart_from_very_many_writes_though_what_it_reads_fills_many_waves() {
+    for (doc, changes) in WRITES {
+        let mut world = with_small_waves(400);
+        world.fault("slow", LoadFault::Delay(2_000));
+        deploy_above_many(&mut world, ["slow", "written"].map(get).to_vec());
+        let others = (0..17_000).map(|n| format!("many/{n}"));
+        world.put_all(others.chain([doc.into()]).map(|doc| (doc, Json::of(&1))));
+        world.value("@p/v");
+        assert_eq!(told_once_mended(world), changes, "{doc}");
+    }
+}
+
+#[test]
+fn writes_are_noted_only_until_first_values_are_stored() {
+    let is_noted = |world: &mut World| {
+        write(world, "probe", false);
+        world.tables.0.keys().any(|(_, key)| key.ends_with(b"aprobe"))
+    };
+    let mut world = World::default();
+    world.fault("slow", LoadFault::Delay(2_000));
+    let deploy = |world: &mut World| world.deploy_following("p", &["@p/"], vec![("v", vec![get("slow")])]);
+    deploy(&mut world);
+    assert!(is_noted(&mut world));
+    world.settle();
+    assert!(!is_noted(&mut world));
+    // It comes back before its removal is stored, so no wave has its value.
+    slow_down_waves(&mut world, 100);
+    world.post("p", Vec::new());
+    world.run_for(20);
+    world.request(SPACE, Request::RemoveProgram(name("p")));
+    deploy(&mut world);
+    world.settle();
+    assert!(!is_noted(&mut world));
+    world.finish();
+}
+
+/// `@p/v` has an outage, and is behind an import. It has never read `late/100`.
+fn in_an_outage_after_an_import(is_indirect: bool, follows_later: bool) -> World {
+    let mut world = World::default();
+    let sum = vec![get("far"), get("imported"), Op::Follow("late/"), get("imported"), get("written")];
+    let followed = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
+    world.deploy("p", vec![("inner", sum), ("v", followed)]);
+    world.settle();
+    world.deploy_following("ear", &["@p/v"][..usize::from(!follows_later)], Vec::new());
+    world.settle();
+    world.fault("far", LoadFault::Flaky(1_000_000));
+    world.evict();
+    import(&mut world, "imported", 100).unwrap();
+    if follows_later {
+        let call = world.deploy_following("ear", &["@p/v"], Vec::new());
+        world.answer(call).unwrap();
+    }
+    world
+}
+
+#[test]
+fn writes_go_on_through_an_outage_of_a_followed_value_after_an_import() {
+    for (doc, changes) in [("other", 0), ("written", 1), ("late/100", 1)] {
+        for bits in 0..16 {
+            let [is_indirect, follows_later, by_handler, moves] = [1, 2, 4, 8].map(|it| bits & it > 0);
+            let mut world = in_an_outage_after_an_import(is_indirect, follows_later);
+            write(&mut world, doc, by_handler);
+            if moves {
+                world.evict();
+            }
+            write(&mut world, "more", !by_handler);
+            assert_eq!(told_once_mended(world), changes, "{doc} {bits}");
+        }
+    }
+}
+
+#[test]
+fn an_import_goes_on_through_an_outage_until_another_write_has_come() {
+    let mut world = in_an_outage_after_an_import(false, false);
+    world.run_for(5_000);
+    assert_eq!(import(&mut world, "imported", 200), Ok(()));
+    write(&mut world, "written", false);
+    world.run_for(5_000);
+    assert_eq!(import(&mut world, "imported", 300), Err(ErrorCode::Unavailable));
+    assert_eq!(told_once_mended(world), 1);
+}
