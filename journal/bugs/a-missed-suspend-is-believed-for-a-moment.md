@@ -1,16 +1,22 @@
 # A missed suspend is believed for a moment
 
-**Open. Found by** a tester of the fix for [wrong clocks without a majority](wrong-clocks-without-a-majority.md).
+**Partly open. Found by** a tester of the fix for [wrong clocks without a majority](wrong-clocks-without-a-majority.md).
 
-**How it shows.** A leader's machine is suspended, and neither of its clocks counts that time. An event that it accepts just after waking gets the old time, and a delay that starts from it is short by the suspend.
+**How it shows.** A leader's machine is suspended, and neither of its clocks counts that time. An event that it accepts just after waking gets the old time, and a delay that starts from it is short by the suspend. With three processes, all 24 timers of ten minutes that were set just then fired within 6 s.
 
-**Cause.** Nothing on that machine shows the suspend. Until a message comes, it is in the same state as a machine that never slept.
+**Cause.** Nothing on that machine shows the suspend. Until a message comes, it is in the same state as a machine that never slept. [Rounds](timekeeping-kept-old-times-as-proof.md) end the belief only after about a second, and at most 9 s.
 
-**What was done.** [Rounds](timekeeping-kept-old-times-as-proof.md) end the belief with the first news: another store's report of its own jump, or the next round's answers. That takes about a second, or 5 s among more than eight other stores, and 3 s more if nobody answers. A dead store no longer adds to it. Also holding the timers of earlier events during the doubt that follows was tried and undone: after an ordinary outage, it let events cancel timers that had been due before them.
+**Fix.** A lane holds each call that takes the time (`lanes/gate.rs`) until enough clocks, read after the call came, agree with the node's (`timekeeping/confirmation.rs`). Half of the machines include a right clock. A round that began later serves too, and a node that claims no latest time waits for nothing.
 
-**Why it stays.** An event's time is fixed when it is accepted, and a later leader cannot tell a wrong one from that of an event which has waited through an outage. So there are two complete fixes, and neither was built:
+**Cost.** Each post, write and delivery takes one more round trip, and up to 16 messages that all waiting calls share. In debug builds on a busy machine, the median from post to outcome went from 4.0 to 4.5 ms on loopback, and throughput did not fall. With a round trip of 10 ms it went from 26 to 37 ms, so 72 clients that each wait for their answer got a third less done. When most machines fall silent at once, calls wait until the next round is over: 4 s, or 9 s among more than nine.
 
-- Half of all stores' machines answer before each event is accepted. That adds a round trip to every post, and in a large cluster hundreds of messages.
-- Each timer is held until a later round confirms its event's time, and starts again if the leader changes first. That writes every timer twice, and makes timers late after an ordinary change of leader, so that events which came after their due time could cancel them.
+**What failed.** Holding the timers of earlier events during the doubt that follows let late events cancel timers after an ordinary outage. Confirming a stamp afterwards fails in the same way: if the leader changes first, its successor cannot tell a wrong stamp from that of an event which has waited through an outage. Polling all machines was built, and grows with the square of their number: one call on each of 120 took 27,000 messages in the model.
 
-**Test.** `known_issue_a_clock_that_missed_a_suspend_…`.
+The two tests of `promises/gate.rs` need a leader that is cut off to run a handler ahead, and one that hears no clock no longer does. They now have a fourth store, whose clock it still hears.
+
+**What stays open.**
+
+- A poll needs at most five clocks, and no more than agreed when the node last asked all. So it errs if all of those missed the suspend. Only polling half of a large cluster would mend that.
+- Events that arise within a lane do not pass the gate: those of a run's triggers, of effects between its own spaces, and of HTTP answers. Gating waves and answers is left to try. It would cost each wave a round trip, and needs the gate inside the lane's core.
+
+**Tests.** `a_leader_whose_clock_has_just_missed_a_suspend_…`, `no_call_gets_the_time_of_a_clock_that_missed_a_suspend`, `a_call_waits_for_no_round_…`; `known_issue_a_clock_that_missed_a_suspend_…`.

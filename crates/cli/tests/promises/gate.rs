@@ -66,7 +66,7 @@ async fn runs_on(executor: &Client) -> Result<u64> {
     Ok(count.context("the node counts no runs")?.parse()?)
 }
 
-/// Cuts the leader off from the other stores, asks it for all that could tell of a new event, and kills it. False if a
+/// Cuts the leader off from the other copies, asks it for all that could tell of a new event, and kills it. False if a
 /// slow machine had it step down before the handler ran.
 async fn lose_a_run(
     cluster: &mut LocalCluster,
@@ -81,7 +81,7 @@ async fn lose_a_run(
     let status = source.status().await?;
     let (Some(holder), leader) = (status.executor, status.leader) else { return Ok(false) };
     let (executor, client) = (client_of(cluster, &holder)?, client_of(cluster, &leader)?);
-    let others = Vec::from_iter(cluster.names(Role::Store).into_iter().filter(|store| *store != leader));
+    let others = Vec::from_iter(status.replicas.into_iter().filter(|store| *store != leader));
     let cut = others.iter().flat_map(|it| [(leader.clone(), it.clone()), (it.clone(), leader.clone())]);
     let mut socket = client.connect(0).await?;
     socket.send(json!({ "id": 1, "watch": { "space": SPACE, "ids": ["told", "@teller/echo"] } })).await?;
@@ -133,6 +133,8 @@ async fn lose_a_run(
 
 fn nothing_gets_out(layout: Layout) {
     with_cluster(layout, async |cluster| {
+        // A leader that hears no other clock takes no post, and so runs no handler ahead.
+        cluster.add(if matches!(layout, Together) { Role::Both } else { Role::Store })?;
         let links = Links::interpose(cluster).await?;
         let (heard, listener) = (Heard::default(), TcpListener::bind("127.0.0.1:0").await?);
         let url = format!("http://{}", listener.local_addr()?);

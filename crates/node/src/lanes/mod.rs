@@ -1,7 +1,9 @@
 //! The threads that lead and run spaces. Each owns the spaces that hash to it, and a sandbox runner, so they share no lock.
 
+mod gate;
 pub mod inbox;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use tidewell_model::wire::LaneId;
 use tidewell_replica::disk::DiskSnapshot;
 use tidewell_sandbox::Sandbox;
 
+use self::gate::Gate;
 use self::inbox::{Input, Lanes};
 use crate::cores::lane::{Lane, LaneInput};
 use crate::cores::leaders::{self, Leaders};
@@ -63,11 +66,16 @@ fn drive(
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
     let mut longest_sleep = vitals::INTERVAL;
+    let (mut gate, mut inputs) = (Gate(VecDeque::new()), Vec::new());
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
+        let opened = clock.elapsed();
+        inputs.extend(batch.drain(..).filter_map(Input::open));
+        gate.pass(switchboard, &mut inputs);
+        busy += clock.elapsed() - opened;
         let now = switchboard.parts().timekeeper.await_time(switchboard);
         let woke = clock.elapsed();
-        lane.take_in(now, batch.drain(..).filter_map(Input::open));
+        lane.take_in(now, inputs.drain(..));
         let began = clock.elapsed();
         // A tick that is due already waits for this round's handlers, or their waves would need another.
         let end = |seals_at: Option<Duration>| {

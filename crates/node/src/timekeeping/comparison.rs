@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_model::cluster::{MapChange, NodeInfo, QuestionStamp, TimeMessage};
 use tidewell_model::{Millis, NodeId, Proven, UnixMs};
 
+use super::confirmation::Confirmation;
 use super::holders::Holders;
 use super::round::{Round, is_tight, narrowest};
 use crate::clock::{Bounds, Origin, Reading, Verdict, agree};
@@ -38,6 +39,12 @@ struct Peer {
     unanswered_since: Option<Millis>,
 }
 
+impl Peer {
+    fn is_silent(&self, now: Millis) -> bool {
+        self.unanswered_since.is_some_and(|since| now >= since + HELP_AFTER)
+    }
+}
+
 /// A question that awaits a finding.
 #[derive(Clone, Copy)]
 struct Request {
@@ -62,6 +69,7 @@ pub(super) struct Comparison {
     other_stores: usize,
     other_machines: usize,
     pub holders: Holders,
+    pub confirmation: Confirmation,
     round: Round,
     stage: Stage,
     /// Those that came before the round began, and those that must wait for the next.
@@ -88,6 +96,7 @@ impl Comparison {
             other_stores: 0,
             other_machines: 0,
             holders: Holders::default(),
+            confirmation: Confirmation::new(first_round),
             round: Round { number: first_round, ..Round::default() },
             stage: Stage::Due,
             requests: BTreeMap::new(),
@@ -176,6 +185,13 @@ impl Comparison {
                     self.outgoing.extend(self.question_for(from, mono).map(|question| (from, question)));
                 }
             }
+            TimeMessage::Answer { stamp, own, .. } if self.confirmation.is_of_poll(stamp) => {
+                let Some(peer) = self.peers.get_mut(&from) else { return };
+                peer.unanswered_since = None;
+                if between(stamp.asked_at, own, own).may_agree_with(self.verdict.bounds) {
+                    self.confirmation.hear_agreement(stamp, &peer.info.machine);
+                }
+            }
             TimeMessage::Finding { stamp, held, earliest, latest } if self.is_of_round(stamp) => {
                 self.round.take_finding(between(
                     stamp.asked_at.saturating_add(held).min(mono),
@@ -225,6 +241,7 @@ impl Comparison {
         let (now, age) = (reading.mono, reading.mono - self.round.began_at);
         if self.other_machines == 0 {
             (self.verdict, self.agreed, self.stage) = (unproven(reading.own), None, Stage::Due);
+            self.confirmation.close_all();
             return std::mem::take(&mut self.outgoing);
         }
         if now > self.verdict.lapses_at {
@@ -249,7 +266,30 @@ impl Comparison {
             }
             _ => {}
         }
+        self.poll(reading);
         std::mem::take(&mut self.outgoing)
+    }
+
+    /// Asks the next `FEW` machines in the order of ids, which spreads the load. Those that have been silent come last.
+    fn poll(&mut self, Reading { mono, own }: Reading) {
+        if self.verdict.proven != Proven::Both {
+            return self.confirmation.close_all();
+        }
+        let has_say = !self.local_stores.is_empty();
+        let own_agrees = has_say && Bounds::at(own).may_agree_with(self.verdict.bounds);
+        let machines = self.other_machines + usize::from(has_say);
+        let Some(stamp) = self.confirmation.advance(mono, machines, own_agrees) else { return };
+        let me = self.me.id();
+        let ring =
+            self.peers.range(me..).chain(self.peers.range(..me)).filter(|(_, it)| it.info.role.stores());
+        let (heard, silent) =
+            (ring.clone().filter(|(_, it)| !it.is_silent(mono)), ring.filter(|(_, it)| it.is_silent(mono)));
+        let mut asked = BTreeSet::new();
+        let stores = heard.chain(silent).filter(|(_, peer)| asked.insert(&peer.info.machine)).take(FEW);
+        for node in Vec::from_iter(stores.map(|(&node, _)| node)) {
+            self.peers.entry(node).and_modify(|peer| _ = peer.unanswered_since.get_or_insert(mono));
+            self.outgoing.push((node, TimeMessage::Question { stamp, wants_finding: false }));
+        }
     }
 
     fn begin_round(&mut self, now: Millis) {
@@ -271,7 +311,7 @@ impl Comparison {
     fn ask(&mut self, now: Millis, count: usize, helpers: usize) {
         let stamp = QuestionStamp { round: self.round.number, asked_at: now };
         let mut stores = Vec::from_iter(self.peers.iter_mut().filter(|(_, peer)| peer.info.role.stores()));
-        stores.sort_by_key(|(_, peer)| peer.unanswered_since.is_some_and(|since| now >= since + HELP_AFTER));
+        stores.sort_by_key(|(_, peer)| peer.is_silent(now));
         for (place, (&node, peer)) in stores.into_iter().take(count).enumerate() {
             peer.unanswered_since.get_or_insert(now);
             self.outgoing.push((node, TimeMessage::Question { stamp, wants_finding: place < helpers }));
@@ -291,6 +331,11 @@ impl Comparison {
             self.conclude(own, bounds, is_late);
         }
         if is_over {
+            let clocks = self.round.clocks.values().copied().chain(own_vote);
+            let agreeing = clocks.filter(|clock| clock.may_agree_with(self.verdict.bounds)).count();
+            self.confirmation.available =
+                (self.other_stores <= FEW || self.stage == Stage::AskedForHelp).then_some(agreeing);
+            self.confirmation.on_round_over(self.round.began_at);
             self.stage = Stage::Over;
             let requests = std::mem::take(&mut self.requests);
             let Some(Bounds { earliest, latest }) = found else { return };

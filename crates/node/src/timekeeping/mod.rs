@@ -1,8 +1,10 @@
 //! Keeps a minority of wrong clocks from firing timers early, and from refusing fresh keys and tokens.
 //!
 //! A node compares its clock with other machines' (`comparison`), and its [`Clock`] goes by the verdict.
+//! Calls that take the time wait until that has been confirmed (`confirmation`).
 
 mod comparison;
+mod confirmation;
 mod holders;
 mod round;
 #[cfg(test)]
@@ -42,12 +44,33 @@ impl Timekeeper {
     fn step(&self, switchboard: &Switchboard, act: impl FnOnce(&mut Comparison, Reading)) {
         let mut comparison = self.comparison.lock();
         let reading = self.clock.read();
+        let closed = comparison.confirmation.closed();
         act(&mut comparison, reading);
         let messages = comparison.advance(reading);
+        let has_closed_poll = comparison.confirmation.closed() != closed;
         self.clock.go_by(comparison.verdict());
         self.lacks_answers.store(comparison.lacks_answers(), Relaxed);
         drop(comparison);
-        messages.into_iter().for_each(|(to, message)| switchboard.send(to, Message::Time(message)));
+        if has_closed_poll {
+            switchboard.parts().duty.lanes.wake();
+        }
+        if !messages.is_empty() {
+            switchboard.send_now(messages.into_iter().map(|(to, it)| (to, Message::Time(it))).collect());
+        }
+    }
+
+    /// Returns the poll that a call which has just come must wait for.
+    pub fn poll(&self, switchboard: &Switchboard) -> u64 {
+        let mut poll = 0;
+        // Without other machines there is nothing to wait for.
+        if self.comparison.lock().verdict().is_some() {
+            self.step(switchboard, |comparison, _| poll = comparison.confirmation.want());
+        }
+        poll
+    }
+
+    pub fn has_closed(&self, poll: u64) -> bool {
+        poll <= self.comparison.lock().confirmation.closed()
     }
 
     pub fn on_map(&self, switchboard: &Switchboard, change: &MapChange) {

@@ -105,6 +105,16 @@ impl Fleet {
         MapChange { nodes: self.infos.clone(), routes, control, ..MapChange::default() }
     }
 
+    /// Has a call come to the node, and returns how long it waits for the time to be confirmed.
+    pub fn call(&mut self, node: usize) -> Millis {
+        let (came_at, poll) = (self.time, self.machines[node].node.as_mut().unwrap().confirmation.want());
+        while self.machines[node].node.as_ref().unwrap().confirmation.closed() < poll {
+            assert!(self.time < came_at + 10_000, "a call waits for ever");
+            self.pass(STEP);
+        }
+        self.time - came_at
+    }
+
     pub fn kill(&mut self, nodes: Range<usize>) {
         self.machines[nodes].iter_mut().for_each(|machine| machine.node = None);
     }

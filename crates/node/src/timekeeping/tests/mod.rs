@@ -347,11 +347,47 @@ fn a_node_with_no_other_machine_never_doubts() {
 }
 
 #[test]
+fn no_call_gets_the_time_of_a_clock_that_missed_a_suspend() {
+    for (size, missed, dead) in [(3, 1, 0), (3, 1, 1), (4, 1, 1), (5, 2, 0), (5, 2, 2), (9, 4, 0), (40, 4, 3)]
+    {
+        for moment in (0..5_000).step_by(250) {
+            let mut fleet = Fleet::running(size, 0);
+            fleet.kill(size - dead..size);
+            fleet.pass(moment);
+            fleet.suspend(HOUR, &Vec::from_iter(0..missed));
+            fleet.call(0);
+            fleet.makes_no_timer_early(0);
+        }
+    }
+}
+
+/// The model sends a poll's questions only with the node's next tick.
+#[test]
+fn a_call_waits_for_no_round_beside_dead_machines_or_wrong_clocks() {
+    let mut fleets = vec![restarted(3, 1, &[0..1, 0..1], 1..3), restarted(21, 2, &[0..3, 0..3], 0..0)];
+    for (size, dead, wrong) in
+        [(1, 0, 0), (3, 1, 1), (3, 0, 1), (4, 2, 0), (5, 3, 0), (12, 5, 1), (40, 15, 2)]
+    {
+        let mut fleet = Fleet::running(size, 0);
+        fleet.kill(1..1 + dead);
+        fleet.set_hours_ahead(0..wrong, 2);
+        fleets.push(fleet);
+    }
+    for (case, mut fleet) in fleets.into_iter().enumerate() {
+        fleet.pass(20_000);
+        (0..20).for_each(|_| _ = fleet.call(0));
+        assert!((0..60).all(|_| fleet.call(0) <= 250), "{case}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a clock that missed a suspend is believed for a moment")]
-fn known_issue_a_clock_that_missed_a_suspend_is_believed_until_it_hears_of_it() {
-    let mut fleet = Fleet::running(3, 0);
-    fleet.suspend(HOUR, &[1]);
-    let is_safe = !fleet.dates_early(fleet.now(1).unwrap());
+fn known_issue_a_clock_that_missed_a_suspend_is_believed_if_four_that_it_asks_did_too() {
+    let mut fleet = Fleet::running(21, 0);
+    fleet.machines[10..].iter_mut().for_each(|machine| machine.paused_until = fleet.time + HOUR as u64 + 500);
+    fleet.suspend(HOUR, &Vec::from_iter(0..10));
+    fleet.call(0);
+    let is_safe = !fleet.dates_early(fleet.now(0).unwrap());
     assert!(is_safe, "known issue: a clock that missed a suspend is believed for a moment");
 }
 
