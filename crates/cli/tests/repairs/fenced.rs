@@ -179,19 +179,3 @@ async fn the_command_sees_what_a_survivor_waits_for_after_a_restart_just_after_i
     ensure!(client.get("shop", "note").await? == "after");
     cluster.check_health()
 }
-
-/// Six stores form two teams, so each group has either a majority or no survivor.
-#[tokio::test]
-async fn a_recovery_that_takes_over_no_group_ends_the_wait_for_the_lost_clocks() -> Result<()> {
-    let mut cluster = start(6, &[]).await?;
-    let client = client_of(&cluster, "node-1")?;
-    until("the shards to spread", async || Ok(client.cluster().await?.is_settled())).await?;
-    let (space, lost) = (find_space(&client, true).await?, ["node-3", "node-4", "node-5", "node-6"]);
-    put(&client, &space, "before").await?;
-    lost.iter().try_for_each(|store| cluster.kill(store))?;
-    ["node-1", "node-2"].iter().try_for_each(|store| cluster.restart(store))?;
-    put(&client, &space, "after").await?;
-    recover(&client, &lost).await?;
-    let deletion = Request::new(Method::DELETE, format!("/v1/spaces/{space}"));
-    until("the deletion", async || Ok(client.send(0, &deletion).await?.success().is_ok())).await
-}

@@ -249,6 +249,22 @@ mod tests {
     }
 
     #[test]
+    fn the_members_of_a_shard_with_no_survivor_are_fenced_if_their_clocks_are_waited_for() {
+        let stores = stores();
+        let atlas = crate::genesis::lay_out(&stores, None);
+        let members = &atlas.routes().next().unwrap().replicas;
+        let (lost, rest): (Vec<_>, Vec<_>) = stores.iter().partition(|it| members.contains(&it.id()));
+        let fences = |named: usize, acts| {
+            let names = Vec::from_iter(lost[..named].iter().map(|it| it.name.clone()));
+            let mut salvage = Salvage::new(0, 1, &names, Remedy::TakeOver, acts);
+            salvage.hear(rest[0].id(), Vec::new());
+            salvage.ends_wait_for_clocks(&atlas)
+        };
+        assert!(fences(3, true));
+        assert!(!fences(3, false) && !fences(2, true));
+    }
+
+    #[test]
     fn a_roll_call_that_begins_during_the_survey_is_heard_of() {
         let (name, survivor) = ("lost".parse().unwrap(), NodeId(1));
         let atlas = crate::genesis::lay_out(&stores(), None);
