@@ -7,6 +7,8 @@ import { NeverOpened, type Update, watch } from "./watch.js";
 
 const MOST_ROWS = 200;
 const FRESH_MS = 1500;
+/** A browser queues a socket's messages, so a page that drew each would fall behind. */
+const DRAW_PAUSE_MS = 100;
 
 /** Keeps the row of a document that has not changed, and lights up those that have. */
 class Rows {
@@ -42,11 +44,16 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
   };
 
   const state = new Map<string, Doc>();
+  let nextDraw: ReturnType<typeof setTimeout> | undefined;
+  const draw = () => {
+    nextDraw = undefined;
+    const first = firstOf(state.values());
+    show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
+  };
   const apply = ({ reset, docs }: Update) => {
     if (reset) state.clear();
     for (const doc of docs) "value" in doc || doc.error ? state.set(doc.id, doc) : state.delete(doc.id);
-    const first = firstOf(state.values());
-    show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
+    nextDraw ??= setTimeout(draw, reset ? 0 : DRAW_PAUSE_MS);
   };
 
   const prefixes = prefix ? [prefix] : ["", "@"];
@@ -60,6 +67,9 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
   };
   const watchOrPoll = () =>
     watch(api, { space: name, prefixes }, apply).catch((error) => {
+      // It would call an ended watch live.
+      clearTimeout(nextDraw);
+      nextDraw = undefined;
       if (!(error instanceof NeverOpened)) throw error;
       return poll("No WebSocket reaches the node", "A proxy must pass them for a live view.");
     });

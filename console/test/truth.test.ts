@@ -151,3 +151,26 @@ test("more tabs of documents than a browser has connections are all live", async
 test("a token in curly quotes is not taken for an outage", async (t) => {
   await sees(await visit(t, "spaces", "", `\u201c${cluster.token}\u201d`), "Spaces", "curly quote");
 });
+
+test("updates that have queued up are drawn together, and not as live once their watch has ended", async (t) => {
+  const page = await (await browse(t))("about:blank");
+  await page.addInitScript(`
+    window.WebSocket = class { constructor() { window.socket = this; } send() {} close() {} };
+    window.update = (n) => socket.onmessage({
+      data: JSON.stringify({ reset: n === 1, docs: [{ id: "a", version: n, value: "state " + n }] }),
+    });`);
+  await page.route("**/healthz", (route) => route.fulfill({ json: {} }));
+  await page.goto(address("documents", "busy"));
+  await eventually("the watch", () => page.evaluate("Boolean(window.socket?.onopen)"));
+  await page.evaluate(`
+    window.draws = 0;
+    new MutationObserver((all) => { draws += all.length; })
+      .observe(document.querySelector("[aria-label=Documents] .body"), { childList: true });
+    socket.onopen();
+    for (let n = 1; n <= 500; n++) update(n);`);
+  await sees(page, "Documents", "state 500");
+  assert.ok((await page.evaluate<number>("draws")) < 10);
+
+  await page.evaluate("update(501); socket.onclose({}); new Promise((done) => setTimeout(done, 500))");
+  assert.match(await textOf(page, "Documents"), /Not current/);
+});

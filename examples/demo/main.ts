@@ -45,6 +45,8 @@ function button(label: string, call: () => Promise<unknown>) {
 
 const PROBE_PAUSE_MS = 1000;
 const PROBE_MS = 3000;
+/** A browser queues a socket's messages, so a page that drew each would fall behind. */
+const DRAW_PAUSE_MS = 100;
 const isLive = new Map<object, boolean>();
 
 function report(part: object, live: boolean) {
@@ -60,7 +62,23 @@ function watch(client: Client, selection: Selection, draw: (snapshot: Snapshot) 
     complain(error);
   };
   onStatus(false);
-  client.watch(selection, draw, { onStatus, onError });
+  let newest: Snapshot | undefined;
+  let isResting = false;
+  const drawNewest = () => {
+    const snapshot = newest;
+    [newest, isResting] = [undefined, snapshot !== undefined];
+    if (!snapshot) return;
+    try {
+      draw(snapshot);
+    } finally {
+      setTimeout(drawNewest, DRAW_PAUSE_MS);
+    }
+  };
+  const onSnapshot = (snapshot: Snapshot) => {
+    newest = snapshot;
+    if (!isResting) drawNewest();
+  };
+  client.watch(selection, onSnapshot, { onStatus, onError });
 }
 
 /** A quiet watch takes 35 s to notice a node that hangs. */
