@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { buildSync } from "esbuild";
 import { pretendNode } from "../../sdk/test/pretend.js";
-import { PATIENCE_MS, ROOT } from "../../sdk/test/support.js";
+import { eventually, PATIENCE_MS, ROOT } from "../../sdk/test/support.js";
 import { browse } from "./browser.js";
 
 function servePage(response: ServerResponse, module: string): void {
@@ -71,4 +71,21 @@ test("a large write gets its token after its place, and leaves the place if ther
     return sent.join("");
   })()`);
   assert.match(`${outcomes}`, /^11113{4,7}$/);
+});
+
+test("an upload whose probes get no connection, as beside other tabs, asks by WebSocket", async (t) => {
+  const writes: ServerResponse[] = [];
+  const { url, sockets } = await pretendNode(t, async (request, response) => {
+    if (request.url === "/") return servePage(response, "sdk/src/index.ts");
+    await request.toArray();
+    if (request.method === "POST") writes.push(response);
+  });
+  let knocks = 0;
+  sockets.on("connection", () => knocks++);
+  const page = await (await browse(t))(url);
+  await page.evaluate(`
+    const client = new loaded.Client({ url: "${url}", space: "s", token: "t", timeoutMs: ${PATIENCE_MS} });
+    void client.put("d", "x".repeat(1e6)).catch(() => {})`);
+  await eventually("three probes, or a second attempt", () => knocks >= 3 || writes.length > 1);
+  assert.equal(writes.length, 1);
 });

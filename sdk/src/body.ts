@@ -4,29 +4,37 @@ import { after } from "./timing.js";
 const PROBE_MS = 3000;
 const SLOWEST_CHARACTERS_PER_MS = 7;
 
+/** The bodies under way, of all clients. They share the link. */
+const uploads = new Set<object>();
+
 /**
- * `fetch` does not tell how far an upload has got. So for as long as the slowest link would need, the node is
- * asked whether it lives. Returns a function that ends that.
+ * `fetch` does not tell how far an upload has got. So for as long as its share of the slowest link would need,
+ * the node is asked whether it lives. Returns a function that ends that.
  */
 export function probeDuringUpload(
   body: string | undefined,
   probe: () => Promise<Response>,
   onLife: () => void,
 ): () => void {
-  let left = (body ?? "").length / SLOWEST_CHARACTERS_PER_MS / PROBE_MS;
+  if (!body) return () => {};
+  const upload = { left: body.length };
   let cancel: (() => void) | undefined;
   const ask = async () => {
+    upload.left -= (SLOWEST_CHARACTERS_PER_MS * PROBE_MS) / uploads.size;
+    if (upload.left < 0) return;
     const response = await probe();
     await response.text();
     // A proxy answers for a node that is gone.
-    if (left >= 0 && response.status < 500) onLife();
+    if (upload.left >= 0 && response.status < 500) onLife();
   };
   const plan = (): void => {
-    if (--left >= 0) cancel = after(PROBE_MS, () => void ask().then(plan, plan));
+    if (upload.left >= 0) cancel = after(PROBE_MS, () => void ask().then(plan, plan));
   };
+  uploads.add(upload);
   plan();
   return () => {
-    left = -1;
+    upload.left = -1;
+    uploads.delete(upload);
     cancel?.();
   };
 }

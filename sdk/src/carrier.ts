@@ -5,8 +5,9 @@
 import { probeDuringUpload, textOf } from "./body.js";
 import { parse } from "./json.js";
 import { type Answer, Link, REQUESTS_AT_ONCE } from "./link.js";
-import { openSocket, type WebSocketClass } from "./socket.js";
+import { knock, openSocket, type WebSocketClass } from "./socket.js";
 import { type Stop, within } from "./timing.js";
+import { hasFewConnections } from "./uploads.js";
 
 export interface Request {
   /** Within the space, unless it starts with `/`. */
@@ -87,6 +88,14 @@ export class Carrier {
     }
   }
 
+  /** Other tabs may hold all of a browser's connections to the node, but a WebSocket needs none of those. */
+  #probe(url: string, signal: AbortSignal): Promise<Response> {
+    const { send, Socket } = this;
+    const asked = send(`${url}/healthz`, { signal });
+    if (!Socket || !hasFewConnections()) return asked;
+    return Promise.any([asked, knock(Socket, url).then(() => new Response())]);
+  }
+
   async #fetch(method: string, target: string, { body, key }: Request, attempt: Attempt, stop: Stop) {
     const { send } = this;
     const headers = new Headers({
@@ -95,14 +104,19 @@ export class Carrier {
     });
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
       const controller = new AbortController();
-      stop.listener = (reason) => controller.abort(reason);
-      attempt.onSent();
       const { signal } = controller;
-      const probe = () => send(`${attempt.url}/healthz`, { signal });
-      const stopProbing = probeDuringUpload(body, probe, renew);
-      const response = await send(attempt.url + target, { method, headers, body, signal }).finally(
-        stopProbing,
-      );
+      const stopProbing = probeDuringUpload(body, () => this.#probe(attempt.url, signal), renew);
+      stop.listener = (reason) => {
+        stopProbing();
+        controller.abort(reason);
+      };
+      attempt.onSent();
+      let response: Response;
+      try {
+        response = await send(attempt.url + target, { method, headers, body, signal });
+      } finally {
+        stopProbing();
+      }
       const text = await textOf(response, renew);
       const isJson = response.headers.get("content-type")?.startsWith("application/json");
       return {

@@ -1,4 +1,4 @@
-// A WebSocket that many requests share. Those of one turn of the event loop go in one message.
+// A WebSocket that many requests share. Those of one turn of the event loop go together.
 //
 // A link has one node and one token. It sends nothing until the token is accepted, so a failure before
 // that leaves no outcome open. It closes soon after its last answer, and so keeps no process alive.
@@ -33,11 +33,13 @@ interface Asked {
 
 /** A node's limit for one WebSocket, and for one array. */
 export const REQUESTS_AT_ONCE = 1024;
-const MESSAGE_LENGTH = 256 * 1024;
+/** A node answers nothing of a message until it is whole, so on a slow link a long one looks like silence. */
+const MESSAGE_LENGTH = 16 * 1024;
 /** Time is counted in ticks, so that a process that was itself held up blames no node. */
 const TICK_MS = 250;
 const IDLE_MS = 500;
 const CONNECT_MS = 3000;
+const SILENT = "the node is silent";
 
 export class Link {
   isAdmitted = false;
@@ -134,7 +136,7 @@ export class Link {
     this.#quietMs += TICK_MS;
     const [oldest] = this.#sent.values();
     const patienceMs = this.isAdmitted ? oldest?.errand.patienceMs : CONNECT_MS;
-    if (this.#quietMs > (patienceMs ?? Infinity)) this.#fail("the node is silent");
+    if (this.#quietMs > (patienceMs ?? Infinity)) this.#fail(SILENT);
     else if (this.#quietMs >= IDLE_MS) this.closeIfIdle();
   }
 
@@ -147,7 +149,9 @@ export class Link {
     this.#hasEnded = true;
     clearInterval(this.#ticker);
     this.onEnd(wasInVain);
-    const error = new Error(problem);
+    // As over HTTP, a timeout gives the next attempt more time.
+    const isTimeout = problem === SILENT && this.isAdmitted;
+    const error = isTimeout ? new DOMException(problem, "TimeoutError") : new Error(problem);
     for (const { reject } of [...this.#sent.values(), ...this.#unsent]) reject(error);
     hangUp(this.#socket);
   }

@@ -1,6 +1,7 @@
 import { withTerminate } from "./built-in-socket.js";
 import type { Untyped } from "./context.js";
 import { parse } from "./json.js";
+import { after } from "./timing.js";
 
 /** The browsers' `WebSocket`, or the one in the `ws` package. */
 export type WebSocketClass = new (
@@ -17,9 +18,25 @@ export type WebSocketClass = new (
 
 /** A close code. */
 export const BAD_TOKEN = 4401;
+const KNOCK_MS = 4000;
 
 export function openSocket(Socket: WebSocketClass, nodeUrl: string): InstanceType<WebSocketClass> {
   return withTerminate(() => new Socket(`${nodeUrl.replace("http", "ws")}/v1/connect`));
+}
+
+/** Resolves if the node takes a WebSocket. */
+export function knock(Socket: WebSocketClass, nodeUrl: string): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const socket = openSocket(Socket, nodeUrl);
+    const end = (settle: () => void) => () => {
+      cancel();
+      settle();
+      hangUp(socket);
+    };
+    const cancel = after(KNOCK_MS, end(reject));
+    socket.onopen = end(resolve);
+    socket.onerror = end(reject);
+  });
 }
 
 /** `close` keeps the process alive while the node is silent. */

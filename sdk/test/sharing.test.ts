@@ -50,7 +50,7 @@ test("a few requests need no socket, and many share few messages on sockets that
   assert.equal(sockets.length, 0);
 
   assertEachOnce(await times(5000, () => sample.call("add", { by: 1 })));
-  assert.ok(batches.reduce((a, b) => a + b) >= 4996 && batches.includes(1024), `${batches}`);
+  assert.ok(batches.reduce((a, b) => a + b) >= 4996 && batches.some((length) => length >= 100), `${batches}`);
   const exact = await times(20, () => sample.call("next", { after: 2n ** 64n }));
   assert.deepEqual(new Set(exact), new Set([2n ** 64n + 1n]));
   await eventually("the sockets to close", () => sockets.every((it) => it.readyState === WebSocket.CLOSED));

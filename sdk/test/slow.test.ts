@@ -7,7 +7,9 @@ import { UnsecuredJWT } from "jose";
 import { Client, type RequestError } from "tidewell";
 import WebSocket from "ws";
 import { probeDuringUpload } from "../src/body.js";
-import { after } from "../src/timing.js";
+import { Link } from "../src/link.js";
+import type { WebSocketClass } from "../src/socket.js";
+import { after, Stop } from "../src/timing.js";
 import { pretendNode } from "./pretend.js";
 import { eventually, PATIENCE_MS, ROOT, Service } from "./support.js";
 
@@ -143,4 +145,36 @@ test("a timer that is overdue is not set below zero, of which Node.js 24 warns",
   const set = t.mock.method(globalThis, "setTimeout");
   after(-5, () => {})();
   assert.equal(set.mock.calls[0]?.arguments[1], 0);
+});
+
+test("many bodies at once get the time that their share of a link needs", async (t) => {
+  let [posts, probes] = [0, 0];
+  const fetch = async (url: unknown) => {
+    if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
+    posts++;
+    await eventually("a second round of probes", () => probes > 20 || posts > 20);
+    return Response.json({ seq: 1 });
+  };
+  const client = new Client({
+    url: "http://127.0.0.1:1",
+    space: "s",
+    token: "t",
+    fetch,
+    timeoutMs: PATIENCE_MS,
+  });
+  t.after(() => client.close());
+  await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(40_000))));
+  assert.equal(posts, 20);
+});
+
+test("a shared socket's messages are short, and its silence is a timeout", async () => {
+  const lengths: number[] = [];
+  const send = (text: string) => void lengths.push(text.length);
+  const socket = { send, close() {} } as InstanceType<WebSocketClass>;
+  const link = new Link("", "t", socket, () => {});
+  const errand = { fields: `"body":"${"x".repeat(4000)}"`, patienceMs: 500, onSent() {} };
+  const asked = Array.from({ length: 100 }, () => link.ask(errand, new Stop()).catch((error) => error.name));
+  socket.onmessage({ data: '{"id":0}' });
+  assert.deepEqual(new Set(await Promise.all(asked)), new Set(["TimeoutError"]));
+  assert.ok(lengths.length > 0 && Math.max(...lengths) < 21_000, `${lengths}`);
 });

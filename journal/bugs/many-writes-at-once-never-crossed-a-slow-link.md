@@ -1,0 +1,13 @@
+# Many writes at once never crossed a slow link
+
+**Found by** a tester of the clients. On steady links to a healthy node, these ended in `UnavailableError`: 84 of 100 writes of 4 kB at 30 kB/s, all of 60 writes of 40 kB at 125 kB/s, and all of two tabs' six writes of 400 kB at 100 kB/s.
+
+**Cause.** [The signs of life on a slow link](the-npm-package-cut-off-steady-transfers.md) assumed that a request has the link to itself. A shared socket's message of 256 KiB gets no answer until it is whole. A body was probed for as long as it would need alone. Other tabs took the connections that the probes needed.
+
+**Fix.** Messages end at 16 KiB, and a socket's silence doubles the next attempt's time. A body is probed for as long as its share of the slowest link would need. A browser also probes by opening a WebSocket, which is outside its six connections.
+
+**Rejected.** A cap on uploads in Node.js would let one slow space hold up a server's other spaces. Probes for the shared socket would keep a dead one open while its node lives.
+
+**Cost.** A burst goes in more messages. If its connection dies silently while its node lives, one of many bodies is repeated later than before. Several tabs behind a proxy that passes no WebSocket can still starve their probes, and then rely on the doubling of their attempts' time.
+
+**Test.** The last two of `sdk/test/slow.test.ts`, and the last of `console/test/slow.test.ts`.
