@@ -6,7 +6,7 @@
 
 **Cause.** Nothing on that machine shows the suspend. Until a message comes, it is in the same state as a machine that never slept. [Rounds](timekeeping-kept-old-times-as-proof.md) end the belief only after about a second, and at most 9 s.
 
-**Fix.** A lane holds each call that takes the time (`lanes/gate.rs`) until enough clocks, read after the call came, agree with the node's (`timekeeping/confirmation.rs`). Half of the machines include a right clock. A round that began later serves too, and a node that claims no latest time waits for nothing.
+**Fix.** A lane holds all that can start an event from outside (`lanes/gate.rs`) until enough clocks, read after the call came, agree with the node's (`timekeeping/confirmation.rs`). Half of the machines include a right clock. A round that began later serves too, and a node that claims no latest time waits for nothing.
 
 **Cost.** Each post, write and delivery takes one more round trip, and up to 16 messages that all waiting calls share. In debug builds on a busy machine, the median from post to outcome went from 4.0 to 4.5 ms on loopback, and throughput did not fall. With a round trip of 10 ms it went from 26 to 37 ms, so 72 clients that each wait for their answer got a third less done. When most machines fall silent at once, calls wait until the next round is over: 4 s, or 9 s among more than nine.
 
@@ -14,9 +14,10 @@
 
 The two tests of `promises/gate.rs` need a leader that is cut off to run a handler ahead, and one that hears no clock no longer does. They now have a fourth store, whose clock it still hears.
 
-**What stays open.**
+The first gate let deploys and the answers to programs' requests pass, and both start events. They wait now too. A test of the deploy passed without the gate, since other clocks were heard while it compiled, so it was dropped.
 
-- A poll needs at most five clocks, and no more than agreed when the node last asked all. So it errs if all of those missed the suspend. Only polling half of a large cluster would mend that.
-- Events that arise within a lane do not pass the gate: those of a run's triggers, of effects between its own spaces, and of HTTP answers. Gating waves and answers is left to try. It would cost each wave a round trip, and needs the gate inside the lane's core.
+Events that a run causes need no gate. Each has a time no earlier than that of its chain's start, which was confirmed. To a client that is the same as if the event had been accepted just before the suspend, which no gate can rule out.
 
-**Tests.** `a_leader_whose_clock_has_just_missed_a_suspend_…`, `no_call_gets_the_time_of_a_clock_that_missed_a_suspend`, `a_call_waits_for_no_round_…`; `known_issue_a_clock_that_missed_a_suspend_…`.
+**What stays open.** A poll needs at most five clocks, and no more than agreed when the node last asked all. So it errs if all of those missed the suspend. Only polling half of a large cluster would mend that, which was built and failed as told above. No fix is left to try.
+
+**Tests.** `cli/tests/api/suspends.rs`, `no_call_gets_the_time_of_a_clock_that_missed_a_suspend`, `a_call_waits_for_no_round_…`; `known_issue_a_clock_that_missed_a_suspend_…`.

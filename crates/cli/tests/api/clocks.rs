@@ -7,9 +7,9 @@ use tidewell_lab::local::LocalCluster;
 
 use crate::support::{Space, eventually, options};
 
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
-fn now() -> u64 {
+pub fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
@@ -96,41 +96,4 @@ fn two_machines_that_start_with_different_times_take_fresh_keys_and_honour_cance
     space.send(&format!("DELETE timers/{}", listed["id"].as_str().unwrap()), "").is(200);
     space.run("later", 100);
     eventually("its event", || (space.send("GET docs/fired", "").status == 200).then_some(()));
-}
-
-/// The other clocks step forward together, which is all that a suspend leaves to see.
-#[test]
-fn a_leader_whose_clock_has_just_missed_a_suspend_dates_no_timer_by_it() {
-    const HOUR_MS: u64 = DAY_MS / 24;
-    let mut cluster = LocalCluster::start(options("")).unwrap();
-    let (file, next) = (cluster.dir.join("offset"), cluster.dir.join("next-offset"));
-    let set_offset =
-        |offset: &str| std::fs::write(&next, offset).and_then(|()| std::fs::rename(&next, &file));
-    set_offset("+0").unwrap();
-    let faked = [
-        "env",
-        &format!("FAKETIME_TIMESTAMP_FILE={}", file.display()),
-        "FAKETIME_NO_CACHE=1",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1",
-        "FAKETIME_FORCE_MONOTONIC_FIX=0",
-        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-    ];
-    cluster.nodes[1..].iter_mut().for_each(|node| drop(node.command.splice(0..0, faked.map(String::from))));
-    cluster.kill_all().unwrap();
-    cluster.restart_killed().unwrap();
-    let name = cluster.nodes[0].name.clone();
-    let first = Space::once_ready(cluster, "first");
-    let spaces = Vec::from_iter((0..24).map(|it| Space::on(first.cluster.clone(), &format!("team{it}"))));
-    let program = "on: { later(ctx, delayMs) { ctx.send('p/_due', 1, { delayMs }); }, _due() {} }";
-    spaces.iter().for_each(|space| drop(space.deploy("p", program)));
-    let is_led_by_it = |space: &&Space| space.send("GET", "").is(200)["leader"] == name;
-    let space = eventually("a space that it leads", || spaces.iter().find(is_led_by_it));
-
-    let due = now() + HOUR_MS + DAY_MS;
-    set_offset("+1h").unwrap();
-    space.run("later", DAY_MS);
-    eventually("the right date", || {
-        let timers = space.send("GET timers", "").is(200);
-        timers["timers"][0]["dueAt"].as_u64().filter(|&at| at > due - HOUR_MS / 2)
-    });
 }

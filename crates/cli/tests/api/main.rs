@@ -44,6 +44,7 @@ mod shell;
 mod socket;
 mod spaces;
 mod support;
+mod suspends;
 mod timers;
 mod trigger_limits;
 mod triggers;

@@ -14,7 +14,7 @@ use tidewell_model::storage::View;
 use tidewell_model::time::TICK;
 use tidewell_model::{Message, Millis, NodeId, Now, SpaceHash, Text};
 use tidewell_replica::Frozen;
-use tidewell_store::{Action, Arrival, Burden, Counters, Executors, Shard, Stats};
+use tidewell_store::{Action, Arrival, Burden, Counters, Executors, HttpResult, HttpTicket, Shard, Stats};
 
 use super::delegation::{Item, LaneReadings, Layer, News, Proposal, Report, Session};
 use super::led_shard::{LedShard, Surroundings};
@@ -121,14 +121,15 @@ impl<S: View> Leaders<S> {
                     (self.seals_at, self.period) = (next_at, period);
                     self.around.admission.on_log_delay(delay);
                 }
-                Item::Http(done) => {
-                    // If the shard has another leader by now, that one makes the request again.
-                    let (ticket, result) = *done;
-                    if let Some(led) = serving(&mut self.led, ticket.space.space_hash()) {
-                        led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
-                    }
-                }
+                Item::Http(done) => self.on_http(*done),
             }
+        }
+    }
+
+    /// If the shard has another leader by now, that one makes the request again.
+    pub(super) fn on_http(&mut self, (ticket, result): (HttpTicket, HttpResult)) {
+        if let Some(led) = serving(&mut self.led, ticket.space.space_hash()) {
+            led.run(&mut self.around, |rules, context| rules.on_http(context, ticket, result));
         }
     }
 
