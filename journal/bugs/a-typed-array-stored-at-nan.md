@@ -11,6 +11,8 @@
 
 The first fix broke one case of test262: strict code inside a `with` assigns to a deleted `NaN` whose object inherits from a typed array. Such an assignment now asks first whether the name is still there, as the language says.
 
+The second fix let a class or an import be named `eval`, as its tester found. Oxc's check now stays for declarations.
+
 **Left.** Sloppy `f() = 1` is a `SyntaxError`, where Node.js throws a `ReferenceError` once it runs. The language allows both.
 
 **Cost.** None that is known.

@@ -6,7 +6,7 @@
 
 **Fix.** If it knows other nodes, a 401 is final only once one of them agrees. If none answers, the error says so, and `watch` keeps trying.
 
-**What failed.** The first fix passed over the first 401, not the first node. Another tester of the clients restarted all nodes, and the one with a wrong clock was back first, so it was asked twice and `watch` ended.
+**What failed.** The first fix passed over the first 401, not the first node. Another tester of the clients restarted all nodes, and the one with a wrong clock was back first, so it was asked twice and `watch` ended. The second fix then hid the 401 behind another node's timeout, as its tester found. The error now names both.
 
 **Cost.** A bad token takes one more request to report.
 

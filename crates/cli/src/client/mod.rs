@@ -100,7 +100,9 @@ impl Client {
                         && *first_to_refuse_token.get_or_insert(url) == url =>
                 {
                     let cause = reply.success().err();
-                    obstacle = cause.map(|cause| anyhow!("only {url} answers, and it says: {cause}"));
+                    obstacle = cause.map(|cause| {
+                        anyhow!("{url} refuses the token, and no other node has judged it: {cause}")
+                    });
                     None
                 }
                 Ok(reply) if !matches!(reply.status, 429 | 502..=504) => {
@@ -123,7 +125,10 @@ impl Client {
             self.try_another_node();
             last_failure = failure.or(last_failure);
             let is_over = !request.may_repeat() || Instant::now() >= deadline;
-            if let Some(failure) = last_failure.take_if(|_| is_over) {
+            if let Some(mut failure) = last_failure.take_if(|_| is_over) {
+                if let Some(obstacle) = obstacle {
+                    failure = failure.context(format!("{obstacle:#}"));
+                }
                 return Err(if request.is_impatient { failure } else { failure.context(NoAnswer) });
             } else if last_failure.is_some() {
                 std::thread::sleep(RETRY_PAUSE);

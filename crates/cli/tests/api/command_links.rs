@@ -88,6 +88,7 @@ fn one_nodes_refusal_of_the_token_is_not_final() {
         stream.write_all(&response(status, "2")).unwrap();
     });
     assert_eq!(stdout(&run([refusing(), format!("http://{electing}")])), "2\n");
+    assert_contains(stderr(&run([refusing(), node("503 Service Unavailable", "")])), "expired");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Checks a source and strips its types. This recurses as deep as the source nests, so it runs only
 //! in a worker process.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use oxc::allocator::Allocator;
@@ -61,12 +62,14 @@ fn transform(source: &str, origin: &Origin<'_>) -> Result<Stripped, CompileError
 
     let mut analysis =
         SemanticBuilder::new_compiler().with_enum_eval(true).with_check_syntax_error(true).build(&program);
+    let scoping = analysis.semantic.into_scoping();
+    let declarations: HashSet<_> = scoping.symbol_ids().map(|it| scoping.symbol_span(it).start).collect();
     // Oxc says this of a mere read in a pattern's default too. The engine refuses the real assignments.
     analysis.diagnostics.retain(|it| {
         !(it.message.starts_with("Cannot assign to '") && it.message.ends_with("' in strict mode"))
+            || it.labels.iter().any(|label| declarations.contains(&label.offset()))
     });
     first_error(source, &analysis.diagnostics)?;
-    let scoping = analysis.semantic.into_scoping();
     let members = MemberUses::find(&program, &scoping).map_err(refuse)?;
     let unknowns = enums::Unknowns::find(&program).map_err(refuse)?;
     let transformer = Transformer::new(&arena, path, &TransformOptions::default());
