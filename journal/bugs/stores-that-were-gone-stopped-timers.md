@@ -12,7 +12,7 @@
 
 **What stays open.** While over half of the machines with copies are down, a shard may still have two of its three. A restarted leader there fires no dated timer. It cannot tell this from two wrong clocks that are cut off from three right ones, where firing would be early.
 
-**A hole in the fix.** A tester of it lost four of six stores, so that each group had a majority or no survivor. `cluster recover` then took nothing over and fenced nobody, and the wait stayed. It now also fences the named stores if they are all of some shard's members and fewer than half of the machines answer. The timekeeper hears of a fence at once, where it used to wait for the next change of the map. The cost is that such a store, if its disk turns up, needs `cluster salvage`, as after any other recovery.
+**A hole in the fix.** A tester of it lost four of six stores, so that each group had a majority or no survivor. `cluster recover` then took nothing over and fenced nobody, and the wait stayed. It now also fences the named stores if some group has no copy left. The timekeeper hears of a fence at once, where it used to wait for the next change of the map. The cost is that such a store, if its disk turns up, needs `cluster salvage`, as after any other recovery.
 
 A fenced store still counts while a group that kept its majority lists it. It may have returned under its name, so leaving it out would let two wrong clocks decide among five. Its copies are replaced once there is a machine for them, and then it stops counting.
 

@@ -36,6 +36,7 @@ pub enum Errand {
     Absent(Vec<NodeId>),
     Census(Box<Census>),
     Resume { boot: BootId, without: Vec<NodeId> },
+    Superseded(ShardId),
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +68,7 @@ impl Foreman {
                 (!holdings().iter().any(has_leapt)).then_some(Errand::TakeOver(bequest))
             }
             ToForeman::Resume { boot, without } => Some(Errand::Resume { boot, without }),
+            ToForeman::Superseded(group) => Some(Errand::Superseded(group)),
         }
     }
 

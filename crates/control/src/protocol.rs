@@ -180,6 +180,8 @@ pub(crate) enum ToForeman {
         boot: BootId,
         without: Vec<NodeId>,
     },
+    /// Each hash in the range of the store's copy has a leader.
+    Superseded(ShardId),
 }
 
 /// What one survivor is to take over.

@@ -34,6 +34,7 @@ mod window;
 mod wire;
 mod writes;
 
+pub use crate::tickets::note_of_salvage;
 pub use api::{Config, CopyStatus, Event, FULL_ENTRY_BYTES, GroupStatus, Ousted, Output, Refused, Role};
 pub use draft::Draft;
 pub use engine::{Engine, EngineWrite};

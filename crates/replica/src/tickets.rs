@@ -5,12 +5,14 @@
 //! voter. Those have synced the ticket before they answered. A copy that comes back with a superseded one is thus
 //! found out by any quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::{BootId, NodeId, ShardId};
 
+use crate::LogWrite;
 use crate::layout::encode_stored;
 use crate::marker::{STAMP, Verdict};
 
@@ -54,8 +56,22 @@ pub(crate) struct Tickets {
     own: BTreeMap<ShardId, Recall>,
     /// The newest last.
     others: BTreeMap<(ShardId, NodeId), Vec<BootId>>,
+    /// The copies that a salvage has kept, and their children. Each may have the last rows of a shard that split off later.
+    #[serde(deserialize_with = "empty_if_missing")]
+    salvaged: BTreeSet<ShardId>,
     #[serde(skip)]
     has_changed: bool,
+}
+
+/// What 0.2.0 stored ends before this field.
+fn empty_if_missing<'de, D: Deserializer<'de>>(stored: D) -> Result<BTreeSet<ShardId>, D::Error> {
+    Ok(BTreeSet::deserialize(stored).unwrap_or_default())
+}
+
+/// Replaces a stopped store's tickets with the note that its copies of `shards` are salvaged.
+pub fn note_of_salvage(shards: &[ShardId]) -> (ShardId, LogWrite) {
+    let salvaged = shards.iter().copied().filter(|&shard| shard != CONTROL_GROUP).collect();
+    (TICKETS, LogWrite::State(encode_stored(&Tickets { salvaged, ..Tickets::default() })))
 }
 
 impl Tickets {
@@ -94,7 +110,20 @@ impl Tickets {
         }
     }
 
+    pub fn is_salvaged(&self, group: ShardId) -> bool {
+        self.salvaged.contains(&group)
+    }
+
+    pub fn note_split(&mut self, parent: ShardId, child: ShardId) {
+        self.has_changed |= self.is_salvaged(parent) && self.salvaged.insert(child);
+    }
+
+    pub fn end_salvage(&mut self, group: ShardId) {
+        self.has_changed |= self.salvaged.remove(&group);
+    }
+
     pub fn forget(&mut self, group: ShardId) {
+        self.end_salvage(group);
         self.own.remove(&group);
         // Its parent must no longer vouch for it, should an older engine have the split applied again.
         for recall in self.own.values_mut() {
@@ -112,5 +141,22 @@ impl Tickets {
 
     pub fn take_change(&mut self) -> Option<Bytes> {
         std::mem::take(&mut self.has_changed).then(|| encode_stored(self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::decode_stored;
+
+    #[test]
+    fn the_tickets_of_earlier_releases_are_read() {
+        let stored = (
+            BTreeMap::from([(1_u64, Recall::Whole(5))]),
+            BTreeMap::from([((1_u64, NodeId(2)), vec![6_u64])]),
+        );
+        let tickets: Tickets = decode_stored(TICKETS, &encode_stored(&stored)).unwrap();
+        assert_eq!((tickets.own(1), tickets.of(1, NodeId(2))), (Some(Recall::Whole(5)), Some(6)));
+        assert!(!tickets.is_salvaged(1));
     }
 }

@@ -420,6 +420,10 @@ fn either_half_of_a_split_that_only_the_log_has_is_salvaged_whole_and_alone() {
             open(folder.path()).unwrap().keep_only(NodeId(1), shards).unwrap();
         }
         let Disk { log, engine } = open(folder.path()).unwrap();
+        let (id, LogWrite::State(note)) = tidewell_replica::note_of_salvage(shards) else {
+            panic!("no state")
+        };
+        assert!(log.groups().unwrap().iter().any(|stored| stored.group == id && stored.state == note));
         let mut core = Replicas::<_, ()>::open(Config::new(NodeId(1), 2, 2), log, engine, 0).unwrap();
         core.flush().unwrap();
         let whole = core.status().into_iter().filter(|copy| copy.has_state);

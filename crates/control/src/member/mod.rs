@@ -224,7 +224,8 @@ impl Member {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
         };
-        let ends_a_wait = answer.is_ok() && (salvage.ends_roll_call() || salvage.ends_wait_for_clocks(map));
+        let ends_a_wait =
+            answer.as_ref().is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it));
         if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
             self.fence(salvage.lost.iter().copied());
             for store in salvage.control_copies() {
@@ -235,6 +236,9 @@ impl Member {
         for (store, boot) in resuming {
             let without = Vec::from_iter(salvage.lost.iter().copied());
             self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
+        }
+        for (store, group) in salvage.superseded_copies() {
+            self.send(store, ToForeman::Superseded(group));
         }
         for (store, bequest) in heirs {
             self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });

@@ -104,16 +104,11 @@ impl Salvage {
         self.acts && self.holds_up_roll_call()
     }
 
-    /// Whether the members of a shard with no survivor must stop counting, so that the rest can agree on the time.
-    pub fn ends_wait_for_clocks(&self, atlas: &Atlas) -> bool {
-        let machine = |store| atlas.node(store).map(|info| &info.machine);
-        let all = BTreeSet::from_iter(atlas.stores().filter_map(machine));
-        let heard = BTreeSet::from_iter(self.holdings.keys().copied().filter_map(machine));
-        let is_lost = |members: &[NodeId]| members.iter().all(|member| self.lost.contains(member));
-        self.acts
-            && self.remedy == Remedy::TakeOver
-            && 2 * heard.len() < all.len()
-            && atlas.routes().any(|route| is_lost(&route.replicas))
+    /// Then the lost stores are fenced even if nothing is taken over. Their clocks must stop counting, and one that
+    /// came back as an ordinary member would drop an old copy that may have that group's last rows.
+    pub fn leaves_a_group_lost(&self, answer: &Answer) -> bool {
+        let is_lost = |group: &Stranded| group.survivors.is_empty() && group.silent.is_empty();
+        self.acts && matches!(answer, Answer::Stranded(groups) if groups.iter().any(is_lost))
     }
 
     /// `heirs` gets the stores that are to take something over.
@@ -249,19 +244,49 @@ mod tests {
     }
 
     #[test]
-    fn the_members_of_a_shard_with_no_survivor_are_fenced_if_their_clocks_are_waited_for() {
+    fn the_members_of_a_shard_with_no_survivor_are_fenced_however_many_stores_answer() {
         let stores = stores();
         let atlas = crate::genesis::lay_out(&stores, None);
         let members = &atlas.routes().next().unwrap().replicas;
         let (lost, rest): (Vec<_>, Vec<_>) = stores.iter().partition(|it| members.contains(&it.id()));
-        let fences = |named: usize, acts| {
+        let fences = |named: usize, empty: usize, acts| {
             let names = Vec::from_iter(lost[..named].iter().map(|it| it.name.clone()));
             let mut salvage = Salvage::new(0, 1, &names, Remedy::TakeOver, acts);
             salvage.hear(rest[0].id(), Vec::new());
-            salvage.ends_wait_for_clocks(&atlas)
+            lost[named..][..empty].iter().for_each(|store| salvage.hear(store.id(), Vec::new()));
+            let Ok(Answer::Stranded(mut groups)) = salvage.plan_take_over(&atlas, &mut Vec::new()) else {
+                panic!("no plan")
+            };
+            groups.retain(|it| it.group == atlas.routes().next().unwrap().shard);
+            salvage.leaves_a_group_lost(&Answer::Stranded(groups))
         };
-        assert!(fences(3, true));
-        assert!(!fences(3, false) && !fences(2, true));
+        assert!(fences(3, 0, true) && fences(1, 2, true));
+        assert!(!fences(3, 0, false) && !fences(2, 0, true));
+    }
+
+    #[test]
+    fn a_copy_is_superseded_once_all_of_its_range_is_led() {
+        let route = crate::genesis::lay_out(&stores(), None).routes().next().unwrap().clone();
+        let copy = |shard, first, last, leads: bool| {
+            let route =
+                Route { shard, range: tidewell_model::storage::HashRange { first, last }, ..route.clone() };
+            Holding { leads, is_recovering: !leads, ..copy_of(&route) }
+        };
+        let superseded = |acts, leaders: &[(ShardId, u64, u64)]| {
+            let mut salvage = Salvage::new(0, 1, &[], Remedy::TakeOver, acts);
+            salvage.hear(NodeId(1), vec![copy(1, 0, u64::MAX, false)]);
+            salvage.hear(
+                NodeId(2),
+                leaders.iter().map(|&(id, first, last)| copy(id, first, last, true)).collect(),
+            );
+            salvage.superseded_copies()
+        };
+        let (low, middle, high) = ((1, 0, 9), (3, 10, 19), (2, 20, u64::MAX));
+        assert_eq!(superseded(true, &[high, low, middle]), [(NodeId(1), 1)]);
+        assert_eq!(superseded(false, &[high, low, middle]), []);
+        for some in [[low, middle], [low, high], [middle, high], [low, (CONTROL_GROUP, 0, u64::MAX)]] {
+            assert_eq!(superseded(true, &some), []);
+        }
     }
 
     #[test]

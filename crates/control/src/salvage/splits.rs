@@ -4,11 +4,11 @@
 
 use std::cmp::Reverse;
 
-use tidewell_model::NodeId;
 use tidewell_model::cluster::CONTROL_GROUP;
 use tidewell_model::routing::Route;
+use tidewell_model::{NodeId, ShardId};
 
-use super::Salvage;
+use super::{Remedy, Salvage};
 use crate::protocol::{Bequest, Holding};
 
 impl Salvage {
@@ -24,6 +24,27 @@ impl Salvage {
         let range = copies.first().map(|(_, copy)| copy.route.range);
         copies.retain(|(_, copy)| Some(copy.route.range) == range);
         copies
+    }
+
+    /// The recovering copies from which no shard needs rows, since each of their hashes has a leader.
+    pub fn superseded_copies(&self) -> Vec<(NodeId, ShardId)> {
+        let all = self.holdings.iter().flat_map(|(&store, all)| all.iter().map(move |copy| (store, copy)));
+        let all = all.filter(|(_, copy)| {
+            self.acts && self.remedy == Remedy::TakeOver && copy.route.shard != CONTROL_GROUP
+        });
+        let mut led =
+            Vec::from_iter(all.clone().filter(|(_, copy)| copy.leads).map(|(_, copy)| copy.route.range));
+        led.sort_by_key(|range| range.first);
+        let is_led = |copy: &Route| {
+            let first_gap = led.iter().try_fold(copy.range.first, |hash, range| match range.contains(hash) {
+                true => range.last.checked_add(1),
+                false => Some(hash),
+            });
+            first_gap.is_none_or(|hash| hash > copy.range.last)
+        };
+        all.filter(|(_, copy)| copy.is_recovering && is_led(&copy.route))
+            .map(|(store, copy)| (store, copy.route.shard))
+            .collect()
     }
 }
 

@@ -155,6 +155,7 @@ impl Steering {
                 }
             }
             Some(Errand::Resume { boot, without }) => groups.do_without(boot, &without),
+            Some(Errand::Superseded(group)) => groups.end_salvage(group),
             None => {}
         }
     }

@@ -8,6 +8,7 @@ use tidewell_model::{NodeId, ShardId};
 use super::{Disk, DiskEngine};
 use crate::command::Territory;
 use crate::layout::{Contents, Record, decode_stored};
+use crate::tickets::{TICKETS, note_of_salvage};
 use crate::writes::EngineQueue;
 use crate::{Config, Engine, Log, LogBatch, LogWrite, Replicas, WriteError};
 
@@ -44,8 +45,9 @@ impl Disk {
         }
         queue.write_to(engine, 0)?;
         flush(engine)?;
-        let others = self.log.groups()?.into_iter().filter(|stored| !shards.contains(&stored.group));
-        let writes = others.map(|stored| (stored.group, LogWrite::Clear)).collect();
+        let others = self.log.groups()?.into_iter().map(|stored| stored.group);
+        let others = others.filter(|group| !shards.contains(group) && *group != TICKETS);
+        let writes = others.map(|group| (group, LogWrite::Clear)).chain([note_of_salvage(shards)]).collect();
         Ok(self.log.write(&[LogBatch { token: 0, writes }])?)
     }
 }

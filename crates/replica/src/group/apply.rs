@@ -114,6 +114,7 @@ impl<T> Group<T> {
             lost: self.lost,
             campaigns: self.leadership.is_some(),
         };
+        context.tickets.note_split(self.id, child);
         context.offspring.push((child, Offspring::Born(birth)));
     }
 

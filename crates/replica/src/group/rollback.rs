@@ -84,10 +84,9 @@ impl<T> Group<T> {
     pub(super) fn may_hold_orphans(&self, context: &Context<T>, newer: &Layout) -> bool {
         let own = self.record.layout.range;
         let is_orphan = |(&shard, range): (_, &HashRange)| shard != self.id && range.overlaps(own);
-        self.record.has_state()
-            && self.may_be_old()
-            && newer.range != own
-            && (!context.is_map_current || context.orphans.iter().any(is_orphan))
+        let is_in_doubt =
+            self.may_be_old() && (!context.is_map_current || context.orphans.iter().any(is_orphan));
+        self.record.has_state() && newer.range != own && (is_in_doubt || context.tickets.is_salvaged(self.id))
     }
 
     /// Proof of a removal is not enough, since the members that it names may have come back from before it.
@@ -125,9 +124,9 @@ impl<T> Group<T> {
         theirs.has_state() && (lacks_layout || self.is_forked_by(once(theirs.applied)))
     }
 
-    /// If it is a member, its leader wakes it again.
+    /// If it is a member, its leader wakes it again. A salvaged copy waits for the operator, since its range may be wider.
     pub(super) fn give_up_lost_history(&mut self, context: &mut Context<T>) {
-        if !self.is_rewriting() {
+        if !self.is_rewriting() && !context.tickets.is_salvaged(self.id) {
             tracing::error!(
                 group = self.id,
                 "the group has been rolled back to before this copy, which is dropped"

@@ -83,6 +83,11 @@ impl<E: Engine, T> Replicas<E, T> {
         };
     }
 
+    /// Each hash in the range of this node's copy has a leader. If the copy was salvaged, it may now be removed.
+    pub fn end_salvage(&mut self, group: ShardId) {
+        self.context.tickets.end_salvage(group);
+    }
+
     /// Whether this node's copy of the control group waits for [`Replicas::note_roll_call`].
     pub fn awaits_roll_call(&self) -> bool {
         self.groups.get(&CONTROL_GROUP).is_some_and(|group| group.awaits_roll_call(&self.context))

@@ -11,18 +11,21 @@ use crate::serving::usual;
 impl Cluster {
     /// Adds and then removes copies, as the control plane would.
     pub fn set_members(&mut self, group: ShardId, wanted: &[usize]) {
-        self.await_that("the new members", |cluster| {
-            let Some(leader) = cluster.leader(group) else { return false };
-            let members = cluster.core(leader).route(group).unwrap().replicas;
-            if let Some(&missing) = wanted.iter().find(|&&node| !members.contains(&id(node))) {
-                cluster.core(leader).add_copy(group, id(missing)).ok();
-            } else if let Some(&extra) = members.iter().find(|node| !wanted.contains(&(node.0 as usize))) {
-                cluster.core(leader).remove_copy(group, extra).ok();
-            } else {
-                return cluster.is_whole();
-            }
-            false
-        });
+        self.await_that("the new members", |cluster| cluster.steer(group, wanted) && cluster.is_whole());
+    }
+
+    /// Begins the next change, and says whether none is left.
+    pub fn steer(&mut self, group: ShardId, wanted: &[usize]) -> bool {
+        let Some(leader) = self.leader(group) else { return false };
+        let members = self.core(leader).route(group).unwrap().replicas;
+        if let Some(&missing) = wanted.iter().find(|&&node| !members.contains(&id(node))) {
+            self.core(leader).add_copy(group, id(missing)).ok();
+        } else if let Some(&extra) = members.iter().find(|node| !wanted.contains(&(node.0 as usize))) {
+            self.core(leader).remove_copy(group, extra).ok();
+        } else {
+            return true;
+        }
+        false
     }
 }
 

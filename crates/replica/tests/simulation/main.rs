@@ -14,6 +14,7 @@ mod rest;
 mod restarts;
 mod restores;
 mod revival;
+mod salvage;
 mod serving;
 mod slow_copies;
 mod slow_links;
