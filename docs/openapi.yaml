@@ -613,7 +613,7 @@ paths:
       responses: { "200": *object, default: *error }
 
   /v1/backup:
-    description: For `tidewell backup` of the same version, like the next three paths. Their encoding may change.
+    description: For `tidewell backup` of the same version, like the next four paths. Their encoding may change.
     post:
       operationId: cutBackup
       summary: Pin one state of all shards, and give a cursor for each
@@ -625,6 +625,13 @@ paths:
     post:
       operationId: readBackupRows
       summary: The page of rows at a cursor
+      requestBody: { required: true, content: *binary }
+      responses: *rows
+
+  /v1/backup/renew:
+    post:
+      operationId: renewBackup
+      summary: Keep the snapshots of a cursor's store from lapsing
       requestBody: { required: true, content: *binary }
       responses: *rows
 

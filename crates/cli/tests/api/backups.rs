@@ -259,6 +259,7 @@ fn only_the_admin_backs_up_or_restores() {
     for line in [
         "POST /v1/backup",
         "POST /v1/backup/rows",
+        "POST /v1/backup/renew",
         "GET /v1/restore",
         "POST /v1/restore",
         "POST /v1/restore/begin",

@@ -66,13 +66,19 @@ async fn pin(gateway: &Gateway, range: HashRange, id: u64) -> Result<Cursor, Api
     }
 }
 
-pub async fn rows(gateway: &Gateway, claims: &Claims, body: &mut Upload<'_>) -> Answer {
+pub async fn at_cursor(
+    gateway: &Gateway,
+    claims: &Claims,
+    body: &mut Upload<'_>,
+    read: fn(Cursor) -> PinnedRead,
+) -> Answer {
     claims.require_admin()?;
     let cursor: Cursor = decoded(body, "the cursor", CURSOR_BYTES).await?;
     let pin = cursor.pin;
-    let call = Call::Pinned(pin.node, None, PinnedRead::Rows(cursor));
+    let call = Call::Pinned(pin.node, None, read(cursor));
     match read_on(gateway, pin, || gateway.calls.call(call, gateway.calls.deadline())).await? {
         Response::Rows(page) => encoded(&page),
+        Response::Pinned(_) => encoded(&()),
         _ => Err(wrong_response()),
     }
 }

@@ -33,6 +33,7 @@ use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONNECTION, HeaderValue};
 use serde::Serialize;
 use serde_json::json;
+use tidewell_model::backup::PinnedRead;
 use tidewell_model::load::Page;
 use tidewell_model::{ApiError, Json, Name};
 
@@ -176,7 +177,10 @@ async fn follow(gateway: &Gateway, route: Route<'_>, head: &Head<'_>, body: &mut
         Route::Recover => Box::pin(cluster::recover(gateway, &*admit()?, body)).await,
         Route::Retire(name) => Box::pin(cluster::retire(gateway, &*admit()?, name)).await,
         Route::Cut => Box::pin(backups::cut(gateway, &*admit()?)).await,
-        Route::BackupRows => Box::pin(backups::rows(gateway, &*admit()?, body)).await,
+        Route::BackupRows => Box::pin(backups::at_cursor(gateway, &*admit()?, body, PinnedRead::Rows)).await,
+        Route::BackupRenewal => {
+            Box::pin(backups::at_cursor(gateway, &*admit()?, body, PinnedRead::Renew)).await
+        }
         Route::Occupancy(step) => Box::pin(backups::occupancy(gateway, &*admit()?, step)).await,
         Route::Restore => Box::pin(backups::restore(gateway, &*admit()?, body)).await,
         Route::InjectFault => Box::pin(faults::inject(gateway, &*admit()?, body)).await,

@@ -20,6 +20,7 @@ pub enum Route<'a> {
     Resume,
     Cut,
     BackupRows,
+    BackupRenewal,
     Occupancy(CutStep),
     Restore,
     InjectFault,
@@ -102,6 +103,7 @@ impl<'a> Route<'a> {
             ("POST", "/v1/cluster/resume") => Self::Resume,
             ("POST", "/v1/backup") => Self::Cut,
             ("POST", "/v1/backup/rows") => Self::BackupRows,
+            ("POST", "/v1/backup/renew") => Self::BackupRenewal,
             ("GET", "/v1/restore") => Self::Occupancy(CutStep::Survey),
             ("POST", "/v1/restore/begin") => Self::Occupancy(CutStep::LeaveFirstEra),
             ("POST", "/v1/restore") => Self::Restore,
@@ -125,7 +127,9 @@ impl<'a> Route<'a> {
             Self::Console(_) => "console",
             Self::Cluster | Self::Found | Self::Retire(_) | Self::Recover | Self::Resume => "cluster",
             Self::InjectFault | Self::ClearFaults => "faults",
-            Self::Cut | Self::BackupRows | Self::Occupancy(_) | Self::Restore => "backup",
+            Self::Cut | Self::BackupRows | Self::BackupRenewal | Self::Occupancy(_) | Self::Restore => {
+                "backup"
+            }
             Self::Connect => "connect",
             Self::Spaces => "spaces",
             Self::Watch(_) => "watch",

@@ -85,13 +85,17 @@ pub enum PinnedRead {
     Docs(Pin, Selection),
     /// `Rows`.
     Rows(Cursor),
+    /// `Pinned`. It reads nothing, and keeps all of the pin's snapshots as a read does.
+    Renew(Cursor),
 }
 
 impl PinnedRead {
     /// The shard that it reads, unless it reads one space.
     pub fn range(&self) -> Option<HashRange> {
         match self {
-            Self::KeepShard(_, range) | Self::Rows(Cursor { range, .. }) => Some(*range),
+            Self::KeepShard(_, range)
+            | Self::Rows(Cursor { range, .. })
+            | Self::Renew(Cursor { range, .. }) => Some(*range),
             Self::FirstDocs(_) | Self::Docs(..) => None,
         }
     }

@@ -144,6 +144,6 @@ impl ReadJob {
 
     /// It reads a snapshot that was taken earlier, so its store need not hold the shard any more.
     pub fn is_of_kept_snapshot(&self) -> bool {
-        matches!(&self.request, Request::Pinned(read) if matches!(**read, PinnedRead::Docs(..) | PinnedRead::Rows(_)))
+        matches!(&self.request, Request::Pinned(read) if matches!(**read, PinnedRead::Docs(..) | PinnedRead::Rows(_) | PinnedRead::Renew(_)))
     }
 }

@@ -105,6 +105,10 @@ impl Pins {
                 }
                 Ok(Response::Rows(Box::new(page)))
             }
+            PinnedRead::Renew(cursor) => {
+                self.find(cursor.pin, &Subject::Shard(cursor.range), now.mono)?;
+                Ok(Response::Pinned(cursor.pin))
+            }
             PinnedRead::FirstDocs(selection) => {
                 let id = xxhash_rust::xxh3::xxh3_64(format!("{:?}", job.id).as_bytes());
                 let pin = Pin { node: self.node, id };

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path as Folder;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 use tidewell_model::Json;
@@ -19,8 +20,10 @@ use tokio::runtime::Runtime;
 /// It rises with the format of the rows. Format 1 has those of stored formats 1 and 2.
 const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
-/// For a whole file. An upload that hangs must be sent again before the stores drop their idle snapshots.
-const S3_TIMEOUT: &str = "100s";
+/// For a whole file. One that ends in the largest program fits at 1 Mbit/s.
+const S3_TIMEOUT: &str = "400s";
+/// Longer than that, so that an upload which hangs is sent again.
+const S3_RETRIES_FOR: Duration = Duration::from_secs(500);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -96,6 +99,7 @@ impl Archive {
                 let timeout = std::env::var("AWS_TIMEOUT").unwrap_or(S3_TIMEOUT.into());
                 let bucket = AmazonS3Builder::from_env()
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
+                    .with_retry(RetryConfig { retry_timeout: S3_RETRIES_FOR, ..RetryConfig::default() })
                     .with_bucket_name(bucket);
                 Box::new(PrefixStore::new(bucket.build()?, Path::parse(prefix)?))
             }

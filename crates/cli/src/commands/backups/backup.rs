@@ -1,6 +1,7 @@
 //! `tidewell backup`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
@@ -20,6 +21,8 @@ const FILE_BYTES: usize = 8 << 20;
 const ATTEMPTS: u32 = 5;
 const PATIENCE: Duration = Duration::from_secs(3_600);
 const DAMAGE_PAUSE: Duration = Duration::from_secs(2);
+/// A store drops snapshots that have lain idle for 120 s.
+const RENEW_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: tidewell backup --to s3://backups/monday")]
@@ -59,7 +62,13 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
         let Err(error) = copy(client, archive, cursors, &mut manifest) else {
             return archive.finish(&manifest).map(|()| manifest);
         };
-        let discarded = archive.discard(&manifest);
+        // The next attempt's files have other names.
+        if let Err(error) = archive.discard(&manifest) {
+            eprintln!(
+                "The files {:013x}-*.rows are not needed, and could not be deleted: {error:#}",
+                manifest.id
+            );
+        }
         let has_lost_a_snapshot = error.is::<NoAnswer>() || is_refusal(&error, "not_found");
         let may_go_on = match attempts < ATTEMPTS {
             // A damaged copy gives up its leadership, and another may be sound.
@@ -69,7 +78,6 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
         if !may_go_on {
             return Err(error);
         }
-        discarded?;
         eprintln!("The backup starts again: {error:#}");
         if !has_lost_a_snapshot {
             std::thread::sleep(DAMAGE_PAUSE * attempts);
@@ -78,7 +86,7 @@ fn take(client: &Client, archive: &Archive) -> Result<Manifest> {
     }
 }
 
-/// Takes the shards in turn, so that no store's snapshot lies unread.
+/// Takes the shards in turn, which spreads the reads over the stores.
 fn copy(
     client: &Client,
     archive: &Archive,
@@ -87,6 +95,7 @@ fn copy(
 ) -> Result<()> {
     let progress = output::progress("Backing up", None);
     let (mut pieces, mut bytes) = (Vec::new(), 0);
+    let mut renewal = Renewal { client, due_at: Instant::now() + RENEW_EVERY };
     while let Some(cursor) = cursors.pop_front() {
         let page: RowPage = fetch(client, post("/v1/backup/rows", &cursor)?)?;
         for row in page.pieces.iter().flat_map(|piece| &piece.rows) {
@@ -96,11 +105,48 @@ fn copy(
         }
         pieces.extend(page.pieces);
         cursors.extend(page.next);
+        renewal.send_if_due(&cursors)?;
         if bytes >= FILE_BYTES || cursors.is_empty() {
-            archive.add(manifest, &std::mem::take(&mut pieces))?;
+            let pieces = std::mem::take(&mut pieces);
+            renewal.send_during(&cursors, || archive.add(manifest, &pieces))?;
             bytes = 0;
         }
         progress.set_position(manifest.documents);
     }
     Ok(())
+}
+
+/// Keeps the snapshots that have yet to be read, however long an upload or a round of the shards takes.
+struct Renewal<'a> {
+    client: &'a Client,
+    due_at: Instant,
+}
+
+impl Renewal<'_> {
+    fn send_if_due(&mut self, cursors: &VecDeque<Cursor>) -> Result<()> {
+        if Instant::now() >= self.due_at {
+            for cursor in BTreeMap::from_iter(cursors.iter().map(|it| (it.pin.node, it))).into_values() {
+                fetch::<()>(self.client, post("/v1/backup/renew", cursor)?)?;
+            }
+            self.due_at = Instant::now() + RENEW_EVERY;
+        }
+        Ok(())
+    }
+
+    fn send_during(
+        &mut self,
+        cursors: &VecDeque<Cursor>,
+        work: impl FnOnce() -> Result<()> + Send,
+    ) -> Result<()> {
+        let (done, outcome) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(move || done.send(work()));
+            loop {
+                match outcome.recv_timeout(self.due_at.saturating_duration_since(Instant::now())) {
+                    Err(RecvTimeoutError::Timeout) => self.send_if_due(cursors)?,
+                    outcome => return outcome?,
+                }
+            }
+        })
+    }
 }
