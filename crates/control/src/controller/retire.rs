@@ -40,25 +40,30 @@ impl Controller {
     }
 
     fn check_spare(&self, now: Millis, info: &NodeInfo) -> Result<(), ApiError> {
+        if self.why_needed(info, |other| self.roll.is_up(now, other)).is_none() {
+            return Ok(());
+        }
+        // A node whose report is only late may well be running.
+        Err(match self.why_needed(info, |other| !self.roll.is_down(other)) {
+            Some(reason) if self.roll.is_complete(now) => ApiError::new(ErrorCode::NodeNeeded, reason),
+            _ => ApiError::new(ErrorCode::Unavailable, "the control group is still finding out who is up"),
+        })
+    }
+
+    fn why_needed(&self, info: &NodeInfo, runs: impl Fn(NodeId) -> bool) -> Option<String> {
         let (name, node) = (&info.name, info.id());
-        let stays = |other| other != node && !self.atlas.is_draining(other) && self.roll.is_up(now, other);
+        let stays = |other| other != node && !self.atlas.is_draining(other) && runs(other);
         let is_successor = |(other, _): (&NodeInfo, _)| other.role.executes() && stays(other.id());
-        let reason = match info.role {
-            Role::Store | Role::Both if self.store_machines(stays) < COPIES => format!(
+        match info.role {
+            Role::Store | Role::Both if self.store_machines(stays) < COPIES => Some(format!(
                 "without {name}, fewer than {COPIES} machines would have a running store, \
                  and every shard needs {COPIES} copies: add a store first"
-            ),
+            )),
             Role::Executor | Role::Both if !self.atlas.nodes().any(is_successor) => {
-                format!("without {name}, no executor would be running: add one first")
+                Some(format!("without {name}, no executor would be running: add one first"))
             }
-            _ => return Ok(()),
-        };
-        Err(match self.roll.is_complete(now) {
-            true => ApiError::new(ErrorCode::NodeNeeded, reason),
-            false => {
-                ApiError::new(ErrorCode::Unavailable, "the control group is still finding out who is up")
-            }
-        })
+            _ => None,
+        }
     }
 
     pub(super) fn retire_drained(&mut self, now: Millis, txn: &mut dyn Txn) {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_model::NodeId;
-use tidewell_model::cluster::{CONTROL_GROUP, Liveness, NodeInfo};
+use tidewell_model::cluster::{Answer, CONTROL_GROUP, Liveness, NodeInfo, Question};
+use tidewell_model::{ErrorCode, NodeId};
 
 use crate::model::{Cluster, info};
 use crate::placement::{assert_whole, grown_to};
@@ -100,4 +100,18 @@ fn the_report_of_a_start_that_was_replaced_does_not_bring_its_address_back() {
     cluster.members.insert(store, earlier);
     cluster.run(500);
     assert_eq!(cluster.members[&store].atlas().node(store), Some(&later));
+}
+
+#[test]
+fn late_reports_are_no_final_reason_to_refuse_a_retirement() {
+    let mut cluster = with_executors(30);
+    let question = Question::Retire(cluster.infos[&cluster.controller().unwrap()].name.clone());
+    cluster.loses_reports = true;
+    cluster.run(60_000);
+    let (now, asker) = (cluster.now, cluster.controller().unwrap());
+    cluster.members.get_mut(&asker).unwrap().ask(now, 1, question.clone());
+    cluster.run(1_000);
+    assert_eq!(cluster.answer.take().unwrap().unwrap_err().code, ErrorCode::Unavailable);
+    cluster.loses_reports = false;
+    assert_eq!(cluster.ask(question), Ok(Answer::Draining));
 }
