@@ -70,13 +70,15 @@ pub enum Size {
 }
 
 impl Letters {
-    /// Gives the host the run's writes and then its question. Returns whether there was one.
-    pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Blocked> {
+    /// Gives the host the run's writes and then its question. Returns whether there was one or, if it
+    /// blocked, when it was put.
+    pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Instant> {
         for (id, value) in self.writes.drain(..) {
             host.write(id, value);
         }
         let Some(question) = &self.question else { return Ok(false) };
-        self.answer = Some(question.put_to(host)?);
+        let asked_at = Instant::now();
+        self.answer = Some(question.put_to(host).map_err(|Blocked| asked_at)?);
         self.question = None;
         Ok(true)
     }

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::limits::RUN_CPU_MS;
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
-use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::run::{Host, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, HashSet};
 
 use crate::calls::{Ending, Job, exceeded};
@@ -80,7 +80,8 @@ impl std::fmt::Debug for Paused {
 
 enum Halt {
     Ended(Ending),
-    Blocked,
+    /// By a question that was put to the host at this time.
+    Blocked(Instant),
     Preempted,
 }
 
@@ -179,11 +180,14 @@ impl Runner for SandboxRunner {
         // Wall time is close unless the thread was off its core, which must not count.
         let cpu_took =
             if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
-        run.charge(cpu_took, was_compiling);
+        // A question is put again after each wait, and how often depends on the cache and the loads. So only the
+        // call that answers it counts.
+        let own_time = if let Halt::Blocked(asked_at) = halt { asked_at - began } else { took };
+        run.charge(cpu_took.min(own_time), was_compiling);
         self.last_run_cpu = run.cpu_used - run.compile_cpu;
         let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
-            Halt::Blocked => {
+            Halt::Blocked(_) => {
                 run.mailbox.lock().size = Size::Small;
                 Step::Blocked
             }
@@ -219,15 +223,15 @@ impl Paused {
     fn advance(&mut self, host: &mut dyn Host, slice_end: Instant) -> Halt {
         let mut letters = self.mailbox.lock();
         letters.slice_end = Some(slice_end);
-        if letters.deliver(host).is_err() {
-            return Halt::Blocked;
+        if let Err(asked_at) = letters.deliver(host) {
+            return Halt::Blocked(asked_at);
         }
         drop(letters);
         loop {
             let poll = self.course.as_mut().poll(&mut Context::from_waker(Waker::noop()));
             match (poll, self.mailbox.lock().deliver(host)) {
                 (Poll::Ready(ending), _) => return Halt::Ended(ending),
-                (Poll::Pending, Err(Blocked)) => return Halt::Blocked,
+                (Poll::Pending, Err(asked_at)) => return Halt::Blocked(asked_at),
                 (Poll::Pending, Ok(false)) => return Halt::Preempted,
                 (Poll::Pending, Ok(true)) => {}
             }

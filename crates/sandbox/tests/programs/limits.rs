@@ -68,6 +68,23 @@ fn a_long_call_to_the_host_is_charged_in_full() {
 }
 
 #[test]
+fn calls_to_the_host_that_block_are_not_charged() {
+    let mut space = Space::new();
+    space.put("a", "1");
+    space.docs.loading.insert("a");
+    space.docs.cpu_per_read = Duration::from_millis(50);
+    let mut step = space.start(&program("return ctx.get('a')"), None);
+    while space.docs.slow_reads < 30 {
+        let (Step::Blocked(run) | Step::Preempted(run)) = step else { panic!("{step:?}") };
+        step = space.runner.resume(run, &mut space.docs);
+    }
+    space.docs.loading.clear();
+    let Step::Blocked(run) = step else { panic!("{step:?}") };
+    let step = space.runner.resume(run, &mut space.docs);
+    assert_eq!(space.finish(step).outcome, Ok(json("1")));
+}
+
+#[test]
 fn memory_bombs_are_stopped() {
     for body in [
         "const all = []; for (;;) try { all.push(new Uint8Array(1 << 20)) } catch {}",
