@@ -30,7 +30,7 @@ The colouring is the usual push-pull kind. Three things were particular to this 
 time being (*reasoned*) would reuse the graph, but they must be taken back at every load, which spoils the
 very evaluation that waits: a derived value over 1,000 cold documents would run 1,000 times. So such a value
 is evaluated privately, and once more for everyone before the wave. Values that the writes cannot reach are
-shared.
+shared. A stale one is evaluated privately too, but if that ends at a limit, the handler starts again and waits for it.
 
 **Cycles must not depend on where evaluation began.** If a member could catch the error, the first to be
 evaluated would differ from the rest. So every job waits for at most one other, a ring of waits is a cycle,

@@ -25,6 +25,7 @@ mod queries;
 mod random;
 mod reference;
 mod scale;
+mod stale;
 mod strained;
 mod told;
 mod user;

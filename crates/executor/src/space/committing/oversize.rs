@@ -83,6 +83,8 @@ impl Space {
                 };
                 self.oversize.refused.insert(id.clone(), value.byte_len());
                 self.recompute(id);
+                // Any of them may have read it, or made it for itself.
+                self.keep_first_runs(cx, 0);
             }
             _ => {}
         }

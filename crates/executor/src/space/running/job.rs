@@ -12,6 +12,7 @@ use tidewell_model::{DocId, HashMap, HashSet, Json, Millis, Name};
 
 use super::holdings::Holding;
 use super::patron::Patron;
+use super::stale::OnStale;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Edge, JobId, Reader};
 use crate::engine::RunKey;
@@ -67,6 +68,8 @@ pub struct Attempt {
     pub writes: BTreeMap<DocId, Option<Json>>,
     pub write_count: u32,
     pub overlay: Option<Box<Overlay>>,
+    /// It has evaluated a value privately that it might have shared, had that been current.
+    pub evaluated_stale: bool,
     pub indexing: Option<Box<Indexing>>,
     /// What a program's query has given.
     pub outcome: Option<DerivedValue>,
@@ -147,6 +150,7 @@ pub struct Job {
     pub needs: VecDeque<Edge>,
     /// `needs` is a suspect node's inputs, and it need not run if none has changed.
     pub verifying: bool,
+    pub on_stale: OnStale,
     pub code: Option<Arc<Code>>,
     /// The documents that its run is making an index's entries for.
     pub to_index: Vec<(DocId, Json)>,
@@ -208,6 +212,7 @@ impl Space {
             is_long: false,
             needs: VecDeque::new(),
             verifying: false,
+            on_stale: OnStale::Evaluate,
             code: None,
             to_index: Vec::new(),
             held_cells: BTreeSet::new(),

@@ -10,5 +10,6 @@ mod patron;
 pub mod readers;
 pub mod run;
 pub mod schedule;
+mod stale;
 pub mod view;
 mod wait;

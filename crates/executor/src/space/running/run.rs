@@ -53,12 +53,12 @@ impl Space {
             self.job(id).spoiled = false;
             self.begin_attempt(cx, id);
         }
-        if self.ends_as_needless(id) || !self.meet_needs(cx, id) {
+        if self.doubts_stale_values(id) || self.ends_as_needless(id) || !self.meet_needs(cx, id) {
             return Progress::Little;
         }
         let owner = self.jobs[&id].owner(id);
         if let Some(error) = self.view(owner).exceeded() {
-            self.finish(cx, owner, failed(error));
+            self.on_exceeded(cx, id, error);
             return Progress::Little;
         }
         if let Some(paused) = self.job(id).paused.take().and_then(|key| engine.take(key)) {
@@ -333,12 +333,10 @@ impl Space {
     }
 
     pub(in crate::space) fn on_blocked(&mut self, cx: &mut Context, id: JobId, lacks: Lacks) {
-        let job = self.job(id);
         if let Some(error) = lacks.exceeded {
-            let owner = job.owner(id);
-            return self.finish(cx, owner, failed(error));
+            return self.on_exceeded(cx, id, error);
         }
-        job.needs = lacks.needs.into();
+        self.job(id).needs = lacks.needs.into();
         self.hold_needs(id);
         if lacks.loads.is_empty() {
             self.wait_for_first_need(cx, id);
@@ -364,7 +362,10 @@ impl Space {
             }
             Task::Private { owner, cell } => {
                 let job = self.remove_job(id);
-                self.job(owner).attempt.remember(cell, output.outcome);
+                let mut inputs = Vec::new();
+                let value = self.oversize.check(&self.cache[cell].id, output.outcome, &mut inputs);
+                inputs.iter().for_each(|edge| _ = self.view(owner).try_record(edge));
+                self.job(owner).attempt.remember(cell, value);
                 self.wake_all(job.waiters);
             }
             Task::Answer(_) => self.finish_query(cx, id, output.outcome),

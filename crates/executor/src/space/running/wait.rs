@@ -12,6 +12,7 @@ use tidewell_model::{DocId, EventError, EventErrorCode, HashSet, Millis, Name, m
 
 use super::job::{Losses, Task, Wait};
 use super::run::failed;
+use super::stale::OnStale;
 use crate::cache::{Cell, CellIx, Edge, JobId};
 use crate::context::Context;
 use crate::loader::{Waiter, Want};
@@ -146,6 +147,8 @@ impl Space {
         while let Some(waiter) = waiters.pop() {
             let Some(job) = self.claim(waiter) else { continue };
             let (id, owner) = (waiter.job, job.owner(waiter.job));
+            let waits_for_stale = self.jobs[&owner].on_stale == OnStale::Wait;
+            let job = self.job(id);
             match job.task {
                 // What sent it to this load is no longer so.
                 _ if job.spoiled => self.wake(id, false),
@@ -153,6 +156,10 @@ impl Space {
                     waiters.append(&mut self.remove_job(id).waiters);
                     mark!("a derived value is stuck on a failed load");
                     self.mark_stuck(cell, cx.now);
+                }
+                _ if waits_for_stale && matches!(job.wait, Wait::Job(_)) => {
+                    self.job(owner).on_stale = OnStale::EvaluateForGood;
+                    self.wake(id, false);
                 }
                 // The store may have answered before this event or read was even made.
                 _ if owner > last_job => {
@@ -189,7 +196,7 @@ impl Space {
         let (owner, demanded, patron, ticket) = (job.owner(id), job.demanded, job.patron, job.ticket);
         let is_private = match self.cache[cell].is_index() {
             true => self.view(owner).lacks_own_entries(cell),
-            false => !self.jobs[&owner].attempt.writes.is_empty(),
+            false => self.evaluates_privately(owner, cell),
         };
         let node = self.cache[cell].node.as_ref().expect("only a node can be out of date");
         let other = if is_private {
