@@ -129,3 +129,23 @@ fn a_loop_that_has_a_derived_value_evaluated_again_and_again_runs_out_of_time() 
     assert_eq!(error["code"], "limit_exceeded");
     assert_contains(&error["message"], "over its own writes");
 }
+
+/// It only reports, since a fast enough machine stays within the limit.
+#[test]
+fn known_issue_reads_between_writes_can_exceed_the_cpu_limit() {
+    let space = Space::running_alone(
+        "derive: { rate: () => 2 }, on: {
+            bill(ctx) { for (let i = 0; i < 10_000; i++) ctx.set('bills/' + i, ctx.get('@p/rate')); },
+            fill(ctx) { for (let i = 0; i < 10_000; i++) ctx.set('queue/' + i, i); },
+            drain(ctx) { for (let first; (first = ctx.list('queue/', { limit: 1 })[0]); ) ctx.delete(first.id); },
+        }",
+    );
+    space.run("fill", 0);
+    for stream in ["bill", "drain"] {
+        let reply = space.post(stream, 0);
+        if reply.status != 200 {
+            assert_contains(reply.fails(422, "limit_exceeded"), "CPU time");
+            println!("known issue: `{stream}` has failed for its reads between its writes");
+        }
+    }
+}
