@@ -216,7 +216,9 @@ impl MemoryEngine {
 
     /// As when a compaction has met a bad block, which names no copy.
     pub fn list_bad_file(&self) {
-        self.0.lock().has_bad_file = true;
+        let disk = &mut *self.0.lock();
+        disk.has_bad_file = true;
+        disk.readable_copies.clear();
     }
 
     pub fn prove_readable(&self, group: ShardId) {

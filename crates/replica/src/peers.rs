@@ -7,8 +7,8 @@ use tidewell_model::{BootId, Millis, NodeId, ShardId};
 
 use crate::marker::Place;
 use crate::starts::Start;
-use crate::turns::{Condition, Others};
-use crate::wire::{self, Header, Message};
+use crate::turns::{Condition, MAX_RETRACTIONS, Others};
+use crate::wire::{self, Header, Message, Vouch};
 
 /// An envelope of this size takes no more messages.
 const FULL_ENVELOPE_BYTES: usize = 2 << 20;
@@ -55,7 +55,7 @@ pub(crate) struct Peers {
     own: Header,
     peers: BTreeMap<NodeId, Peer>,
     /// Also those that are not tracked, since a store without records tracks none.
-    with_bad_files: BTreeSet<NodeId>,
+    with_bad_files: BTreeMap<NodeId, Option<Vouch>>,
     open: BTreeMap<NodeId, Envelope>,
     full: Vec<(NodeId, Bytes)>,
     /// In the order of the log batches that they wait for.
@@ -90,7 +90,7 @@ impl Peers {
 
     pub fn hear(&mut self, node: NodeId, header: Header, now: Millis) -> Option<PeerChange> {
         if header.condition.has_bad_file {
-            self.with_bad_files.insert(node);
+            self.with_bad_files.insert(node, header.vouch());
         } else {
             self.with_bad_files.remove(&node);
         }
@@ -127,8 +127,17 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.silent)
     }
 
-    pub fn has_bad_file(&self, node: NodeId) -> bool {
-        self.with_bad_files.contains(&node)
+    /// Whether `node` has no bad file, or still stands by what it said of a copy.
+    pub fn is_readable(&self, node: NodeId, vouch: Option<Vouch>) -> bool {
+        self.with_bad_files.get(&node).is_none_or(|&current| current.is_some() && current == vouch)
+    }
+
+    pub fn own_vouch(&self) -> Option<Vouch> {
+        self.own.vouch()
+    }
+
+    pub fn retract_vouches(&mut self) {
+        self.own.condition.retractions = MAX_RETRACTIONS.min(self.own.condition.retractions + 1);
     }
 
     pub fn own_condition(&mut self) -> &mut Condition {

@@ -20,16 +20,22 @@ pub(crate) struct Condition {
     /// Any of its copies may then be damaged, though none is known to be.
     pub has_bad_file: bool,
     pub intent: Intent,
+    /// How often this start has taken back its word that a copy is readable, up to `MAX_RETRACTIONS`.
+    pub retractions: u8,
 }
+
+/// The most that an envelope can say. A store that has reached it vouches for no copy.
+pub(crate) const MAX_RETRACTIONS: u8 = 15;
 
 impl Condition {
     pub fn to_byte(self) -> u8 {
-        (self.intent as u8) << 2 | u8::from(self.has_bad_file) << 1 | u8::from(self.is_whole)
+        let flags = u8::from(self.has_bad_file) << 1 | u8::from(self.is_whole);
+        self.retractions << 4 | (self.intent as u8) << 2 | flags
     }
 
     pub fn from_byte(byte: u8) -> Option<Self> {
-        let intent = *[Intent::Keep, Intent::AskForTurn, Intent::GiveUp].get(usize::from(byte >> 2))?;
-        Some(Self { is_whole: byte & 1 == 1, has_bad_file: byte & 2 == 2, intent })
+        let intent = *[Intent::Keep, Intent::AskForTurn, Intent::GiveUp].get(usize::from(byte >> 2 & 3))?;
+        Some(Self { is_whole: byte & 1 == 1, has_bad_file: byte & 2 == 2, intent, retractions: byte >> 4 })
     }
 
     pub fn as_seen(self, has_lower_id: bool) -> Others {

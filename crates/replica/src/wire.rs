@@ -13,7 +13,7 @@ use crate::layout::{Layout, MAX_COUNT, MAX_MEMBERS, Position, Record, Rumour};
 use crate::marker::Place;
 use crate::starts::{Latest, Start};
 use crate::tickets::Ticket;
-use crate::turns::Condition;
+use crate::turns::{Condition, MAX_RETRACTIONS};
 use crate::window::Window;
 use crate::{Entry, command};
 
@@ -28,6 +28,20 @@ pub(crate) struct Header {
     /// The most that the sender has heard the receiver say of itself in that way.
     pub heard: Place,
     pub condition: Condition,
+}
+
+/// A store's word that a copy is readable. It holds while the store's envelopes show the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vouch {
+    boot: BootId,
+    retractions: u8,
+}
+
+impl Header {
+    pub fn vouch(&self) -> Option<Vouch> {
+        let retractions = self.condition.retractions;
+        (retractions < MAX_RETRACTIONS).then_some(Vouch { boot: self.start.boot, retractions })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,7 +178,7 @@ pub(crate) struct Answer {
     pub lost: bool,
     pub may_be_old: bool,
     /// Its store has a bad file, but has read all of this copy since.
-    pub is_readable: bool,
+    pub vouch: Option<Vouch>,
     pub leading: bool,
     pub rumour: Rumour,
     /// For an asker that has lost track of it.
@@ -190,7 +204,7 @@ impl Answer {
             proposed: vec![],
             lost: true,
             may_be_old: true,
-            is_readable: false,
+            vouch: None,
             leading: false,
             rumour,
             ticket: None,

@@ -299,7 +299,7 @@ impl<T> Group<T> {
         let is_sound =
             |it: &&Answer| it.record.contents == Contents::Whole && it.last.index >= self.log().base().index;
         let trusted = recovery.answers.iter().filter(|&(&node, answer)| {
-            !context.peers.is_silent(node) && (answer.is_readable || !context.peers.has_bad_file(node))
+            !context.peers.is_silent(node) && context.peers.is_readable(node, answer.vouch)
         });
         trusted.map(|(_, answer)| answer).filter(is_sound).count()
     }

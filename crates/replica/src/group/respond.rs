@@ -46,7 +46,7 @@ impl<T> Group<T> {
             proposed: self.proposed_layouts().collect(),
             lost: self.lost,
             may_be_old: self.may_be_old(),
-            is_readable: context.readable_copies.contains(&self.id),
+            vouch: context.peers.own_vouch().filter(|_| context.readable_copies.contains(&self.id)),
             leading: self.leadership.is_some(),
             rumour: context.rumour(self.id),
             ticket: Some(self.ticket),

@@ -197,7 +197,10 @@ impl<E: Engine, T> Replicas<E, T> {
             context.peers.own_condition().is_whole =
                 self.groups.values().all(|it| it.is_dormant() || is_whole(it));
             context.peers.own_condition().has_bad_file = self.engine.has_bad_file();
-            context.readable_copies = self.engine.readable_copies();
+            let vouched = std::mem::replace(&mut context.readable_copies, self.engine.readable_copies());
+            if !vouched.is_subset(&context.readable_copies) {
+                context.peers.retract_vouches();
+            }
             context.peers.beat();
         }
         self.groups.values_mut().for_each(|group| group.tick(context, is_beat));

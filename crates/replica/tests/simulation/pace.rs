@@ -298,6 +298,31 @@ fn a_copy_without_rows_does_not_count_the_answer_of_one_that_has_died_since() {
     assert_eq!(sound(&cluster), 1);
 }
 
+#[test]
+fn a_vouch_ends_with_new_damage_or_a_restart() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
+        fill(&mut cluster);
+        cluster.core(1).engine_mut().list_bad_file();
+        cluster.core(1).engine_mut().prove_readable(1);
+        cluster.run(500);
+        cluster.restart_without_rows(2);
+        fill_the_reserve(&mut cluster, 2, true);
+        let sound = |cluster: &Cluster| cluster.status(2, 1).map_or(0, |it| it.sound_sources);
+        cluster.await_that("both answers", |cluster| sound(cluster) == 2);
+        cluster.run(500);
+        cluster.core(1).engine_mut().list_bad_file();
+        if is_restarted {
+            cluster.crash(1);
+            cluster.start(1);
+        }
+        cluster.run(500);
+        assert!(sound(&cluster) < 2, "restarted: {is_restarted}");
+        cluster.core(1).engine_mut().prove_readable(1);
+        cluster.await_that("a new vouch", |cluster| sound(cluster) == 2);
+    }
+}
+
 /// Node 2 gets room only by deleting its old state, and node 1 is rid of its bad file only by giving up its own.
 fn can_one_of_two_stores_with_bad_files_go_on(is_readable: bool) -> bool {
     let mut cluster = Cluster::new(1, 3, 1, slow_snapshots);
