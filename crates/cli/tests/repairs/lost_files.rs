@@ -100,6 +100,20 @@ async fn a_fence_neither_lapses_nor_returns_with_the_loss_of_the_map() -> Result
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a fenced store runs with its old log")]
+async fn known_issue_a_fenced_store_without_map_and_state_keeps_its_log() {
+    let mut cluster = start(3, &[]).await.unwrap();
+    fence_node_3(&mut cluster).await.unwrap();
+    let data = cluster.node("node-3").data.clone();
+    fs::remove_file(data.join("map")).unwrap();
+    fs::write(data.join("DAMAGED"), "state: a file has a bad block").unwrap();
+    cluster.restart("node-3").unwrap();
+    await_ready(&cluster, "node-3").await.unwrap();
+    assert!(data.join("corrupt-1/state").exists());
+    assert!(data.join("corrupt-1/log").exists(), "known issue: a fenced store runs with its old log");
+}
+
+#[tokio::test]
 async fn a_lone_store_changes_nothing_while_its_map_or_its_data_cannot_be_read() -> Result<()> {
     let mut cluster = start(1, &[]).await?;
     let (data, aside) = (cluster.node("node-1").data.clone(), cluster.dir.join("aside"));
