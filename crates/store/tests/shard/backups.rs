@@ -148,6 +148,25 @@ fn a_space_is_closed_until_its_restore_ends_whoever_leads_and_late_steps_change_
 }
 
 #[test]
+fn a_space_that_a_whole_restore_has_closed_cannot_be_deleted() {
+    let old = &mut World::new(Mode::Uncached);
+    old.put("a", "doc", "1");
+    let [begin, write, seal, open] = steps_for(rows_of(old)).map(|step| Request::Restore(7, step));
+    in_every_mode(|new| {
+        for step in [&begin, &write, &seal] {
+            new.ok("a", step.clone());
+            for _ in 0..2 {
+                let delete = Request::Delete { seen: new.status("a").seq, key: None };
+                assert_eq!(code_of(new.call("a", delete)), ErrorCode::Unavailable);
+                new.change_leader();
+            }
+        }
+        new.ok("a", open.clone());
+        assert_eq!(new.get("a", "doc").as_deref(), Some("1"));
+    });
+}
+
+#[test]
 fn a_write_that_comes_before_a_whole_restore_has_closed_its_space_is_kept_and_gets_none_of_the_backup() {
     let old = &mut World::new(Mode::Warm);
     old.put("a", "saved", "1");
