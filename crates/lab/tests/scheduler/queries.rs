@@ -139,6 +139,41 @@ fn known_issue_queries_that_cannot_end_and_all_differ_hold_writes_most_of_the_ti
     assert!(prompt_writes > 400, "known issue: writes wait most of the time, {prompt_writes} of 800 did not");
 }
 
+/// Makes 400 writes, after each of which a value that nobody reads has 2 s of new loads. Tells how many did not wait.
+fn prompt_writes_beside_an_unread_value(world: &mut World) -> usize {
+    let large = ["a", "b", "c", "d"];
+    world.put_all(large.into_iter().map(|doc| (doc.into(), padded(0, 500_000))));
+    world.fault("far/", LoadFault::Delay(100));
+    let loads = (0..20).map(|n| Op::Follow(format!("far/{n}/").leak()));
+    let ops = large.into_iter().chain(["pointer"]).map(get).chain(loads);
+    world.deploy("p", vec![("unread", ops.collect())]);
+    let is_prompt = |_: &u32| {
+        let write = world.put("pointer", world.now);
+        world.run_for(100);
+        world.answers.contains_key(&write)
+    };
+    (0..400).filter(is_prompt).count()
+}
+
+#[test]
+fn a_value_with_slow_loads_that_nobody_reads_leaves_writers_most_of_the_time() {
+    let mut world = World::default();
+    let prompt_writes = prompt_writes_beside_an_unread_value(&mut world);
+    assert!(prompt_writes > 280, "{prompt_writes} of 400 writes");
+    let call = world.start_read_within(SPACE, Selection::Ids(vec![id("@p/unread")]), PATIENCE);
+    assert!(matches!(world.answer(call), Ok(Response::Docs(_))));
+    world.finish();
+}
+
+#[test]
+#[should_panic(expected = "known issue: writes wait most of the time")]
+fn known_issue_an_unread_value_beside_a_followed_one_holds_writes_most_of_the_time() {
+    let mut world = World::default();
+    world.deploy_following("q", &["@q/other"], vec![("other", vec![Op::Add(7)])]);
+    let prompt_writes = prompt_writes_beside_an_unread_value(&mut world);
+    assert!(prompt_writes > 200, "known issue: writes wait most of the time, {prompt_writes} of 400 did not");
+}
+
 #[test]
 fn reads_that_wait_for_one_value_leave_room_for_a_read_of_another() {
     let mut world = World::default();

@@ -172,6 +172,7 @@ impl Space {
         self.shield(id, now + self.patience_of(id));
         self.job(id).shield_limit = now.saturating_add(self.time_for_loads(id));
         if losses.to_clients {
+            self.job(id).starved_at.get_or_insert(now);
             self.contention.want_turn();
         }
         let is_older =

@@ -13,6 +13,10 @@ use crate::space::running::job::{Job, Task, Wait};
 use crate::space::running::schedule::{LONG_RUN_SLICES, SLICE};
 
 const RESTS_PER_RUN: u64 = 4;
+/// Shorter turns earn no rest.
+const LONG_TURNS: Millis = 100;
+/// A job that took longer has waited out an outage, for which no turn lasts.
+const LONGEST_TURNS: Millis = 20_000;
 
 /// The jobs that are in [`Wait::Rest`], by when it ends.
 #[derive(Default)]
@@ -34,7 +38,24 @@ impl Space {
     /// For a job that has ended with a value.
     pub(in crate::space) fn note_cost(&mut self, cell: CellIx, job: &Job, now: Millis) {
         let slices = if job.slices >= LONG_RUN_SLICES { job.slices } else { 0 };
-        self.node(cell).rests_until = now + RESTS_PER_RUN * slices * SLICE.as_millis() as Millis;
+        // A followed value may come to need any other, and writers wait for that.
+        let is_unwanted = !job.demanded && self.followers.is_empty();
+        let in_turns = job.starved_at.map_or(0, |at| now.saturating_sub(at).min(LONGEST_TURNS));
+        let in_turns = if is_unwanted && job.has_waited && in_turns >= LONG_TURNS { in_turns } else { 0 };
+        self.node(cell).rests_until =
+            now + RESTS_PER_RUN * in_turns.max(slices * SLICE.as_millis() as Millis);
+    }
+
+    /// For a space that has got its first trigger on derived values.
+    pub(super) fn cancel_rests(&mut self) {
+        for cell in Vec::from_iter(self.graph.members.values().copied()) {
+            self.node(cell).rests_until = 0;
+        }
+        for (_, id) in self.resting.0.clone() {
+            if matches!(self.jobs[&id].task, Task::Derive(_)) {
+                self.wake(id, false);
+            }
+        }
     }
 
     /// True if the job is not to begin yet.

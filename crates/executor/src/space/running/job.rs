@@ -140,6 +140,8 @@ pub struct Job {
     pub progress: Option<(JobId, u32)>,
     /// No load that is answered prolongs its shield beyond this.
     pub shield_limit: Millis,
+    /// When it first asked for a turn.
+    pub starved_at: Option<Millis>,
     /// The longest that a load has held it up, of those that have ended.
     pub slowest_load: Millis,
     pub paused: Option<RunKey>,
@@ -206,6 +208,7 @@ impl Space {
             shield: None,
             progress: None,
             shield_limit: 0,
+            starved_at: None,
             slowest_load: 0,
             paused: None,
             slices: 0,
