@@ -165,3 +165,21 @@ fn a_turn_sends_the_wave_that_its_handlers_index_waits_for() {
         world.finish();
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: writes wait for the scan")]
+fn known_issue_a_handler_that_waits_for_a_new_index_holds_direct_writes() {
+    let mut world = World::default();
+    fill(&mut world, 20_000);
+    world.evict();
+    world.fault("docs/", LoadFault::Delay(500));
+    world.deploy_indexed("p", INDEX, Vec::new());
+    let event = world.post("p", vec![get("hot"), count()]);
+    let (mut prompt, mut held) = (0, 0);
+    while !world.is_done(&event) && prompt + held < 200 {
+        let write = world.put("hot", world.now);
+        world.run_for(100);
+        *(if world.answers.contains_key(&write) { &mut prompt } else { &mut held }) += 1;
+    }
+    assert!(held <= prompt, "known issue: writes wait for the scan, {held} did and {prompt} did not");
+}
