@@ -46,7 +46,9 @@ function follow(api: Api, space: string, name: string, prefix: string, panel: Pa
   const state = new Map<string, Doc>();
   let nextDraw: ReturnType<typeof setTimeout> | undefined;
   const draw = () => {
-    nextDraw = undefined;
+    // A browser drops the click on a row that is moved while it is pressed.
+    nextDraw = panel.element.matches(":active") ? setTimeout(draw, DRAW_PAUSE_MS) : undefined;
+    if (nextDraw !== undefined) return;
     const first = firstOf(state.values());
     show(first, `Live. Showing ${first.length} of ${count(state.size)}.`);
   };

@@ -56,6 +56,21 @@ test("it shows nothing without a good token, and then the nodes and their traffi
   await photograph(page, "cluster");
 });
 
+test("a long value opens at a click while another document changes", async (t) => {
+  const { client } = await openShop("clicks");
+  await client.put("long", "x".repeat(500));
+  const page = await visit(t, "view=documents&space=clicks");
+  const documents = region(page, "Documents");
+  await documents.locator("summary").hover();
+  await page.mouse.down();
+  await client.put("other", "changed");
+  // Long enough for a draw.
+  await page.waitForTimeout(1000);
+  await page.mouse.up();
+  await sees(page, "Documents", "changed");
+  assert.equal(await documents.locator("details[open]").count(), 1);
+});
+
 test("documents are live and exact, and markup in them stays text", async (t) => {
   const { client } = await openShop("live");
   await client.put("stock/tea", 3);

@@ -73,6 +73,33 @@ test("a large write gets its token after its place, and leaves the place if ther
   assert.match(`${outcomes}`, /^11113{4,7}$/);
 });
 
+test("a token function that waits keeps no place from another client", async (t) => {
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
+  const page = await (await browse(t))(url);
+  const seq = await page.evaluate(`(async () => {
+    const [now, common] = [Date.now, { url: "${url}", space: "s" }];
+    let [tokens, sent, release, hang] = [0, 0, () => {}, () => {}];
+    const released = new Promise((resolve) => { release = resolve; });
+    const hanging = new Promise((resolve) => { hang = resolve; });
+    const token = async () => {
+      if (++tokens > 1) await new Promise(() => hang());
+      return "e30." + btoa(JSON.stringify({ exp: Date.now() / 1000 + 60 })).replaceAll("=", "") + ".1";
+    };
+    const fetch = async () => {
+      if (++sent === 4) release();
+      await released;
+      Date.now = () => now() + 100_000;
+      return Response.json({ seq: 1 });
+    };
+    const waiting = new loaded.Client({ ...common, token, fetch, timeoutMs: ${4 * PATIENCE_MS} });
+    for (let n = 0; n < 12; n++) waiting.put("d" + n, "x".repeat(1e5));
+    await hanging;
+    const other = new loaded.Client({ ...common, token: "t", fetch, timeoutMs: ${PATIENCE_MS} });
+    return other.put("d", "x".repeat(1e5));
+  })()`);
+  assert.match(JSON.stringify(seq), /1/);
+});
+
 test("an upload whose probes get no connection, as beside other tabs, asks by WebSocket", async (t) => {
   const writes: ServerResponse[] = [];
   const { url, sockets } = await pretendNode(t, async (request, response) => {

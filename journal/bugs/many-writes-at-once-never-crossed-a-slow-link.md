@@ -8,6 +8,8 @@
 
 **Rejected.** A cap on uploads in Node.js would let one slow space hold up a server's other spaces. Probes for the shared socket would keep a dead one open while its node lives.
 
-**Cost.** A burst goes in more messages. If its connection dies silently while its node lives, one of many bodies is repeated later than before. Several tabs behind a proxy that passes no WebSocket can still starve their probes, and then rely on the doubling of their attempts' time.
+**What failed.** A tester of the fix let all connections die silently beside a healthy node. The probes kept eight writes of 40 kB waiting until their timeout, so none was repeated. A share of the link now counts for only half of the time that a call has left. Small bodies had begun to send probes too, which filled a slow link. They send none again.
 
-**Test.** The last two of `sdk/test/slow.test.ts`, and the last of `console/test/slow.test.ts`.
+**Cost.** A burst goes in more messages. If its connection dies silently while its node lives, one of many bodies is repeated only after half of its timeout. Several tabs behind a proxy that passes no WebSocket can still starve their probes, and then rely on the doubling of their attempts' time.
+
+**Test.** The last three of `sdk/test/slow.test.ts`, and the last of `console/test/slow.test.ts`.

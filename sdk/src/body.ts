@@ -2,39 +2,47 @@
 import { after } from "./timing.js";
 
 const PROBE_MS = 3000;
-const SLOWEST_CHARACTERS_PER_MS = 7;
+/** What the slowest link carries between two probes. */
+const CHARACTERS_PER_PROBE = 7 * PROBE_MS;
 
-/** The bodies under way, of all clients. They share the link. */
+/** The large bodies under way, of all clients. They share the link. */
 const uploads = new Set<object>();
 
 /**
- * `fetch` does not tell how far an upload has got. So for as long as its share of the slowest link would need,
- * the node is asked whether it lives. Returns a function that ends that.
+ * `fetch` does not tell how far an upload has got. So for as long as the slowest link would need, the node is
+ * asked whether it lives. Returns a function that ends that.
+ *
+ * Its connection may be dead all the same. So a body that has only a share of the link is waited for only
+ * until half of the time to `deadline` is over, which leaves time for a repeat.
  */
 export function probeDuringUpload(
   body: string | undefined,
   probe: () => Promise<Response>,
   onLife: () => void,
+  deadline = Infinity,
 ): () => void {
-  if (!body) return () => {};
-  const upload = { left: body.length };
+  if (!body || body.length < CHARACTERS_PER_PROBE) return () => {};
+  const left = { alone: body.length, sharing: body.length };
+  const halfway = (Date.now() + deadline) / 2;
+  const mayBeUnderWay = () =>
+    uploads.has(left) && (left.alone >= 0 || (left.sharing >= 0 && Date.now() < halfway));
   let cancel: (() => void) | undefined;
   const ask = async () => {
-    upload.left -= (SLOWEST_CHARACTERS_PER_MS * PROBE_MS) / uploads.size;
-    if (upload.left < 0) return;
+    left.alone -= CHARACTERS_PER_PROBE;
+    left.sharing -= CHARACTERS_PER_PROBE / uploads.size;
+    if (!mayBeUnderWay()) return;
     const response = await probe();
     await response.text();
     // A proxy answers for a node that is gone.
-    if (upload.left >= 0 && response.status < 500) onLife();
+    if (mayBeUnderWay() && response.status < 500) onLife();
   };
   const plan = (): void => {
-    if (upload.left >= 0) cancel = after(PROBE_MS, () => void ask().then(plan, plan));
+    if (mayBeUnderWay()) cancel = after(PROBE_MS, () => void ask().then(plan, plan));
   };
-  uploads.add(upload);
+  uploads.add(left);
   plan();
   return () => {
-    upload.left = -1;
-    uploads.delete(upload);
+    uploads.delete(left);
     cancel?.();
   };
 }

@@ -24,6 +24,8 @@ export interface Attempt {
   url: string;
   token: string;
   patienceMs: number;
+  /** Of its whole call. */
+  deadline: number;
   /** From here on it may take effect. */
   onSent(): void;
 }
@@ -105,7 +107,12 @@ export class Carrier {
     const exchange = async (stop: Stop, renew: () => void): Promise<Answer> => {
       const controller = new AbortController();
       const { signal } = controller;
-      const stopProbing = probeDuringUpload(body, () => this.#probe(attempt.url, signal), renew);
+      const stopProbing = probeDuringUpload(
+        body,
+        () => this.#probe(attempt.url, signal),
+        renew,
+        attempt.deadline,
+      );
       stop.listener = (reason) => {
         stopProbing();
         controller.abort(reason);

@@ -64,7 +64,9 @@ export class Transport {
         const message = `this client has ${MOST_UNDER_WAY} requests under way; await some before making more`;
         throw refusal(429, { code: "overloaded", message });
       }
-      const body = await within(deadline - Date.now(), outer, (stop) => this.#repeat(request, trail, stop));
+      const body = await within(deadline - Date.now(), outer, (stop) =>
+        this.#repeat(request, trail, deadline, stop),
+      );
       trail.unanswered = false;
       return body;
     } catch (error) {
@@ -90,6 +92,16 @@ export class Transport {
     this.#openKeys.delete(oldest);
   }
 
+  /** Places belong to the whole page, so none is kept while a token function takes its time. */
+  async #place(stop: Stop): Promise<Place> {
+    for (;;) {
+      await this.#token(stop);
+      const place = await placeForUpload(this.nodes, stop);
+      if (this.tokens.isAtHand) return place;
+      place.leave();
+    }
+  }
+
   /** Leaves `place` unless it gives a token. */
   async #token(stop: Stop, place?: Place): Promise<{ token: string; renewAt: number }> {
     stop.listener = place?.leave;
@@ -103,7 +115,7 @@ export class Transport {
     }
   }
 
-  async #repeat(request: Request, trail: Trail, stop: Stop): Promise<Untyped> {
+  async #repeat(request: Request, trail: Trail, deadline: number, stop: Stop): Promise<Untyped> {
     let attemptMs = FIRST_ATTEMPT_MS;
     let rebuffs: Rebuffs | undefined;
     const onSent = () => {
@@ -111,13 +123,12 @@ export class Transport {
     };
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
-      let { token, renewAt } = await this.#token(stop);
-      const place = needsPlace ? await placeForUpload(this.nodes, stop) : undefined;
-      if (place) ({ token, renewAt } = await this.#token(stop, place));
+      const place = needsPlace ? await this.#place(stop) : undefined;
+      const { token, renewAt } = await this.#token(stop, place);
       const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
-      const attempt = { url, token, patienceMs, onSent };
+      const attempt = { url, token, patienceMs, deadline, onSent };
       const answer = await this.carrier.attempt(request, attempt, stop).catch((error) => {
         if (isTimeout(error)) attemptMs *= 2;
         trail.failure = new Error(`${url}: ${error?.cause?.message ?? error?.message}`, { cause: error });

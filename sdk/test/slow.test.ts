@@ -167,6 +167,28 @@ test("many bodies at once get the time that their share of a link needs", async 
   assert.equal(posts, 20);
 });
 
+test("many bodies whose connections are dead are repeated in time, and small ones are not probed", async (t) => {
+  const probesBy = async (length: number) => {
+    let [posts, probes] = [0, 0];
+    const fetch = async (url: unknown) => {
+      if (`${url}`.endsWith("/healthz")) return new Response(`${++probes}`);
+      return ++posts > 20 ? Response.json({ seq: 1 }) : new Promise<Response>(() => {});
+    };
+    const client = new Client({
+      url: "http://127.0.0.1:1",
+      space: "s",
+      token: "t",
+      fetch,
+      timeoutMs: 50_000,
+    });
+    t.after(() => client.close());
+    await Promise.all(Array.from({ length: 20 }, (_, n) => client.put(`d${n}`, "x".repeat(length))));
+    return probes;
+  };
+  const [large, small] = await Promise.all([probesBy(40_000), probesBy(4000)]);
+  assert.ok(large > 0 && small === 0, `${large}, ${small}`);
+});
+
 test("a shared socket's messages are short, and its silence is a timeout", async () => {
   const lengths: number[] = [];
   const send = (text: string) => void lengths.push(text.length);
