@@ -37,6 +37,8 @@ struct Peer {
     /// What its clock showed last. It serves only to notice a jump.
     clock: Option<Bounds>,
     unanswered_since: Option<Millis>,
+    /// When a poll last had to go on without its agreement, unless it has agreed in time since.
+    missed_poll_at: Option<Millis>,
 }
 
 impl Peer {
@@ -70,6 +72,8 @@ pub(super) struct Comparison {
     other_machines: usize,
     pub holders: Holders,
     pub confirmation: Confirmation,
+    /// The number in the last questions of a poll, and who got them.
+    polled: (u64, Vec<NodeId>),
     round: Round,
     stage: Stage,
     /// Those that came before the round began, and those that must wait for the next.
@@ -97,6 +101,7 @@ impl Comparison {
             other_machines: 0,
             holders: Holders::default(),
             confirmation: Confirmation::new(first_round),
+            polled: (0, Vec::new()),
             round: Round { number: first_round, ..Round::default() },
             stage: Stage::Due,
             requests: BTreeMap::new(),
@@ -143,7 +148,8 @@ impl Comparison {
                 self.peers.remove(&info.id());
                 self.local_stores.extend(info.role.stores().then(|| info.id()));
             } else if self.peers.get(&info.id()).is_none_or(|peer| peer.info != *info) {
-                let peer = Peer { info: info.clone(), clock: None, unanswered_since: None };
+                let peer =
+                    Peer { info: info.clone(), clock: None, unanswered_since: None, missed_poll_at: None };
                 self.peers.insert(info.id(), peer);
             }
         }
@@ -188,8 +194,10 @@ impl Comparison {
             TimeMessage::Answer { stamp, own, .. } if self.confirmation.is_of_poll(stamp) => {
                 let Some(peer) = self.peers.get_mut(&from) else { return };
                 peer.unanswered_since = None;
-                if between(stamp.asked_at, own, own).may_agree_with(self.verdict.bounds) {
-                    self.confirmation.hear_agreement(stamp, &peer.info.machine);
+                if between(stamp.asked_at, own, own).may_agree_with(self.verdict.bounds)
+                    && self.confirmation.hear_agreement(stamp, &peer.info.machine)
+                {
+                    peer.missed_poll_at = None;
                 }
             }
             TimeMessage::Finding { stamp, held, earliest, latest } if self.is_of_round(stamp) => {
@@ -257,7 +265,7 @@ impl Comparison {
         };
         match self.stage {
             Stage::Due if age >= INTERVAL_AFTER_A_JUMP || self.round.began_at == 0 => self.begin_round(now),
-            Stage::Over if age >= interval => self.begin_round(now),
+            Stage::Over if age >= interval || self.poll_is_stuck(now) => self.begin_round(now),
             // Its helpers may be waiting for it.
             Stage::Asked if !self.next_requests.is_empty() && !self.asks_all() => self.begin_round(now),
             Stage::Asked if age >= HELP_AFTER => {
@@ -270,7 +278,8 @@ impl Comparison {
         std::mem::take(&mut self.outgoing)
     }
 
-    /// Asks the next `FEW` machines in the order of ids, which spreads the load. Those that have been silent come last.
+    /// Asks the next `FEW` machines in the order of ids, which spreads the load.
+    /// Those that have been silent come last, and before them those that were slow or disagreed, in turns.
     fn poll(&mut self, Reading { mono, own }: Reading) {
         if self.verdict.proven != Proven::Both {
             return self.confirmation.close_all();
@@ -279,14 +288,23 @@ impl Comparison {
         let own_agrees = has_say && Bounds::at(own).may_agree_with(self.verdict.bounds);
         let machines = self.other_machines + usize::from(has_say);
         let Some(stamp) = self.confirmation.advance(mono, machines, own_agrees) else { return };
+        let is_missed =
+            |peer: &Peer| peer.info.role.stores() && !self.confirmation.has_agreed(&peer.info.machine);
+        if self.polled.0 == stamp.round {
+            for node in &self.polled.1 {
+                if let Some(peer) = self.peers.get_mut(node).filter(|peer| is_missed(peer)) {
+                    peer.missed_poll_at = Some(mono);
+                }
+            }
+        }
         let me = self.me.id();
-        let ring =
-            self.peers.range(me..).chain(self.peers.range(..me)).filter(|(_, it)| it.info.role.stores());
-        let (heard, silent) =
-            (ring.clone().filter(|(_, it)| !it.is_silent(mono)), ring.filter(|(_, it)| it.is_silent(mono)));
+        let ring = self.peers.range(me..).chain(self.peers.range(..me));
+        let mut stores = Vec::from_iter(ring.filter(|(_, peer)| is_missed(peer)));
+        stores.sort_by_key(|(_, peer)| (peer.is_silent(mono), peer.missed_poll_at));
         let mut asked = BTreeSet::new();
-        let stores = heard.chain(silent).filter(|(_, peer)| asked.insert(&peer.info.machine)).take(FEW);
-        for node in Vec::from_iter(stores.map(|(&node, _)| node)) {
+        let stores = stores.into_iter().filter(|(_, peer)| asked.insert(&peer.info.machine)).take(FEW);
+        self.polled = (stamp.round, stores.map(|(&node, _)| node).collect());
+        for &node in &self.polled.1 {
             self.peers.entry(node).and_modify(|peer| _ = peer.unanswered_since.get_or_insert(mono));
             self.outgoing.push((node, TimeMessage::Question { stamp, wants_finding: false }));
         }
@@ -296,15 +314,20 @@ impl Comparison {
         let number = self.round.number.wrapping_add(1);
         (self.round, self.stage) = (Round { number, began_at: now, ..Round::default() }, Stage::Asked);
         self.requests.append(&mut self.next_requests);
-        if self.asks_all() {
+        if self.asks_all() || self.poll_is_stuck(now) {
             self.ask(now, usize::MAX, 0);
         } else {
             self.ask(now, HELPERS, HELPERS);
         }
     }
 
+    fn poll_is_stuck(&self, now: Millis) -> bool {
+        self.confirmation.open_since().is_some_and(|since| now >= since + HELP_AFTER)
+    }
+
+    /// Helpers' findings do not tell how many clocks this node's own polls can reach.
     fn asks_all(&self) -> bool {
-        self.other_stores <= FEW || !self.requests.is_empty()
+        self.other_stores <= FEW || !self.requests.is_empty() || self.confirmation.is_short_of_clocks()
     }
 
     /// Asks `count` stores, and the first `helpers` of them for a finding. Those that have been silent come last.

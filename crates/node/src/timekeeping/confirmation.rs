@@ -8,7 +8,7 @@ use tidewell_model::{Millis, Text};
 
 /// Half of nine or ten machines. Asking half of a large cluster for each call would swamp it.
 const MOST_CLOCKS: usize = 5;
-/// A question may have been lost.
+/// A question may have been lost, and other machines may answer sooner.
 const REPEAT_AFTER: Millis = 200;
 
 /// Polls are numbered, and one is open at a time.
@@ -53,10 +53,24 @@ impl Confirmation {
         stamp.round.wrapping_sub(self.offset) <= self.opened
     }
 
-    pub fn hear_agreement(&mut self, stamp: QuestionStamp, machine: &Text) {
-        if stamp.round.wrapping_sub(self.offset) == self.opened {
-            self.agreeing.insert(machine.clone());
-        }
+    /// Returns whether it is for the latest poll.
+    pub fn hear_agreement(&mut self, stamp: QuestionStamp, machine: &Text) -> bool {
+        let counts = stamp.round.wrapping_sub(self.offset) == self.opened;
+        self.agreeing.extend(counts.then(|| machine.clone()));
+        counts
+    }
+
+    pub fn has_agreed(&self, machine: &Text) -> bool {
+        self.agreeing.contains(machine)
+    }
+
+    pub fn open_since(&self) -> Option<Millis> {
+        (self.closed < self.opened).then_some(self.opened_at)
+    }
+
+    /// Whether polls make do with fewer clocks than a large cluster owes them.
+    pub fn is_short_of_clocks(&self) -> bool {
+        self.available.is_some_and(|count| count < MOST_CLOCKS)
     }
 
     /// A verdict from a round that began later needs no poll.

@@ -380,6 +380,69 @@ fn a_call_waits_for_no_round_beside_dead_machines_or_wrong_clocks() {
     }
 }
 
+impl Fleet {
+    fn cut_off(&mut self, node: usize, from: Range<usize>) {
+        self.cut.extend(from.flat_map(|other| [(node, other), (other, node)]));
+    }
+
+    /// The first few calls may have to find out who answers.
+    #[track_caller]
+    fn calls_soon_wait_for_no_round(&mut self, node: usize) {
+        (0..3).for_each(|_| _ = self.call(node));
+        for pause in [0, 50, 700, 12_000] {
+            for _ in 0..30 {
+                assert!(self.call(node) <= 250, "of {}, after {pause} ms", self.machines.len());
+                self.pass(pause);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_call_waits_for_no_round_at_a_store_that_reaches_few_of_many() {
+    for (size, reached, restarts) in
+        [(10, 3, false), (10, 3, true), (12, 1, false), (21, 3, true), (21, 4, false)]
+    {
+        let (mut fleet, node) = (Fleet::running(size, 0), size - 1);
+        fleet.cut_off(node, reached..node);
+        fleet.start(node..node + usize::from(restarts));
+        fleet.pass(1_000);
+        fleet.calls_soon_wait_for_no_round(node);
+    }
+}
+
+#[test]
+fn a_call_waits_for_no_round_if_the_next_machines_are_slow_wrong_or_dead() {
+    let faults: [fn(&mut Fleet); 5] = [
+        |fleet| fleet.machines[5..13].iter_mut().for_each(|machine| machine.delay = 1_200),
+        |fleet| fleet.machines[5..13].iter_mut().for_each(|machine| machine.delay = 4_000),
+        |fleet| fleet.set_hours_ahead(5..13, 2),
+        |fleet| fleet.kill(5..15),
+        |fleet| fleet.kill(5..21),
+    ];
+    for fault in faults {
+        let mut fleet = Fleet::running(21, 0);
+        fault(&mut fleet);
+        fleet.pass(20_000);
+        fleet.calls_soon_wait_for_no_round(4);
+    }
+}
+
+#[test]
+fn polls_need_five_clocks_again_once_a_cut_has_healed() {
+    let mut fleet = Fleet::running(12, 0);
+    fleet.cut_off(11, 3..11);
+    fleet.calls_soon_wait_for_no_round(11);
+    fleet.cut.clear();
+    fleet.pass(10_000);
+    fleet.machines[3..11]
+        .iter_mut()
+        .for_each(|machine| machine.paused_until = fleet.time + HOUR as u64 + 500);
+    fleet.suspend(HOUR, &[0, 1, 2, 11]);
+    fleet.call(11);
+    fleet.makes_no_timer_early(11);
+}
+
 #[test]
 #[should_panic(expected = "known issue: a clock that missed a suspend is believed for a moment")]
 fn known_issue_a_clock_that_missed_a_suspend_is_believed_if_four_that_it_asks_did_too() {
