@@ -43,6 +43,8 @@ impl Urgency {
 struct Contents<T> {
     items: Vec<T>,
     bytes: usize,
+    /// Of items that the thread has taken and set aside.
+    held: usize,
     is_urgent: bool,
 }
 
@@ -60,7 +62,7 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn sharing(room: Room) -> Self {
-        let contents = Contents { items: Vec::new(), bytes: 0, is_urgent: false };
+        let contents = Contents { items: Vec::new(), bytes: 0, held: 0, is_urgent: false };
         Self { contents: Mutex::new(contents), filled: Condvar::new(), room }
     }
 
@@ -81,7 +83,7 @@ impl<T> Mailbox<T> {
 
     fn add(&self, items: impl IntoIterator<Item = T>, bytes: usize, urgency: Urgency, limit: usize) -> bool {
         let mut contents = self.contents.lock();
-        if contents.bytes + size_of_val(&contents.items[..]) >= limit {
+        if contents.bytes + contents.held + size_of_val(&contents.items[..]) >= limit {
             return false;
         }
         contents.bytes += bytes;
@@ -92,6 +94,17 @@ impl<T> Mailbox<T> {
             self.filled.notify_one();
         }
         true
+    }
+
+    /// Counts what the thread has set aside as if it were still here, until it is released.
+    pub fn hold(&self, bytes: usize) {
+        self.contents.lock().held += bytes;
+        self.room.used.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn release(&self, bytes: usize) {
+        self.contents.lock().held -= bytes;
+        self.room.used.fetch_sub(bytes, Relaxed);
     }
 
     /// Moves everything into the empty `batch`, waiting up to `patience` for something urgent to come.

@@ -6,13 +6,23 @@ use std::collections::VecDeque;
 
 use tidewell_model::Message;
 use tidewell_model::request::Request;
+use tidewell_replica::disk::DiskSnapshot;
 
+use super::inbox::Input;
 use crate::cores::delegation::Item;
 use crate::cores::lane::LaneInput;
-use crate::switchboard::Switchboard;
+use crate::mailbox::Mailbox;
+use crate::switchboard::Mail;
 
-/// In the order of their arrival, each batch with the poll that it waits for.
-pub(super) struct Gate<S>(pub VecDeque<(u64, Vec<LaneInput<S>>)>);
+/// In the order of their arrival.
+#[derive(Default)]
+pub(super) struct Gate(VecDeque<Waiting>);
+
+struct Waiting {
+    poll: u64,
+    bytes: usize,
+    held: Vec<LaneInput<DiskSnapshot>>,
+}
 
 fn takes_the_time<S>(input: &LaneInput<S>) -> bool {
     let LaneInput::Message(_, Message::Call { request, .. }) = input else { return false };
@@ -41,17 +51,77 @@ fn take_answers<S>(input: &mut LaneInput<S>, held: &mut Vec<LaneInput<S>>) {
     }
 }
 
-impl<S> Gate<S> {
-    /// Takes the inputs that must wait, and adds those that have waited enough. The time must be read afterwards.
-    pub fn pass(&mut self, switchboard: &Switchboard, inputs: &mut Vec<LaneInput<S>>) {
-        let keeper = &switchboard.parts().timekeeper;
-        let mut held = Vec::from_iter(inputs.extract_if(.., |input| takes_the_time(input)));
-        inputs.iter_mut().for_each(|input| take_answers(input, &mut held));
-        if !held.is_empty() {
-            self.0.push_back((keeper.poll(switchboard), held));
+impl Gate {
+    /// Opens the batch, and moves what need not wait into `inputs`. The rest keeps its room in the inbox.
+    pub fn admit(
+        &mut self,
+        inbox: &Mailbox<Input>,
+        batch: &mut Vec<Input>,
+        inputs: &mut Vec<LaneInput<DiskSnapshot>>,
+        poll: impl FnOnce() -> u64,
+    ) {
+        let (mut held, mut bytes) = (Vec::new(), 0);
+        for input in batch.drain(..) {
+            let size = if let Input::Mail(_, Mail::Sealed(sealed)) = &input { sealed.body.len() } else { 0 };
+            let Some(mut input) = input.open() else { continue };
+            if takes_the_time(&input) {
+                bytes += size;
+                held.push(input);
+            } else {
+                take_answers(&mut input, &mut held);
+                inputs.push(input);
+            }
         }
-        while let Some((_, held)) = self.0.pop_front_if(|(poll, _)| keeper.has_closed(*poll)) {
+        if !held.is_empty() {
+            bytes += size_of_val(&held[..]);
+            inbox.hold(bytes);
+            self.0.push_back(Waiting { poll: poll(), bytes, held });
+        }
+    }
+
+    /// Adds the inputs that have waited enough. The time must be read afterwards.
+    pub fn release(
+        &mut self,
+        inbox: &Mailbox<Input>,
+        inputs: &mut Vec<LaneInput<DiskSnapshot>>,
+        has_closed: impl Fn(u64) -> bool,
+    ) {
+        while let Some(Waiting { bytes, held, .. }) = self.0.pop_front_if(|it| has_closed(it.poll)) {
+            inbox.release(bytes);
             inputs.extend(held);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::message::CallId;
+    use tidewell_model::{Json, Name, NodeId, wire};
+
+    use super::*;
+    use crate::mailbox::Urgency;
+
+    #[test]
+    fn calls_that_wait_fill_the_inbox_until_they_pass() {
+        let (name, payload) = (Name::new("a").unwrap(), Json::from_compact("1".repeat(1 << 20)));
+        let (program, stream) = (name.clone(), name.clone());
+        let request = Request::Post { program, stream, payload, user: "u".into(), key: None, wait: 0 };
+        let (id, mut frame) = (CallId { boot: 1, lane: 0, number: 1 }, Vec::new());
+        wire::encode(&Message::Call { id, space: name, request, issued: None }, &mut frame);
+        let frame = bytes::Bytes::from(frame);
+        let (inbox, mut gate, mut batch, mut inputs) = (Mailbox::default(), Gate::default(), vec![], vec![]);
+        for poll in 1..3 {
+            let taken = (0..200).take_while(|_| {
+                let mail =
+                    wire::split(frame.clone()).map(|it| Input::Mail(NodeId(1), Mail::Sealed(it.unwrap())));
+                let has_room = inbox.offer(mail, frame.len(), Urgency::Now);
+                inbox.take(&mut batch, std::time::Duration::ZERO);
+                gate.admit(&inbox, &mut batch, &mut inputs, || poll);
+                has_room
+            });
+            assert_eq!((taken.count(), inputs.len()), (128, 0));
+            gate.release(&inbox, &mut inputs, |_| true);
+            assert_eq!(std::mem::take(&mut inputs).len(), 128);
         }
     }
 }

@@ -3,7 +3,6 @@
 mod gate;
 pub mod inbox;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,14 +65,15 @@ fn drive(
     let (thread, clock, mut batch) = (&lanes.threads[index], lanes.clock, Vec::new());
     let (mut measured_since, mut busy) = (clock.elapsed(), Duration::ZERO);
     let mut longest_sleep = vitals::INTERVAL;
-    let (mut gate, mut inputs) = (Gate(VecDeque::new()), Vec::new());
+    let (mut gate, mut inputs) = (Gate::default(), Vec::new());
     loop {
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
         let opened = clock.elapsed();
-        inputs.extend(batch.drain(..).filter_map(Input::open));
-        gate.pass(switchboard, &mut inputs);
+        let keeper = &switchboard.parts().timekeeper;
+        gate.admit(&thread.inbox, &mut batch, &mut inputs, || keeper.poll(switchboard));
+        gate.release(&thread.inbox, &mut inputs, |poll| keeper.has_closed(poll));
         busy += clock.elapsed() - opened;
-        let now = switchboard.parts().timekeeper.await_time(switchboard);
+        let now = keeper.await_time(switchboard);
         let woke = clock.elapsed();
         lane.take_in(now, inputs.drain(..));
         let began = clock.elapsed();
