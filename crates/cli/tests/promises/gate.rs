@@ -66,20 +66,20 @@ async fn runs_on(executor: &Client) -> Result<u64> {
     Ok(count.context("the node counts no runs")?.parse()?)
 }
 
-/// Cuts the leader off from the other copies, asks it for all that could tell of a new event, and kills it. False if a
-/// slow machine had it step down before the handler ran.
+/// Cuts the leader off from the other copies, asks it for all that could tell of a new event, and kills it. Returns
+/// whether the handler ran before it stepped down, or `None` if the space had no executor and nothing was tried.
 async fn lose_a_run(
     cluster: &mut LocalCluster,
     links: &Links,
     (source, tell): (&Ledger, &Request),
     (heard, round): (&Heard, u32),
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     until("three copies", async || Ok(source.client.cluster().await?.is_settled())).await?;
     // Its holder loads all that the handler needs.
     source.client.post_and_wait(&tell.clone().key(format!("kept-{round}"))).await?;
     source.log("main").await?;
     let status = source.status().await?;
-    let (Some(holder), leader) = (status.executor, status.leader) else { return Ok(false) };
+    let (Some(holder), leader) = (status.executor, status.leader) else { return Ok(None) };
     let (executor, client) = (client_of(cluster, &holder)?, client_of(cluster, &leader)?);
     let others = Vec::from_iter(status.replicas.into_iter().filter(|store| *store != leader));
     let cut = others.iter().flat_map(|it| [(leader.clone(), it.clone()), (it.clone(), leader.clone())]);
@@ -128,13 +128,22 @@ async fn lose_a_run(
         .await?;
     links.heal();
     cluster.restart_killed()?;
-    Ok(has_run)
+    Ok(Some(has_run))
 }
 
-fn nothing_gets_out(layout: Layout) {
+#[derive(Clone, Copy, PartialEq)]
+enum CutFrom {
+    /// The leader still hears the clock of a fourth store, so it takes posts, and handlers run ahead.
+    OtherCopies,
+    /// Posts wait for the time to be confirmed, and may or may not run before the leader steps down.
+    EveryStore,
+}
+
+fn nothing_gets_out(layout: Layout, cut: CutFrom) {
     with_cluster(layout, async |cluster| {
-        // A leader that hears no other clock takes no post, and so runs no handler ahead.
-        cluster.add(if matches!(layout, Together) { Role::Both } else { Role::Store })?;
+        if cut == CutFrom::OtherCopies {
+            cluster.add(if matches!(layout, Together) { Role::Both } else { Role::Store })?;
+        }
         let links = Links::interpose(cluster).await?;
         let (heard, listener) = (Heard::default(), TcpListener::bind("127.0.0.1:0").await?);
         let url = format!("http://{}", listener.local_addr()?);
@@ -149,7 +158,8 @@ fn nothing_gets_out(layout: Layout) {
         let mut round = 0;
         until("a handler to run while its leader is cut off", async || {
             round += 1;
-            lose_a_run(cluster, &links, (&source, &tell), (&heard, round)).await
+            let has_run = lose_a_run(cluster, &links, (&source, &tell), (&heard, round)).await?;
+            Ok(has_run.is_some_and(|has_run| has_run || cut == CutFrom::EveryStore))
         })
         .await?;
 
@@ -168,11 +178,16 @@ fn nothing_gets_out(layout: Layout) {
 
 #[test]
 fn nothing_tells_of_a_run_that_is_lost_with_its_node() {
-    nothing_gets_out(Together);
+    nothing_gets_out(Together, CutFrom::OtherCopies);
 }
 
 /// The executor still reaches every store, and outlives the leader.
 #[test]
 fn nothing_tells_of_a_run_that_is_lost_with_its_leader() {
-    nothing_gets_out(Apart);
+    nothing_gets_out(Apart, CutFrom::OtherCopies);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_every_store_tells_of_no_lost_run() {
+    nothing_gets_out(Together, CutFrom::EveryStore);
 }
