@@ -58,11 +58,29 @@ fn a_cancel_that_may_be_in_time_or_late_is_refused_until_the_time_is_known() {
 }
 
 #[test]
-fn a_space_takes_events_while_only_timers_without_a_key_are_overdue() {
+fn a_late_cancel_is_refused_under_clocks_that_are_behind() {
     in_every_mode(|world| {
         world.install("a");
-        world.emit("a", vec![send_later("1", 1_000, None), send_later("2", 2 * HOUR, Some("k"))]);
+        world.emit("a", timeouts());
+        // An hour passes, which the clocks that the leader hears have missed.
+        lose_the_time(world, 0);
+        world.change_leader();
+        refuses_posts(world);
+        world.now.wall += HOUR;
+        find_the_time(world, 0);
+        world.emit("a", vec![cancel()]);
+        world.pass(2_000);
+        assert_eq!(sent(world), ["1", "2"]);
+    });
+}
+
+#[test]
+fn a_space_takes_events_while_only_timers_without_a_key_have_a_date() {
+    in_every_mode(|world| {
+        world.install("a");
+        world.emit("a", vec![send_later("1", 1_000, None)]);
         lose_the_time(world, HOUR);
+        world.emit("a", vec![send_later("2", 2 * HOUR, Some("k"))]);
         world.post("a");
         world.emit("a", vec![cancel()]);
         run_next(world, vec![]);

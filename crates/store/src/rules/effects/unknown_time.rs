@@ -4,7 +4,7 @@
 use tidewell_model::Proven;
 use tidewell_model::event::{Event, Source};
 
-use crate::format::rows::{EVENTS, TIMERS};
+use crate::format::rows::{EVENTS, HELD, TIMERS};
 use crate::format::{Span, decode, number_in};
 use crate::problem::{Problem, Result};
 use crate::rules::Edit;
@@ -15,23 +15,22 @@ const ROWS_SEARCHED: usize = 256;
 impl Edit<'_> {
     pub(in crate::rules) fn check_events_can_be_timed(&self) -> Result<()> {
         let is_unknown = self.setting.now.doubt.proven == Proven::Neither;
-        if is_unknown && (self.has_overdue_key()? || self.has_dated_event()?) {
+        if is_unknown && (self.has_dated_key()? || self.has_dated_event()?) {
             return Err(Problem::time_in_doubt());
         }
         Ok(())
     }
 
-    /// Whether a timer that can be cancelled is due by the clocks that were heard.
-    fn has_overdue_key(&self) -> Result<bool> {
-        let now = self.setting.now.earliest();
-        let Some(first) = self.header.next_timer.filter(|&due| due < now) else { return Ok(false) };
+    /// Whether a timer that can be cancelled has a date. Any date may have passed, since the clocks that were heard may be behind.
+    fn has_dated_key(&self) -> Result<bool> {
+        let Some(first) = self.header.next_timer else { return Ok(false) };
         // A scan does not see this edit's own timers.
         if self.header.last_timer != self.before.last_timer {
             return Ok(true);
         }
         let (mut found, mut rows) = (false, 0);
         self.stored.scan(&TIMERS, &Span::all().from(&first), |key, row| {
-            if number_in(key).is_some_and(|due| due >= now) {
+            if number_in(key).is_some_and(|due| due >= HELD) {
                 return Ok(false);
             }
             rows += 1;
