@@ -11,3 +11,4 @@
 **Cost.** Until the leader has heard half of the machines, those spaces answer posts, and writes that fire triggers, with 503. Their incoming effects, runs that fire triggers and requests with `replyTo` wait, and a request that was under way is sent once more. That is a moment after a start as a rule, but it lasts [while over half of the machines with copies are down](stores-that-were-gone-stopped-timers.md). Over 256 dated timers count as one with a key.
 
 **Tests.** `store/tests/shard/unknown_time.rs`. It replaces three tests that accepted such a cancel and then judged it.
+With the check in `events/queue.rs` taken out, five of its seven tests fail. The other two show events that must be accepted.
