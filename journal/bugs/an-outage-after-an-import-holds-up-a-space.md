@@ -1,15 +1,22 @@
-# An outage after a skipping commit held up the whole space
+# An outage after a skipping commit holds up the whole space
 
-**Found by** a tester of [the fix for new followers](a-new-follower-never-got-its-turn.md).
+**Open. Found by** a tester of [the fix for new followers](a-new-follower-never-got-its-turn.md).
 
-**How it showed.** A followed value was behind a commit that had skipped triggers, and one of its inputs had an outage of 25 s. All writes, the writing handlers of other programs and even the follower's removal waited that long. The manual promises that other programs go on through an outage.
+**How it shows.** A followed value was behind a commit that had skipped triggers, and one of its inputs had an outage of 25 s. All writes, the writing handlers of other programs and even the follower's removal waited that long. The manual promises that other programs go on through an outage.
 
-**Cause.** [Writes wait](skipped-triggers-fired-for-derived-values.md) until followed values have caught up with such a commit, so that their own changes can be told apart from it. Only a load that failed for good ended the wait.
+**Cause.** [Writes wait](skipped-triggers-fired-for-derived-values.md) until followed values have caught up with such a commit, so that their own changes can be told apart from it. Only a load that fails for good ends the wait.
 
-**Fix.** A followed value that waits for a load which has failed nine times, over about 2 s, is *parked*. Its job and its readers go on waiting, but it gets a stale mark of its own, which is [muted](a-stuck-value-fired-by-the-later-write.md) if only skipping commits left it behind. A wave says when the followed values are current but for parked ones, and the store then lets writes in.
+**What failed.** Commit d706829 *parked* a followed value once its load had failed for about 2 s. The value got [a muted mark](a-stuck-value-fired-by-the-later-write.md), and writes went on. A second reader showed on real processes that this traded the hang for wrong answers, so it was undone. In each row an import takes the value from 0 to 100 during an outage of 9 s, and one ordinary change follows.
 
-A parked value does not count as current, as one that cannot be computed does. After any write that fires triggers the space stays `Behind`, so a later import or a restore still waits for the outage and cannot hide a change that is owed.
+| The change | Right, and told if it waits | Told with parking |
+|---|---|---|
+| It adds 1. | 100 to 101 | 0 to 101 |
+| It takes 100 away. | 100 to 0 | nothing |
+| It writes an input, and leaves the value as it is. | nothing | 0 to 100 |
+| It deploys the program again, with a new comment. | nothing | 0 to 100 |
 
-**Cost.** Writes wait about 2 s, and handlers up to a second more. If a write changes the parked value's inputs, the value fires once for that write and the import together, as the manual now says. The state between them could be told only by holding that write, and what the value reads is not known until the outage ends, so that would mean holding all. An import that is repeated during the outage still takes its turns, and holds later commits meanwhile.
+The right `before` is the value of the state between the import and the change. Once the change has overwritten an input, nothing can compute that. The tests missed it because the same commit let the scheduler's checker accept such events in any history with a long outage. The checker is as strict as before again. Parking did not even end the hang: a second import during the outage took its turn and held all writes.
 
-**Tests.** `an_outage_of_a_followed_value_after_an_import_holds_up_no_other_program`, `writes_go_on_through_an_outage_of_…`, `an_import_goes_on_through_an_outage_until_…` and `random::triggers_hear_of_each_write_through_long_outages`. In histories with a long outage, the scheduler's checker allows one change for both kinds of write, as it does where loads fail.
+**Why holding only some writes cannot be right either.** To hold only the writes to the value's known inputs would mend these four rows. But the run that waits has read only some of its inputs, and what it reads next depends on the document that has the outage. So any write may be to a later input, with the same wrong answers. Only holding all writes is right, unless the store keeps the overwritten documents and the executor can compute a value for a past state. Neither can, and waiting is better than a wrong answer.
+
+**Tests.** `known_issue_an_outage_of_a_followed_value_after_an_import_holds_up_other_programs` shows the hang. `an_outage_after_an_import_does_not_change_what_a_trigger_is_told` has the four rows, and `random::triggers_hear_of_each_write_through_long_outages` runs under the strict checker.

@@ -25,7 +25,6 @@ pub struct History {
     pub waves: BTreeMap<(Name, Epoch, u64), Arc<Wave>>,
     pub outcomes: BTreeMap<EventId, Outcome>,
     pub loads_may_fail: bool,
-    pub has_long_outages: bool,
     requests: BTreeMap<u64, (Name, Request)>,
     reads: BTreeMap<u64, (Name, Selection, Seq)>,
     spaces: BTreeMap<Name, Log>,
@@ -243,7 +242,7 @@ impl Replay<'_> {
                 (self.stored.get(id), value),
                 at,
                 &self.state,
-                self.history.loads_may_fail || self.history.has_long_outages,
+                self.history.loads_may_fail,
                 place,
             );
         }

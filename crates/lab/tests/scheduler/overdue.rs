@@ -3,7 +3,7 @@
 use tidewell_executor::Config;
 use tidewell_model::request::{LoadFault, Request};
 use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
-use tidewell_model::{ErrorCode, Json, Message};
+use tidewell_model::{Json, Message};
 
 use crate::followers::{NOTHING, following, slow_down_waves, told};
 use crate::language::{Op, get, increment, name};
@@ -192,50 +192,4 @@ fn writes_are_noted_only_until_first_values_are_stored() {
     world.settle();
     assert!(!is_noted(&mut world));
     world.finish();
-}
-
-/// `@p/v` has an outage, and is behind an import. It has never read `late/100`.
-fn in_an_outage_after_an_import(is_indirect: bool, follows_later: bool) -> World {
-    let mut world = World::default();
-    let sum = vec![get("far"), get("imported"), Op::Follow("late/"), get("imported"), get("written")];
-    let followed = if is_indirect { vec![get("@p/inner")] } else { sum.clone() };
-    world.deploy("p", vec![("inner", sum), ("v", followed)]);
-    world.settle();
-    world.deploy_following("ear", &["@p/v"][..usize::from(!follows_later)], Vec::new());
-    world.settle();
-    world.fault("far", LoadFault::Flaky(1_000_000));
-    world.evict();
-    import(&mut world, "imported", 100).unwrap();
-    if follows_later {
-        let call = world.deploy_following("ear", &["@p/v"], Vec::new());
-        world.answer(call).unwrap();
-    }
-    world
-}
-
-#[test]
-fn writes_go_on_through_an_outage_of_a_followed_value_after_an_import() {
-    for (doc, changes) in [("other", 0), ("written", 1), ("late/100", 1)] {
-        for bits in 0..16 {
-            let [is_indirect, follows_later, by_handler, moves] = [1, 2, 4, 8].map(|it| bits & it > 0);
-            let mut world = in_an_outage_after_an_import(is_indirect, follows_later);
-            write(&mut world, doc, by_handler);
-            if moves {
-                world.evict();
-            }
-            write(&mut world, "more", !by_handler);
-            assert_eq!(told_once_mended(world), changes, "{doc} {bits}");
-        }
-    }
-}
-
-#[test]
-fn an_import_goes_on_through_an_outage_until_another_write_has_come() {
-    let mut world = in_an_outage_after_an_import(false, false);
-    world.run_for(5_000);
-    assert_eq!(import(&mut world, "imported", 200), Ok(()));
-    write(&mut world, "written", false);
-    world.run_for(5_000);
-    assert_eq!(import(&mut world, "imported", 300), Err(ErrorCode::Unavailable));
-    assert_eq!(told_once_mended(world), 1);
 }

@@ -260,7 +260,6 @@ impl World {
 
     pub fn fault(&mut self, prefix: &str, mode: LoadFault) {
         self.history.loads_may_fail |= mode == LoadFault::Fail;
-        self.history.has_long_outages |= matches!(mode, LoadFault::Flaky(1_000..));
         self.ask(SPACE, Request::InjectFault(InjectedFault::Load { prefix: prefix.into(), mode })).unwrap();
     }
 

@@ -2,8 +2,7 @@
 //!
 //! Derived values change in later waves, which cannot say what part each write had in a change. So where triggers
 //! follow derived values, those are brought up to date between a change of one kind and one of the other.
-//! Only a value that cannot be computed is not waited for, nor is one with a long outage by writes that fire triggers.
-//! `muting` tells whether any other write has had a part in it.
+//! Only a value that cannot be computed is not waited for. `muting` tells whether any other write has had a part in it.
 
 use tidewell_model::wave::Wave;
 use tidewell_model::{ErrorCode, mark};
@@ -87,10 +86,8 @@ impl Edit<'_> {
             self.remember_skipping();
         }
         let is_joining = self.header.followed_values() == Followed::Joining;
-        let has_seen_all = self.header.derived_change <= wave.seen;
-        let are_current = wave.followed_are_current && has_seen_all;
-        let are_parked = wave.followed_are_parked && has_seen_all;
-        if are_current || are_parked {
+        let are_current = wave.followed_are_current && self.header.derived_change <= wave.seen;
+        if are_current {
             self.end_joining(wave)?;
         }
         self.consume_changes(wave.seen)?;
@@ -98,9 +95,6 @@ impl Edit<'_> {
         self.header.followed = match (are_current, stays_muted) {
             (true, true) => Followed::CaughtUp,
             (true, false) => Followed::Current,
-            // An outage holds up no write that fires triggers. But one that skips them waits while any may be owed.
-            (false, true) if are_parked && !is_correcting => Followed::CaughtUp,
-            (false, _) if are_parked => Followed::Behind,
             (false, true) if is_correcting => Followed::Correcting,
             (false, true) => Followed::Muted,
             (false, false) if is_joining => Followed::Joining,
