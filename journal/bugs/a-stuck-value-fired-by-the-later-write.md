@@ -16,7 +16,9 @@
 
 **A second import just before its wave.** At first any change cost the value that place, so it went ahead of its inputs and fired for the two imports. Now it keeps it. So steady imports that fill every wave with its inputs can keep a read of it waiting until they pause.
 
-**A wave without room for the marks of others.** The store could not trust the graph, so the value fired. Now the wave names the values whose part of the graph it leaves up to date, and the store follows those. Only a value in a cycle that a full wave splits is still in doubt, and it holds an error.
+**A wave without room for the marks of others.** The store could not trust the graph, so the value fired. Now the wave names the values whose part of the graph it leaves up to date, and the store follows those.
+
+**Still open: a cycle that a full wave splits.** No order puts each value of a cycle after the others, so the first to go reads one that is still marked stale, and fires for the import. `known_issue_a_muted_value_in_a_cycle_that_a_full_wave_splits_fires` shows it with the real executor. To let a cycle exceed the wave's room would leave waves without a bound, and to mute in doubt would lose ordinary writes' triggers. A fix is left to try: send the new inputs of all the cycle's members first, over several waves and under a mark that tells the store that they are up to date, and only then the values.
 
 **A write that overtook its wave.** The store found the note of a write that the value did not hold yet, and fired for the import alone. Now it refuses that wave as a conflict, and the value is computed again. Under steady writes the holder takes a turn.
 

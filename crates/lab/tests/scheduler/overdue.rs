@@ -6,7 +6,7 @@ use tidewell_model::wave::{ALL_STALE, DerivedUpdate, Wave};
 use tidewell_model::{Json, Message};
 
 use crate::followers::{NOTHING, following, slow_down_waves, told};
-use crate::language::{Op, get, increment, name};
+use crate::language::{Op, get, increment, list, name};
 use crate::muting::{import, told_once_mended, write};
 use crate::user::SPACE;
 use crate::world::{Setup, World};
@@ -192,4 +192,61 @@ fn writes_are_noted_only_until_first_values_are_stored() {
     world.settle();
     assert!(!is_noted(&mut world));
     world.finish();
+}
+
+/// How often `@p/v` fires if a program with one value is deployed before it can be computed. It lists `@list/`.
+fn told_after_deploys(waiting: impl Fn(Vec<Op>) -> World) -> [usize; 4] {
+    ["lis", "lists", "other", "list"].map(|program| {
+        let mut world = waiting(vec![list("@list/")]);
+        let call = world.deploy_following(program, &[], vec![("a", vec![Op::Add(1)])]);
+        world.answer(call).unwrap();
+        told_once_mended(world)
+    })
+}
+
+#[test]
+fn a_muted_value_that_lists_derived_values_fires_for_no_unrelated_deploy() {
+    let told = told_after_deploys(|listing| {
+        let mut world = following([vec![get("broken"), get("imported")], listing].concat());
+        mute(&mut world, "other");
+        world
+    });
+    assert_eq!(told, [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_first_value_that_lists_derived_values_fires_for_no_unrelated_deploy() {
+    // After many writes it is the store that tells.
+    let told = [1, 17_000].map(|writes| {
+        told_after_deploys(|listing| {
+            let mut world = World::default();
+            world.fault("slow", LoadFault::Delay(2_000));
+            world.deploy_following("p", &["@p/"], vec![("v", [vec![get("slow")], listing].concat())]);
+            world.put_all((0..writes).map(|n| (format!("many/{n}"), Json::of(&1))));
+            world
+        })
+    });
+    assert_eq!(told, [[0, 0, 0, 1]; 2]);
+}
+
+/// How often two followed values fire, which an import has put in a cycle while they could not be computed.
+fn told_of_a_muted_cycle(derived_bytes: usize) -> usize {
+    let mut world = with_small_waves(derived_bytes);
+    let reading = |other| {
+        vec![get("broken"), get("imported"), Op::Modulo(99), Op::Add(1), Op::IfEven(vec![get(other)])]
+    };
+    world.deploy_following("p", &["@p/"], vec![("v", reading("@p/w")), ("w", reading("@p/v"))]);
+    mute(&mut world, "other");
+    told_once_mended(world)
+}
+
+#[test]
+fn a_muted_cycle_that_fits_in_a_wave_stays_muted() {
+    assert_eq!(told_of_a_muted_cycle(4 << 20), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import fires")]
+fn known_issue_a_muted_value_in_a_cycle_that_a_full_wave_splits_fires() {
+    assert_eq!(told_of_a_muted_cycle(100), 0, "known issue: the import fires");
 }

@@ -31,6 +31,14 @@ impl IdRange {
             && self.above.as_ref().is_none_or(|above| id > above.as_str())
             && self.below.as_ref().is_none_or(|below| id < below.as_str())
     }
+
+    /// Whether a deploy of the program can add to a listing of this range, or take from it.
+    pub fn may_hold_values_of(&self, program: &str) -> bool {
+        let start = format!("@{program}/");
+        (is_under(&start, &self.prefix) || self.prefix.starts_with(&start))
+            && self.above.as_ref().is_none_or(|above| **above < *start || above.starts_with(&start))
+            && self.below.as_ref().is_none_or(|below| *start < **below)
+    }
 }
 
 /// Whether a prefix selects an id. The empty prefix selects all documents and no derived value.

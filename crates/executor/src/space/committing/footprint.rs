@@ -25,6 +25,8 @@ pub struct Footprint {
     ranges: Vec<Arc<IdRange>>,
     programs: Vec<Name>,
     all_programs: bool,
+    /// The listings of derived values. Conflicts go by `all_programs` alone.
+    listings: Vec<Arc<IdRange>>,
 }
 
 /// Documents and programs that are no longer what some runs took them for.
@@ -91,7 +93,10 @@ impl Footprint {
             Edge::Cell(ix) => self.docs.push(*ix),
             // The index's node stands for its rows.
             Edge::Range(range) if range.prefix.starts_with(INDEX_ROWS) => {}
-            Edge::Range(range) if range.prefix.starts_with('@') => self.all_programs = true,
+            Edge::Range(range) if range.prefix.starts_with('@') => {
+                self.all_programs = true;
+                self.listings.push(range.clone());
+            }
             Edge::Range(range) => self.ranges.push(range.clone()),
         }
     }
@@ -108,8 +113,9 @@ impl Footprint {
         &self.ranges
     }
 
+    /// Only for a footprint without a bound.
     pub fn rests_on(&self, program: &Name) -> bool {
-        self.all_programs || self.programs.contains(program)
+        self.programs.contains(program) || self.listings.iter().any(|range| range.may_hold_values_of(program))
     }
 
     pub fn release(&self, cache: &mut Cache) {
@@ -117,7 +123,7 @@ impl Footprint {
     }
 
     pub fn size(&self) -> usize {
-        (self.docs.len() + self.ranges.len() + self.programs.len()) * size_of::<Name>()
+        (self.docs.len() + self.ranges.len() + self.programs.len() + self.listings.len()) * size_of::<Name>()
     }
 
     pub fn is_touched(&self, touched: &Touched) -> bool {

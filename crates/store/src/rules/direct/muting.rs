@@ -139,9 +139,8 @@ impl Edit<'_> {
                         pending.writes.contains(id.as_str())
                             || pending.counts(self.last_write(id.as_str().into())?, since)
                     }
-                    // Any deploy may add to a listing of derived values.
                     Input::Range(range) if range.prefix.starts_with('@') => {
-                        pending.counts(self.write_in(&IdRange::under("@"), since)?, since)
+                        pending.counts(self.deploy_in(&range, since)?, since)
                     }
                     Input::Range(range) => {
                         holds_any(&range, &pending.writes)
@@ -182,10 +181,21 @@ impl Edit<'_> {
     /// The seq of some write in the range after `since`.
     fn write_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
         let span = Span::under(&range.prefix).after(range.above.as_ref()).before(range.below.as_ref());
+        self.note_after(since, &span, |id| range.contains(id))
+    }
+
+    /// The same for a deploy or removal of a program whose values the range may hold.
+    fn deploy_in(&self, range: &IdRange, since: Seq) -> Result<Option<Seq>> {
+        self.note_after(since, &Span::under(&Text::from("@")), |key| {
+            key[1..].strip_suffix('/').is_some_and(|program| range.may_hold_values_of(program))
+        })
+    }
+
+    fn note_after(&self, since: Seq, span: &Span, counts: impl Fn(&str) -> bool) -> Result<Option<Seq>> {
         let mut found = None;
-        self.stored.scan(&WRITTEN, &span, |key, row| {
+        self.stored.scan(&WRITTEN, span, |key, row| {
             let seq = decode(row).unwrap_or(MALFORMED);
-            found = (seq > since && str::from_utf8(key).is_ok_and(|id| range.contains(id))).then_some(seq);
+            found = (seq > since && str::from_utf8(key).is_ok_and(&counts)).then_some(seq);
             Ok(found.is_none())
         })?;
         Ok(found)
