@@ -1,9 +1,11 @@
 // The chromium on PATH. If SCREENSHOTS names a folder, the tests leave pictures of each view there.
 import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { buildSync } from "esbuild";
 import { chromium, type Page } from "playwright-core";
-import { PATIENCE_MS, run } from "../../sdk/test/support.js";
+import { PATIENCE_MS, ROOT, run } from "../../sdk/test/support.js";
 
 const QUIET_FLAGS = [
   "--disable-gpu",
@@ -53,4 +55,11 @@ export async function photograph(page: Page, name: string): Promise<void> {
       animations: "disabled",
     });
   }
+}
+
+/** A page that has the module as `loaded`. */
+export function servePage(response: ServerResponse, module: string): void {
+  const options = { entryPoints: [join(ROOT, module)], bundle: true, globalName: "loaded" };
+  const [bundle] = buildSync({ ...options, write: false }).outputFiles;
+  response.setHeader("content-type", "text/html").end(`<!doctype html><script>${bundle?.text}</script>`);
 }

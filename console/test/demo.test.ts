@@ -3,8 +3,9 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Client } from "tidewell";
+import { pretendNode } from "../../sdk/test/pretend.js";
 import { BINARY, ENV, eventually, ROOT, reservePorts, Service } from "../../sdk/test/support.js";
-import { browse, photograph, region, sees } from "./browser.js";
+import { browse, photograph, region, sees, servePage } from "./browser.js";
 
 const press = (page: Page, name: string) => page.getByRole("button", { name }).first().click();
 
@@ -99,4 +100,20 @@ test("the demo pays the expense that was pointed at, and is not live while its n
   await status("connecting");
   await page.unrouteAll();
   await status("live");
+});
+
+test("a paused list catches up once the pointer has left, even if no event tells of that", async (t) => {
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "examples/demo/lists.ts"));
+  const page = await (await browse(t))(url);
+  await page.evaluate(`
+    addEventListener("mouseleave", (event) => event.stopPropagation(), true);
+    const list = document.body.appendChild(document.createElement("ul"));
+    const row = (id) => [id, Object.assign(document.createElement("li"), { textContent: id })];
+    globalThis.show = (...ids) => loaded.showRows(list, new Map(ids.map(row)));
+    show("first")`);
+  await page.getByText("first").hover();
+  await page.evaluate(`show("second", "first")`);
+  assert.equal(await page.getByText("second").count(), 0);
+  await page.mouse.move(0, 300);
+  await page.getByText("second").waitFor();
 });

@@ -1,19 +1,11 @@
 // A browser on a slow link.
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { buildSync } from "esbuild";
 import { pretendNode } from "../../sdk/test/pretend.js";
-import { eventually, PATIENCE_MS, ROOT } from "../../sdk/test/support.js";
-import { browse } from "./browser.js";
-
-function servePage(response: ServerResponse, module: string): void {
-  const options = { entryPoints: [join(ROOT, module)], bundle: true, globalName: "loaded" };
-  const [bundle] = buildSync({ ...options, write: false }).outputFiles;
-  response.setHeader("content-type", "text/html").end(`<script>${bundle?.text}</script>`);
-}
+import { eventually, PATIENCE_MS } from "../../sdk/test/support.js";
+import { browse, servePage } from "./browser.js";
 
 test("many large writes at once leave the browser a connection for their probes", async (t) => {
   const held: ServerResponse[] = [];

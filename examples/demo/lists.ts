@@ -2,17 +2,28 @@
 
 type Rows = Map<string, HTMLElement>;
 
+const LOOK_MS = 100;
+
 const lists = new Map<HTMLElement, { shown: Rows; newest: Rows }>();
+let awaitingLeave: ReturnType<typeof setInterval> | undefined;
 
 export function showRows(list: HTMLElement, newest: Rows): void {
   const shown: Rows = lists.get(list)?.shown ?? new Map();
   lists.set(list, { shown, newest });
-  list.onmouseleave = () => {
-    for (const [other, { newest }] of lists) redraw(other, newest);
-  };
-  // A list that grows moves those below it, so all stand still together.
-  if ([...lists.keys()].some((other) => other.matches(":hover"))) updateInPlace(list, shown, newest);
-  else redraw(list, newest);
+  if (!isPointedAt()) return void redraw(list, newest);
+  updateInPlace(list, shown, newest);
+  // No `mouseleave` may come for a row that has been replaced under the pointer.
+  awaitingLeave ??= setInterval(redrawOnceLeft, LOOK_MS);
+}
+
+/** A list that grows moves those below it, so all stand still together. */
+const isPointedAt = (): boolean => [...lists.keys()].some((list) => list.matches(":hover"));
+
+function redrawOnceLeft(): void {
+  if (isPointedAt()) return;
+  clearInterval(awaitingLeave);
+  awaitingLeave = undefined;
+  for (const [list, { newest }] of lists) redraw(list, newest);
 }
 
 function updateInPlace(list: HTMLElement, shown: Rows, newest: Rows): void {

@@ -46,7 +46,7 @@ const pathOf = (space: string) => `/v1/spaces/${checkedName(space)}`;
 export class Admin {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
-  /** The `seen` of unfinished deletions, for a repeat under the caller's own key. */
+  /** The `seen` of deletions that have not succeeded, for a repeat under the caller's own key. */
   readonly #tenants = new Map<string, string>();
 
   constructor(options: Pick<ClientOptions, "url" | "token" | "timeoutMs" | "fetch">) {
@@ -82,8 +82,10 @@ export class Admin {
     } catch (error) {
       const openKey = seen === undefined ? options.key : key + mark + seen;
       if (error instanceof UnavailableError) throw new UnavailableError(openKey, error.cause);
+      // The node does not keep a conflict under the key, so `seen` stays.
+      if (error instanceof ConflictError) throw error;
       // Any other error would say that nothing has changed, but the deletion may go on.
-      if (isOpen && !(error instanceof ConflictError)) throw new UnavailableError(openKey, error);
+      if (isOpen) throw new UnavailableError(openKey, error);
       this.#tenants.delete(key + mark);
       throw error;
     }

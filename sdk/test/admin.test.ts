@@ -103,3 +103,19 @@ test("a deletion that cannot read its space gives the caller's key back", async 
   });
   await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "UnavailableError", key: "k" });
 });
+
+test("a deletion that has spared the next tenant spares it again under the same key", async () => {
+  const asked: string[] = [];
+  let seq = 0;
+  const fetch: typeof globalThis.fetch = async (url, init) => {
+    if (init?.method !== "DELETE") return Response.json({ seq: seq++ });
+    asked.push(new URL(`${url}`).search);
+    const error = { code: "version_mismatch", message: "the name has a new tenant", retryable: false };
+    return Response.json({ error }, { status: 412 });
+  };
+  const admin = new Admin({ url: "http://127.0.0.1:1", token: "t", fetch });
+  for (const _ of ["the call", "its repeat"]) {
+    await assert.rejects(admin.deleteSpace("a", { key: "k" }), { name: "ConflictError" });
+  }
+  assert.deepEqual(asked, ["?seen=0", "?seen=0"]);
+});

@@ -10,9 +10,10 @@ const cluster = await Cluster.start(3, 1);
 const signingKey = await cluster.command("token", "--signing-key");
 after(() => cluster.stop());
 
-/** A class of sockets that keeps them, and the number of requests in each message that they send. */
+/** A class of sockets that keeps them, and notes each message of requests that they send. */
 function observed() {
-  const [sockets, batches]: [WebSocket[], number[]] = [[], []];
+  const sockets: WebSocket[] = [];
+  const batches: { socket: WebSocket; requests: number; length: number }[] = [];
   class Observed extends WebSocket {
     constructor(url: string) {
       super(url);
@@ -20,7 +21,8 @@ function observed() {
     }
 
     override send(text: string) {
-      if (text.includes('"method"')) batches.push(JSON.parse(text).length);
+      if (text.includes('"method"'))
+        batches.push({ socket: this, requests: JSON.parse(text).length, length: text.length });
       super.send(text);
     }
   }
@@ -50,7 +52,13 @@ test("a few requests need no socket, and many share few messages on sockets that
   assert.equal(sockets.length, 0);
 
   assertEachOnce(await times(5000, () => sample.call("add", { by: 1 })));
-  assert.ok(batches.reduce((a, b) => a + b) >= 4996 && batches.some((length) => length >= 100), `${batches}`);
+  assert.ok(batches.reduce((sum, it) => sum + it.requests, 0) >= 4996);
+  const isFilledAtOnce = (socket: WebSocket) => {
+    const own = batches.filter((it) => it.socket === socket);
+    const full = own.slice(0, own.findIndex((it) => it.length < 16 * 1024) + 1);
+    return full.reduce((sum, it) => sum + it.requests, 0) === 1024;
+  };
+  assert.ok(sockets.some(isFilledAtOnce), `${batches.map((it) => it.requests)}`);
   const exact = await times(20, () => sample.call("next", { after: 2n ** 64n }));
   assert.deepEqual(new Set(exact), new Set([2n ** 64n + 1n]));
   await eventually("the sockets to close", () => sockets.every((it) => it.readyState === WebSocket.CLOSED));
