@@ -14,6 +14,8 @@
 
 **Rejected.** To keep such copies while the map's leader of the other half is down. That store may have come back empty, or with other shards.
 
-**What remains.** A store that is started before it has been named as lost is an ordinary member, and drops a copy from before a split as ever. The manual's first step says to name it first.
+**What remains.** A store that is started before it has been named as lost is an ordinary member, and drops a copy from before a split as ever. The manual's first step says to name it first, and the README lists the issue. It takes the loss of all three copies of the new shard.
 
-**Tests.** `a_salvaged_copy_outlasts_restarts_…`, `a_salvaged_copy_that_no_shard_needs_…`, `a_copy_is_superseded_once_all_of_its_range_is_led`, `the_members_of_a_shard_with_no_survivor_are_fenced_…`.
+A fix is left to try, and was not attempted. Every copy that is wider than its group's newer layout could be kept as a salvaged one is, until the control group has heard a leader for each of its hashes since that store's start. That needs a new report from the controller, since the map names dead leaders. A kept copy also cannot be refilled, so each store that missed a split would stay out of the old shard while the other half or the control group is down. That changes ordinary restarts, and needs more testing than there was time for.
+
+**Tests.** `a_salvaged_copy_outlasts_restarts_…`, `a_salvaged_copy_that_no_shard_needs_…`, `a_copy_is_superseded_once_all_of_its_range_is_led`, `the_members_of_a_shard_with_no_survivor_are_fenced_…`; `known_issue_a_store_that_returns_unfenced_…`.

@@ -111,6 +111,8 @@ pub struct Recover {
 #[derive(Deserialize)]
 pub(super) struct Survey {
     pub groups: Vec<Stranded>,
+    /// A node of 0.2.0 does not say.
+    fenced: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -125,7 +127,7 @@ impl Recover {
         let body = json!({ "lost": self.lost, "acceptDataLoss": self.accept_data_loss }).to_string();
         let request = Request::new(Method::POST, "/v1/cluster/recover").body(body).repeatable();
         let reply = self.connection.open()?.call(&request)?;
-        let Survey { groups } = reply.parse()?;
+        let Survey { groups, fenced } = reply.parse()?;
         if self.connection.json {
             output::line(reply.text)?;
             if !groups.is_empty() {
@@ -139,6 +141,11 @@ impl Recover {
             if !self.accept_data_loss {
                 output::line("\nNothing was changed. To go on, add --accept-data-loss.")?;
             }
+        }
+        match fenced.filter(|_| self.accept_data_loss && !self.connection.json).as_deref() {
+            Some([]) => output::line("\nThis run has fenced no store.")?,
+            Some(stores) => output::line(format!("\nThis run has fenced {}.", stores.join(", ")))?,
+            None => {}
         }
         let left = groups.iter().filter(|it| it.survivors.is_empty() || !it.silent.is_empty()).count();
         ensure!(left == 0 || !self.accept_data_loss, "{left} groups were not recovered");

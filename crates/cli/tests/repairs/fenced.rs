@@ -25,6 +25,9 @@ async fn recover(client: &Client, lost: &[&str]) -> Result<Vec<String>> {
     until("the survivors to take over", async || {
         let mut answer = client.call::<Value>(&request).await?;
         groups = serde_json::from_value::<Vec<Value>>(answer["groups"].take())?;
+        if groups.iter().any(|group| group["silent"] == json!([])) {
+            assert_eq!(answer["fenced"].as_array().map(Vec::len), Some(lost.len()), "{answer}");
+        }
         let is_controlled = client.send(0, &Request::get("/v1/cluster")).await?.status == 200;
         Ok(is_controlled && groups.iter().all(|group| group["survivors"] == json!([])))
     })

@@ -7,7 +7,7 @@
 
 use rand::Rng;
 use tidewell_model::cluster::ClusterId;
-use tidewell_model::{Millis, NodeId};
+use tidewell_model::{Millis, Name, NodeId};
 
 use super::{Member, MemberAction};
 use crate::atlas::GENESIS_VERSION;
@@ -104,13 +104,24 @@ impl Member {
         }
     }
 
-    pub(super) fn fence(&mut self, lost: impl Iterator<Item = NodeId>) {
+    /// Returns the names of the stores among them.
+    pub(super) fn fence(&mut self, lost: impl Iterator<Item = NodeId>) -> Vec<Name> {
         let (cluster, stamp) = (self.atlas.cluster().unwrap_or_default(), self.rng.random());
         let stores = lost.filter_map(|node| self.atlas.node(node)).filter(|it| it.role.stores());
-        self.hear_of_fences(&Vec::from_iter(stores.map(|it| Fence { cluster, store: it.clone(), stamp })));
+        let fences = Vec::from_iter(stores.map(|it| Fence { cluster, store: it.clone(), stamp }));
+        self.hear_of_fences(&fences);
         for node in Vec::from_iter(self.atlas.nodes().map(|(info, _)| info.id())) {
             self.send(node, ToMember::Fences(self.atlas.fences.clone()));
         }
+        fences.into_iter().map(|fence| fence.store.name).collect()
+    }
+
+    /// Those whose stores this node has not seen come back since it started.
+    pub(super) fn open_fences(&self) -> impl Iterator<Item = &Fence> {
+        self.atlas.fences.iter().filter(|fence| {
+            let store = fence.store.id();
+            store != self.info.id() && !self.harmless.contains(&(store, fence.stamp))
+        })
     }
 
     /// The driver saves the fences before it sends the errand.
@@ -125,12 +136,8 @@ impl Member {
         if now < self.seek_at || !(self.is_small() || self.atlas.control().contains(&me)) {
             return;
         }
-        let is_open = |fence: &&Fence| {
-            let store = fence.store.id();
-            store != me && !self.harmless.contains(&(store, fence.stamp))
-        };
         let mut pause = SEEK_RETIRED_EVERY;
-        for Fence { store, .. } in Vec::from_iter(self.atlas.fences.iter().filter(is_open).cloned()) {
+        for Fence { store, .. } in Vec::from_iter(self.open_fences().cloned()) {
             let node = store.id();
             match self.atlas.node(node) {
                 Some(_) => pause = SEEK_EVERY,

@@ -220,14 +220,17 @@ impl Member {
         let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
         let (number, mut heirs, mut resuming) = (salvage.number, Vec::new(), BTreeMap::new());
         let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
-        let answer = match salvage.remedy {
+        let groups = match salvage.remedy {
             Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
             Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
         };
-        let ends_a_wait =
-            answer.as_ref().is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it));
+        let earlier = Vec::from_iter(self.open_fences().map(|fence| fence.store.id()));
+        let ends_a_wait = groups
+            .as_ref()
+            .is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it, &earlier));
+        let mut fenced = Vec::new();
         if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
-            self.fence(salvage.lost.iter().copied());
+            fenced = self.fence(salvage.lost.iter().copied());
             for store in salvage.control_copies() {
                 let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());
                 self.send(store, ToMember::Excuse { fences, stores });
@@ -243,6 +246,7 @@ impl Member {
         for (store, bequest) in heirs {
             self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });
         }
+        let answer = groups.map(|groups| Answer::Stranded { groups, fenced });
         self.actions.push(MemberAction::Answer { number, answer });
     }
 

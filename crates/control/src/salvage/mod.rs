@@ -10,7 +10,7 @@ mod splits;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_model::cluster::{Answer, CONTROL_GROUP, Stranded};
+use tidewell_model::cluster::{CONTROL_GROUP, Stranded};
 use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId, ShardId};
 
 pub use self::resume::name_the_awaited;
@@ -106,9 +106,15 @@ impl Salvage {
 
     /// Then the lost stores are fenced even if nothing is taken over. Their clocks must stop counting, and one that
     /// came back as an ordinary member would drop an old copy that may have that group's last rows.
-    pub fn leaves_a_group_lost(&self, answer: &Answer) -> bool {
-        let is_lost = |group: &Stranded| group.survivors.is_empty() && group.silent.is_empty();
-        self.acts && matches!(answer, Answer::Stranded(groups) if groups.iter().any(is_lost))
+    ///
+    /// Stores that were `fenced` earlier count as lost here, but not for a takeover: one may have come back since,
+    /// unknown to this node, and hold newer writes.
+    pub fn leaves_a_group_lost(&self, groups: &[Stranded], fenced: &[NodeId]) -> bool {
+        let is_lost = |group: &Stranded| {
+            let goes_on = !group.survivors.is_empty() && group.silent.is_empty();
+            !goes_on && group.silent.iter().all(|name| fenced.contains(&NodeId::of(name)))
+        };
+        self.acts && groups.iter().any(is_lost)
     }
 
     /// `heirs` gets the stores that are to take something over.
@@ -116,7 +122,7 @@ impl Salvage {
         &self,
         atlas: &Atlas,
         heirs: &mut Vec<(NodeId, Bequest)>,
-    ) -> Result<Answer, ApiError> {
+    ) -> Result<Vec<Stranded>, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
         let (atlas, mut stranded) = (&self.with_later_routes(atlas), Vec::new());
         let is_silent = |node: &NodeId| {
@@ -165,7 +171,7 @@ impl Salvage {
                 silent: names(atlas, &silent),
             });
         }
-        Ok(Answer::Stranded(stranded))
+        Ok(stranded)
     }
 
     fn with_later_routes(&self, atlas: &Atlas) -> Atlas {
@@ -243,25 +249,40 @@ mod tests {
         assert_eq!(heirs(2, false), 0);
     }
 
-    #[test]
-    fn the_members_of_a_shard_with_no_survivor_are_fenced_however_many_stores_answer() {
+    /// Of the first shard's members, the first are `named`, the next were fenced `earlier`, and the next answer
+    /// `empty`. The fourth store has all its copies, and perhaps a `stale` one of that shard.
+    fn fences(named: usize, earlier: usize, empty: usize, stale: bool, acts: bool) -> bool {
         let stores = stores();
         let atlas = crate::genesis::lay_out(&stores, None);
-        let members = &atlas.routes().next().unwrap().replicas;
-        let (lost, rest): (Vec<_>, Vec<_>) = stores.iter().partition(|it| members.contains(&it.id()));
-        let fences = |named: usize, empty: usize, acts| {
-            let names = Vec::from_iter(lost[..named].iter().map(|it| it.name.clone()));
-            let mut salvage = Salvage::new(0, 1, &names, Remedy::TakeOver, acts);
-            salvage.hear(rest[0].id(), Vec::new());
-            lost[named..][..empty].iter().for_each(|store| salvage.hear(store.id(), Vec::new()));
-            let Ok(Answer::Stranded(mut groups)) = salvage.plan_take_over(&atlas, &mut Vec::new()) else {
-                panic!("no plan")
-            };
-            groups.retain(|it| it.group == atlas.routes().next().unwrap().shard);
-            salvage.leaves_a_group_lost(&Answer::Stranded(groups))
-        };
-        assert!(fences(3, 0, true) && fences(1, 2, true));
-        assert!(!fences(3, 0, false) && !fences(2, 0, true));
+        let first = atlas.routes().next().unwrap();
+        let (lost, rest): (Vec<_>, Vec<_>) = stores.iter().partition(|it| first.replicas.contains(&it.id()));
+        let names = Vec::from_iter(lost[..named].iter().map(|it| it.name.clone()));
+        let fenced = Vec::from_iter(lost[named..][..earlier].iter().map(|it| it.id()));
+        let mut salvage = Salvage::new(0, 1, &names, Remedy::TakeOver, acts);
+        let control = Route { shard: CONTROL_GROUP, replicas: atlas.control().to_vec(), ..first.clone() };
+        let own = atlas.routes().chain([&control]).filter(|it| it.replicas.contains(&rest[0].id()));
+        // The earlier run has taken over what it could.
+        let own = own.map(|route| Holding { leads: earlier > 0, ..copy_of(route) });
+        salvage.hear(rest[0].id(), own.chain(stale.then(|| copy_of(first))).collect());
+        lost[named + earlier..][..empty].iter().for_each(|store| salvage.hear(store.id(), Vec::new()));
+        let mut heirs = Vec::new();
+        let groups = salvage.plan_take_over(&atlas, &mut heirs).unwrap();
+        assert!(earlier == 0 || heirs.is_empty(), "a store that was not named is left out");
+        salvage.leaves_a_group_lost(&groups, &fenced)
+    }
+
+    #[test]
+    fn the_members_of_a_shard_with_no_survivor_are_fenced_however_many_stores_answer() {
+        assert!(fences(3, 0, 0, false, true) && fences(1, 0, 2, false, true));
+        assert!(!fences(3, 0, 0, false, false) && !fences(2, 0, 0, false, true));
+    }
+
+    #[test]
+    fn a_named_store_is_fenced_if_the_other_members_were_fenced_earlier() {
+        for stale in [false, true] {
+            assert!(fences(1, 2, 0, stale, true) && fences(2, 1, 0, stale, true));
+            assert!(!fences(1, 2, 0, stale, false) && !fences(1, 1, 0, stale, true));
+        }
     }
 
     #[test]

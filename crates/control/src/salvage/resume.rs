@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_model::cluster::{Answer, CONTROL_GROUP, Question, Stranded};
+use tidewell_model::cluster::{CONTROL_GROUP, Question, Stranded};
 use tidewell_model::routing::Route;
 use tidewell_model::{ApiError, BootId, ErrorCode, Message, NodeId, ShardId};
 
@@ -46,7 +46,7 @@ impl Salvage {
         &self,
         atlas: &Atlas,
         resuming: &mut BTreeMap<NodeId, BootId>,
-    ) -> Result<Answer, ApiError> {
+    ) -> Result<Vec<Stranded>, ApiError> {
         self.check_the_lost_are_silent(atlas)?;
         let (mut waiting, mut starts) = (Vec::new(), BTreeMap::new());
         for (group, copies) in self.copies_by_group(atlas) {
@@ -65,7 +65,7 @@ impl Salvage {
             }
         }
         resuming.extend(starts.into_iter().filter(|_| self.acts));
-        Ok(Answer::Stranded(waiting))
+        Ok(waiting)
     }
 
     fn check_survivors(

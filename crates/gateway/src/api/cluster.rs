@@ -115,12 +115,12 @@ fn names(texts: &[String]) -> Result<Vec<Name>, ApiError> {
 }
 
 async fn survey(gateway: &Gateway, question: Question) -> Answer {
-    let cluster::Answer::Stranded(groups) = ask(gateway, question).await? else {
+    let cluster::Answer::Stranded { groups, fenced } = ask(gateway, question).await? else {
         return Err(wrong_response());
     };
     let show = |Stranded { group, survivors, silent }| {
         let group = if group == CONTROL_GROUP { "control".into() } else { format!("shard {group}") };
         json!({ "group": group, "survivors": survivors, "silent": silent })
     };
-    Ok(ok(&json!({ "groups": groups.into_iter().map(show).collect::<Vec<_>>() })))
+    Ok(ok(&json!({ "groups": groups.into_iter().map(show).collect::<Vec<_>>(), "fenced": fenced })))
 }

@@ -186,7 +186,11 @@ pub enum Answer {
     Founded,
     Draining,
     Retired,
-    Stranded(Vec<Stranded>),
+    Stranded {
+        groups: Vec<Stranded>,
+        /// The stores that this request has fenced.
+        fenced: Vec<Name>,
+    },
 }
 
 /// A group that has no leader and lacks some of its copies.
