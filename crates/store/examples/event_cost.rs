@@ -102,7 +102,6 @@ fn event(round: u64) -> [Request; 2] {
         derived_logs: Vec::new(),
         takes_turn: false,
         keeps_turn: false,
-        followed_are_parked: false,
         traceable: Default::default(),
         awaits_first_values: false,
         spares_followed: false,

@@ -143,8 +143,6 @@ pub struct Node {
     pub queued: bool,
     /// A load that it needs failed for good. Only a reader, a change or a slow timer tries again.
     pub stuck: bool,
-    /// A trigger follows it, and since it was last clean it has long waited through an outage.
-    pub is_parked: bool,
     /// The fewest hops of the writers that made it dirty.
     pub hops: Option<Hops>,
     pub logs: Vec<LogLine>,
@@ -174,7 +172,7 @@ pub struct Ledger {
     pub listed: bool,
     pub value_changed: bool,
     pub inputs_changed: bool,
-    /// Its stored mark may be muted, since it has been stuck or parked, or was stale under an earlier holder.
+    /// Its stored mark may be muted, since it has been stuck, or was stale under an earlier holder.
     pub is_overdue: bool,
     pub hops: Option<Hops>,
 }

@@ -159,8 +159,6 @@ pub struct Wave {
     pub stale_count: u64,
     /// Though some are stale, those that triggers follow are current, or cannot be computed for a failed load.
     pub followed_are_current: bool,
-    /// They are not current, but would be without some that have long waited through an outage. Those are marked stale.
-    pub followed_are_parked: bool,
     /// Its writes leave no followed value to be computed.
     pub spares_followed: bool,
     /// It has no runs, and is to be refused if writes must still wait for the followed values.

@@ -200,7 +200,6 @@ impl World {
             derived_logs,
             takes_turn: false,
             keeps_turn: false,
-            followed_are_parked: false,
             traceable: Default::default(),
             awaits_first_values: false,
         }

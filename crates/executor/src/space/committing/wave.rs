@@ -48,7 +48,6 @@ pub struct Waves {
     /// What the last wave said.
     pub said_all_stale: bool,
     pub said_followed_are_current: bool,
-    said_followed_are_parked: bool,
 }
 
 impl Waves {
@@ -114,14 +113,11 @@ impl Space {
         }
         self.followers.has_a_value_to_catch = false;
         let derived = self.cut_derived(cx.config.derived_bytes);
-        let followed_are_current = derived.stale_count == 0 || self.followed_are_current(false);
-        let followed_are_parked = !followed_are_current && self.followed_are_current(true);
+        let followed_are_current = derived.stale_count == 0 || self.followed_are_current();
         let has_news = (std::mem::replace(&mut self.waves.said_all_stale, derived.stale_count == ALL_STALE))
             | (!std::mem::replace(&mut self.waves.said_followed_are_current, followed_are_current)
                 && followed_are_current
-                && !self.followers.is_empty())
-            | (!std::mem::replace(&mut self.waves.said_followed_are_parked, followed_are_parked)
-                && followed_are_parked);
+                && !self.followers.is_empty());
         let keeps_turn = self.wave_keeps_turn();
         self.board_queries(cx);
         let awaited = has_news
@@ -153,7 +149,6 @@ impl Space {
             derived: derived.updates,
             stale_count: derived.stale_count,
             followed_are_current,
-            followed_are_parked,
             handled: runs.iter().map(|run| run.handled.clone()).collect(),
             derived_logs: derived.logs,
             takes_turn,

@@ -4,15 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::program::Program;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{DocId, Millis, Text, mark};
+use tidewell_model::{DocId, Millis, Text};
 
 use super::graph::downstream;
 use crate::cache::span::Span;
 use crate::cache::{CellIx, Status, StoredNode};
-use crate::loader::Want;
 use crate::space::Space;
-use crate::space::committing::wave::MARKS_LINGER;
-use crate::space::running::job::Task;
 
 #[derive(Default)]
 pub struct Followers {
@@ -59,19 +56,16 @@ impl Followers {
 
 impl Space {
     /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.
-    /// With `but_for_parked`, those that wait through an outage count among them.
-    pub(in crate::space) fn followed_are_current(&self, but_for_parked: bool) -> bool {
+    pub(in crate::space) fn followed_are_current(&self) -> bool {
         let is_told = |ix: CellIx| {
             let cell = &self.cache[ix];
             let is_sent = !cell.ledger.value_changed;
             // The store tells by the age of its stale mark which writes a value is behind.
             let is_marked = cell.ledger.stored == StoredNode::Stale;
             cell.is_index()
-                || cell.node.as_ref().map_or(is_sent, |node| {
-                    match node.stuck || but_for_parked && node.is_parked {
-                        true => is_marked,
-                        false => node.status == Status::Clean && is_sent && !is_marked,
-                    }
+                || cell.node.as_ref().map_or(is_sent, |node| match node.stuck {
+                    true => is_marked,
+                    false => node.status == Status::Clean && is_sent && !is_marked,
                 })
         };
         self.followers.prefixes.keys().all(|prefix| {
@@ -81,23 +75,6 @@ impl Space {
                 self.graph.removed.range::<str, _>(span.bounds()).filter_map(|id| self.cache.find(id));
             members.chain(removed).all(is_told)
         })
-    }
-
-    /// The load has long had an outage. Its waiters go on waiting, but the store may let writes go on without them.
-    pub(in crate::space) fn park_followed_values(&mut self, want: &Want, now: Millis) {
-        if self.followers.is_empty() {
-            return;
-        }
-        for id in self.jobs_behind(self.loader.waiters(want).to_vec()) {
-            if let Task::Derive(ix) = self.jobs[&id].task
-                && self.followers.follow(&self.cache[ix].id)
-                && !std::mem::replace(&mut self.node(ix).is_parked, true)
-            {
-                mark!("a followed value is parked by an outage");
-                self.mark_overdue(ix);
-                self.waves.send_no_later_than(now + MARKS_LINGER);
-            }
-        }
     }
 
     /// For a space that has opened, and is about to compute all its values anew.

@@ -236,7 +236,7 @@ impl Space {
 
     pub(in crate::space) fn mark_clean(&mut self, ix: CellIx) {
         let node = self.node(ix);
-        (node.hops, node.is_parked) = (None, false);
+        node.hops = None;
         let (was, was_stuck) = (std::mem::take(&mut node.status), std::mem::take(&mut node.stuck));
         if was == Status::Dirty {
             self.graph.dirty_count -= 1;
@@ -249,7 +249,7 @@ impl Space {
     }
 
     /// Writes may go on without it.
-    pub(super) fn mark_overdue(&mut self, ix: CellIx) {
+    fn mark_overdue(&mut self, ix: CellIx) {
         if self.status_of(ix) == Status::Suspect && !self.cache[ix].is_index() {
             // So it gets a stale mark of its own.
             self.mark(ix, Status::Dirty, None);

@@ -215,9 +215,6 @@ impl Space {
             // Without its other records the space can only wait for a copy that can read them.
             (_, Loaded::Unreadable | Loaded::Unavailable) => {
                 self.set_aside_waiters(cx, &want);
-                if self.loader.has_long_failed(&want) {
-                    self.park_followed_values(&want, cx.now);
-                }
                 self.loader.retry(want, cx.now);
             }
             (_, page) => {

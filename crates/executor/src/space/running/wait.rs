@@ -76,7 +76,7 @@ impl Space {
     }
 
     /// The jobs whose claims these are, and all that wait for them.
-    pub(in crate::space) fn jobs_behind(&mut self, mut waiters: Vec<Waiter>) -> Vec<JobId> {
+    pub(super) fn jobs_behind(&mut self, mut waiters: Vec<Waiter>) -> Vec<JobId> {
         let mut jobs = Vec::new();
         while let Some(waiter) = waiters.pop() {
             let Some(job) = self.claim(waiter) else { continue };
