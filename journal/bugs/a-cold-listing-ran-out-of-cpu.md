@@ -4,8 +4,8 @@
 
 **Cause.** A blocked run puts its question again after each wait, and was charged for each try. A listing copies what is known so far, and on a busy lane its pages shrink to 64 KiB, so it paid for 600 copies. `getMany`, listings of derived values and indexes are repeated in the same way.
 
-**Fix.** The runner does not charge a call that blocks. Only the one that answers counts, as for a warm run. That covers every kind of read.
+**Fix.** The runner does not charge a call that blocks again. Only the first and the one that answers count. That covers every kind of read. At first no call that blocks was charged, which let [a run escape its limit](a-run-escaped-its-cpu-limit.md).
 
-**Cost.** One reading of the clock for each read. The copies still take the thread's time, which counts when spaces take turns. Waking a run is still charged, at some microseconds a wait.
+**Cost.** The copies still take the thread's time, which counts when spaces take turns.
 
-**Test.** `calls_to_the_host_that_block_are_not_charged`.
+**Test.** `calls_to_the_host_that_block_again_are_not_charged`.

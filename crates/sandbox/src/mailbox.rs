@@ -70,15 +70,13 @@ pub enum Size {
 }
 
 impl Letters {
-    /// Gives the host the run's writes and then its question. Returns whether there was one or, if it
-    /// blocked, when it was put.
-    pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Instant> {
+    /// Gives the host the run's writes and then its question. Returns whether there was one.
+    pub fn deliver(&mut self, host: &mut dyn Host) -> Result<bool, Blocked> {
         for (id, value) in self.writes.drain(..) {
             host.write(id, value);
         }
         let Some(question) = &self.question else { return Ok(false) };
-        let asked_at = Instant::now();
-        self.answer = Some(question.put_to(host).map_err(|Blocked| asked_at)?);
+        self.answer = Some(question.put_to(host)?);
         self.question = None;
         Ok(true)
     }

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewell_model::limits::RUN_CPU_MS;
 use tidewell_model::outbox::Effect;
 use tidewell_model::program::Code;
-use tidewell_model::run::{Host, RunOutput, RunSpec, Runner, Step};
+use tidewell_model::run::{Blocked, Host, RunOutput, RunSpec, Runner, Step};
 use tidewell_model::{CodeHash, HashSet};
 
 use crate::calls::{Ending, Job, exceeded};
@@ -80,8 +80,9 @@ impl std::fmt::Debug for Paused {
 
 enum Halt {
     Ended(Ending),
-    /// By a question that was put to the host at this time.
-    Blocked(Instant),
+    Blocked,
+    /// By the same question as before, so none of the run's code has run.
+    StillBlocked,
     Preempted,
 }
 
@@ -181,13 +182,14 @@ impl Runner for SandboxRunner {
         let cpu_took =
             if took < CHEAP_RUN { took } else { took.min(thread_cpu_time().saturating_sub(cpu_before)) };
         // A question is put again after each wait, and how often depends on the cache and the loads. So only the
-        // call that answers it counts.
-        let own_time = if let Halt::Blocked(asked_at) = halt { asked_at - began } else { took };
-        run.charge(cpu_took.min(own_time), was_compiling);
+        // call that answers it counts, and the first, whose results the host may keep for the others.
+        if !matches!(halt, Halt::StillBlocked) {
+            run.charge(cpu_took, was_compiling);
+        }
         self.last_run_cpu = run.cpu_used - run.compile_cpu;
         let pause = match halt {
             Halt::Ended(ending) => return run.finish(ending),
-            Halt::Blocked(_) => {
+            Halt::Blocked | Halt::StillBlocked => {
                 run.mailbox.lock().size = Size::Small;
                 Step::Blocked
             }
@@ -223,15 +225,15 @@ impl Paused {
     fn advance(&mut self, host: &mut dyn Host, slice_end: Instant) -> Halt {
         let mut letters = self.mailbox.lock();
         letters.slice_end = Some(slice_end);
-        if let Err(asked_at) = letters.deliver(host) {
-            return Halt::Blocked(asked_at);
+        if letters.deliver(host).is_err() {
+            return Halt::StillBlocked;
         }
         drop(letters);
         loop {
             let poll = self.course.as_mut().poll(&mut Context::from_waker(Waker::noop()));
             match (poll, self.mailbox.lock().deliver(host)) {
                 (Poll::Ready(ending), _) => return Halt::Ended(ending),
-                (Poll::Pending, Err(asked_at)) => return Halt::Blocked(asked_at),
+                (Poll::Pending, Err(Blocked)) => return Halt::Blocked,
                 (Poll::Pending, Ok(false)) => return Halt::Preempted,
                 (Poll::Pending, Ok(true)) => {}
             }

@@ -68,7 +68,7 @@ fn a_long_call_to_the_host_is_charged_in_full() {
 }
 
 #[test]
-fn calls_to_the_host_that_block_are_not_charged() {
+fn calls_to_the_host_that_block_again_are_not_charged() {
     let mut space = Space::new();
     space.put("a", "1");
     space.docs.loading.insert("a");
@@ -82,6 +82,22 @@ fn calls_to_the_host_that_block_are_not_charged() {
     let Step::Blocked(run) = step else { panic!("{step:?}") };
     let step = space.runner.resume(run, &mut space.docs);
     assert_eq!(space.finish(step).outcome, Ok(json("1")));
+}
+
+#[test]
+fn work_that_the_host_does_before_it_first_blocks_is_charged() {
+    let mut space = Space::new();
+    let code = program("for (let i = 0; i < 30; i++) ctx.get(i % 2 ? 'b' : 'a')");
+    space.docs.loading.insert("a");
+    space.docs.cpu_per_read = Duration::from_millis(50);
+    space.docs.answers_at_once = true;
+    let mut step = space.start(&code, None);
+    while let Step::Blocked(run) | Step::Preempted(run) = step {
+        space.docs.loading = [if space.docs.slow_reads.is_multiple_of(2) { "a" } else { "b" }].into();
+        step = space.runner.resume(run, &mut space.docs);
+    }
+    let error = space.finish(step).outcome.expect_err("1.5 s are over the limit");
+    assert!(error.message.contains("1000 ms of CPU time"), "{error:?}");
 }
 
 #[test]

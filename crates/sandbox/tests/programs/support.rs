@@ -41,18 +41,21 @@ pub struct Documents {
     /// Reading one of these blocks.
     pub loading: BTreeSet<&'static str>,
     pub cpu_per_read: Duration,
+    /// Only the reads that block take that long.
+    pub answers_at_once: bool,
     pub slow_reads: u32,
 }
 
 impl Host for Documents {
     fn get(&mut self, id: &DocId) -> Result<Option<DerivedValue>, Blocked> {
-        if !self.cpu_per_read.is_zero() {
+        let blocks = self.loading.contains(id.as_str());
+        if !self.cpu_per_read.is_zero() && (blocks || !self.answers_at_once) {
             let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
             let end = cpu() + self.cpu_per_read;
             while cpu() < end {}
             self.slow_reads += 1;
         }
-        if self.loading.contains(id.as_str()) { Err(Blocked) } else { Ok(self.values.get(id).cloned()) }
+        if blocks { Err(Blocked) } else { Ok(self.values.get(id).cloned()) }
     }
 
     fn get_many(&mut self, ids: &[DocId]) -> Result<Vec<Option<DerivedValue>>, Blocked> {
