@@ -1,7 +1,7 @@
 //! A handler's outcome does not depend on whether the derived values that it reads are current.
 
 use tidewell_model::request::LoadFault;
-use tidewell_model::{EventErrorCode, limits};
+use tidewell_model::{EventErrorCode, limits, mark};
 
 use crate::language::{Op, get, id, set};
 use crate::world::World;
@@ -36,6 +36,19 @@ fn a_stale_value_that_the_writes_do_not_reach_counts_once() {
         assert_eq!(world.run("p", ops.clone()), ops.len() as u64 / 2);
         world.finish();
     }
+}
+
+/// No run would be charged for a walk that the scheduler made between its slices.
+#[test]
+fn a_read_makes_its_own_walk_for_a_value_behind_a_stale_one() {
+    let mut world = World::default();
+    world.deploy("p", vec![("v", large()), ("w", vec![get("m")])]);
+    world.settle();
+    world.put("n", 1);
+    mark::take_trail();
+    world.run("p", vec![set("bill"), Op::Many(vec![id("@p/v"), id("@p/w")])]);
+    assert!(mark::take_trail().iter().any(|mark| mark.text.starts_with("a read walks from own writes")));
+    world.finish();
 }
 
 #[test]

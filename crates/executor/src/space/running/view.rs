@@ -10,7 +10,7 @@ use tidewell_model::index::IndexQuery;
 use tidewell_model::prefetch::prefetch;
 use tidewell_model::run::{Blocked, Host, ListQuery};
 use tidewell_model::wave::{DerivedValue, IdRange};
-use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits};
+use tidewell_model::{DocId, EventError, EventErrorCode, Json, limits, mark};
 
 use super::job::{Attempt, HeldSpans, Task};
 use crate::cache::span::{Span, a_little_below, just_above, just_below};
@@ -135,6 +135,9 @@ impl View<'_> {
         }
         let now = Some((self.attempt.write_count, self.graph.version));
         if is_clean && std::mem::replace(&mut overlay.affected_at, now) != now {
+            if !self.lacks.needs.is_empty() {
+                mark!("a read walks from own writes for a value that waits behind another");
+            }
             overlay.affected = downstream(self.cache, self.attempt.writes.keys(), |_| {});
         }
         if is_clean && !overlay.affected.contains(&ix) { Source::Shared } else { Source::NotReady }
@@ -146,8 +149,10 @@ impl View<'_> {
         }
         let ix = self.cache.intern(id);
         let value = if id.is_derived() {
+            // Even for a value that must wait its turn, since the run pays only for a walk that it makes here.
+            let source = self.source(ix);
             // Edges keep the order in which derived values were waited for, which decides cycles.
-            match if self.lacks.needs.is_empty() { self.source(ix) } else { Source::NotReady } {
+            match if self.lacks.needs.is_empty() { source } else { Source::NotReady } {
                 Source::Shared if self.cache[ix].node.is_none() => Some(None),
                 Source::Shared => self.cache[ix].visible().cloned(),
                 Source::Private(value) => return Ok(Some(value)),
