@@ -65,6 +65,30 @@ test("a large write gets its token after its place, and leaves the place if ther
   assert.match(`${outcomes}`, /^11113{4,7}$/);
 });
 
+test("an upload keeps its turn while a quick token function renews its token", async (t) => {
+  const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
+  const page = await (await browse(t))(url);
+  const sent = await page.evaluate(`(async () => {
+    const [now, sent, common] = [Date.now, [], { url: "${url}", space: "s", timeoutMs: ${10 * PATIENCE_MS} }];
+    const token = () => "e30." + btoa(JSON.stringify({ exp: Date.now() / 1000 + 60 })).replaceAll("=", "") + ".1";
+    const fetch = async (url, { headers }) => {
+      sent.push(headers.get("authorization").at(-1));
+      await new Promise((resolve) => setTimeout(resolve, 50));
+      Date.now = () => now() + 100_000;
+      return Response.json({ seq: 1 });
+    };
+    const [busy, brief] = [new loaded.Client({ ...common, token: "t", fetch }), new loaded.Client({ ...common, token, fetch })];
+    const writes = [];
+    for (let n = 0; n < 20; n++) {
+      writes.push((n === 4 ? brief : busy).put("d" + n, "x".repeat(1e5)));
+      for (let turn = 0; turn < 20; turn++) await null;
+    }
+    await Promise.all(writes);
+    return sent.join("");
+  })()`);
+  assert.match(`${sent}`, /^t{4,7}1t+$/);
+});
+
 test("a token function that waits keeps no place from another client", async (t) => {
   const { url } = await pretendNode(t, (_, response) => servePage(response, "sdk/src/index.ts"));
   const page = await (await browse(t))(url);

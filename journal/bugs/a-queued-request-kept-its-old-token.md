@@ -6,10 +6,10 @@
 
 **Fix.** An upload asks for the token again once it has its place. A 401 for a token that was due for renewal by then does not use up the renewal.
 
-**What failed.** A tester of the fix had one client's token function wait for a login. Its uploads kept all of the page's places meanwhile. An upload now leaves its place if no token is at hand, and queues again.
+**What failed.** A tester of the fix had one client's token function wait for a login. Its uploads kept all of the page's places meanwhile. Leaving the place whenever no token was at hand sent an upload to the back for ever, beside a busy client and with short tokens, as the next tester found. It now leaves the place once the function has taken a second.
 
 **Cost.** If tokens are so short that each attempt outlasts one, the call ends in `UnavailableError` at its timeout.
 
 **Also.** A renewal or a deadline that was overdue set a negative timer, of which Node.js 24 warns. Timers now stop at zero.
 
-**Test.** "tokens that grow old on their way…" and "a timer that is overdue…" in `sdk/test/slow.test.ts`; "a large write gets its token after its place…" and "a token function that waits…" in `console/test/slow.test.ts`.
+**Test.** "tokens that grow old on their way…" and "a timer that is overdue…" in `sdk/test/slow.test.ts`; "a large write gets its token after its place…", "an upload keeps its turn…" and "a token function that waits…" in `console/test/slow.test.ts`.

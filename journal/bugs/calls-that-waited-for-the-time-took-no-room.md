@@ -4,8 +4,10 @@
 
 **Cause.** A lane emptied its inbox into the gate, which had no bound and comes before admission. While a poll was open, for up to 9 s, a leader kept all that other nodes sent it.
 
-**Fix.** What waits in the gate counts against the lane's inbox until it passes.
+**Fix.** What waits in the gate counts against the lane's inbox until it passes. Once half of that is taken, posts and writes get 429.
 
-**Cost.** A full gate resets the links that bring more, as a stuck lane does. Rounds end by the clock, so the gate opens even then.
+**What failed.** At first a full gate reset the links that brought more. A tester of the fix reached that with no fault, by 500 writes of 900 kB over round trips of 100 ms, and as few as 12 passed.
 
-**Test.** `calls_that_wait_fill_the_inbox_until_they_pass` in `node/src/lanes/gate.rs`.
+**Cost.** A burst of over 64 MiB within one poll is partly refused.
+
+**Test.** `calls_that_wait_take_half_of_the_inbox_…` in `node/src/lanes/gate.rs`.

@@ -19,12 +19,6 @@ export class Tokens {
 
   constructor(private readonly source: TokenSource) {}
 
-  /** Whether `get` would wait for nothing. */
-  get isAtHand(): boolean {
-    const { text, renewAt = 0 } = this.#current ?? {};
-    return typeof this.source === "string" || (text !== undefined && Date.now() < renewAt);
-  }
-
   get(): Promise<Token> {
     const { source } = this;
     if (typeof source === "string") return Promise.resolve({ text: source.trim(), renewAt: Infinity });

@@ -12,7 +12,7 @@ import type { Nodes } from "./nodes.js";
 import { Rebuffs } from "./rebuffs.js";
 import { refusal } from "./refusal.js";
 import { RetryBudget } from "./retries.js";
-import { backoffMs, Stop, sleep, within } from "./timing.js";
+import { after, backoffMs, Stop, sleep, within } from "./timing.js";
 import type { Tokens } from "./tokens.js";
 import { hasFewConnections, type Place, placeForUpload } from "./uploads.js";
 
@@ -33,6 +33,7 @@ const FIRST_ATTEMPT_MS = 7000;
 /** Refusals that the key's record settles, so that an earlier attempt which arrives late gets them too. */
 const SETTLED_BY_KEY = ["version_mismatch", "key_reused"];
 /** What a node means by `Retry-After`, which a WebSocket does not carry. */
+const PLACE_FOR_A_TOKEN_MS = 1000;
 const OVERLOAD_PAUSE_MS = 1000;
 const MOST_UNDER_WAY = 100_000;
 const MOST_OPEN_KEYS = 100_000;
@@ -92,23 +93,28 @@ export class Transport {
     this.#openKeys.delete(oldest);
   }
 
-  /** Places belong to the whole page, so none is kept while a token function takes its time. */
-  async #place(stop: Stop): Promise<Place> {
+  /** Places belong to the whole page, so none is kept while a token function takes long. */
+  async #placeAndToken(stop: Stop): Promise<Turn> {
+    await this.#token(stop);
     for (;;) {
-      await this.#token(stop);
       const place = await placeForUpload(this.nodes, stop);
-      if (this.tokens.isAtHand) return place;
-      place.leave();
+      let isKept = true;
+      const cancel = after(PLACE_FOR_A_TOKEN_MS, () => {
+        isKept = false;
+        place.leave();
+      });
+      const turn = await this.#token(stop, place).finally(cancel);
+      if (isKept) return turn;
     }
   }
 
   /** Leaves `place` unless it gives a token. */
-  async #token(stop: Stop, place?: Place): Promise<{ token: string; renewAt: number }> {
+  async #token(stop: Stop, place?: Place): Promise<Turn> {
     stop.listener = place?.leave;
     try {
       const { text, renewAt } = await this.tokens.get();
       stop.throwIfStopped();
-      return { token: checkedToken(text), renewAt };
+      return { place, token: checkedToken(text), renewAt };
     } catch (error) {
       place?.leave();
       throw error;
@@ -123,8 +129,7 @@ export class Transport {
     };
     const needsPlace = (request.body ?? "").length > LONGEST_SHARED_BODY && hasFewConnections();
     for (let failures = 0; ; failures++) {
-      const place = needsPlace ? await this.#place(stop) : undefined;
-      const { token, renewAt } = await this.#token(stop, place);
+      const { place, token, renewAt } = await (needsPlace ? this.#placeAndToken(stop) : this.#token(stop));
       const url = place?.url ?? this.nodes.current;
       const wasUnanswered = trail.unanswered;
       const patienceMs = attemptMs + (request.waitMs ?? 0);
@@ -162,6 +167,13 @@ export class Transport {
       stop.throwIfStopped();
     }
   }
+}
+
+/** What an attempt needs before it can go. */
+interface Turn {
+  place: Place | undefined;
+  token: string;
+  renewAt: number;
 }
 
 /** What the attempts so far have left open. */

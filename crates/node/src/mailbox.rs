@@ -102,6 +102,13 @@ impl<T> Mailbox<T> {
         self.room.used.fetch_add(bytes, Relaxed);
     }
 
+    /// Whether setting so much more aside would leave at least half of the room for all else.
+    pub fn can_hold(&self, bytes: usize) -> bool {
+        let held = self.contents.lock().held + bytes;
+        let has_room = self.room.used.load(Relaxed) + bytes < self.room.size / 2;
+        held < if has_room { MAX_BYTES / 2 } else { OWN_BYTES / 2 }
+    }
+
     pub fn release(&self, bytes: usize) {
         self.contents.lock().held -= bytes;
         self.room.used.fetch_sub(bytes, Relaxed);

@@ -4,8 +4,8 @@
 
 use std::collections::VecDeque;
 
-use tidewell_model::Message;
 use tidewell_model::request::Request;
+use tidewell_model::{ApiError, ErrorCode, Message, NodeId};
 use tidewell_replica::disk::DiskSnapshot;
 
 use super::inbox::Input;
@@ -41,6 +41,16 @@ fn takes_the_time<S>(input: &LaneInput<S>) -> bool {
     )
 }
 
+/// Only clients' posts and writes come without bound, and they may be repeated.
+fn refusal<S>(input: &LaneInput<S>) -> Option<(NodeId, Message)> {
+    let LaneInput::Message(from, Message::Call { id, request, .. }) = input else { return None };
+    matches!(request.unguarded(), Request::Post { .. } | Request::Commit(_)).then(|| {
+        let message = "too many posts and writes are waiting for other clocks to confirm the time";
+        let error = ApiError::new(ErrorCode::Overloaded, message);
+        (*from, Message::Reply { id: *id, result: Err(error.into()) })
+    })
+}
+
 /// Takes the answers to programs' requests out of the news, whose other items must not wait.
 fn take_answers<S>(input: &mut LaneInput<S>, held: &mut Vec<LaneInput<S>>) {
     let LaneInput::News(news) = input else { return };
@@ -53,23 +63,28 @@ fn take_answers<S>(input: &mut LaneInput<S>, held: &mut Vec<LaneInput<S>>) {
 
 impl Gate {
     /// Opens the batch, and moves what need not wait into `inputs`. The rest keeps its room in the inbox.
+    /// Returns the refusals of what has none, since a full inbox would reset links.
     pub fn admit(
         &mut self,
         inbox: &Mailbox<Input>,
         batch: &mut Vec<Input>,
         inputs: &mut Vec<LaneInput<DiskSnapshot>>,
         poll: impl FnOnce() -> u64,
-    ) {
-        let (mut held, mut bytes) = (Vec::new(), 0);
+    ) -> Vec<(NodeId, Message)> {
+        let (mut held, mut bytes, mut refusals) = (Vec::new(), 0, Vec::new());
         for input in batch.drain(..) {
             let size = if let Input::Mail(_, Mail::Sealed(sealed)) = &input { sealed.body.len() } else { 0 };
             let Some(mut input) = input.open() else { continue };
-            if takes_the_time(&input) {
-                bytes += size;
-                held.push(input);
-            } else {
+            if !takes_the_time(&input) {
                 take_answers(&mut input, &mut held);
                 inputs.push(input);
+            } else if !inbox.can_hold(bytes)
+                && let Some(refusal) = refusal(&input)
+            {
+                refusals.push(refusal);
+            } else {
+                bytes += size;
+                held.push(input);
             }
         }
         if !held.is_empty() {
@@ -77,6 +92,7 @@ impl Gate {
             inbox.hold(bytes);
             self.0.push_back(Waiting { poll: poll(), bytes, held });
         }
+        refusals
     }
 
     /// Adds the inputs that have waited enough. The time must be read afterwards.
@@ -96,13 +112,13 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use tidewell_model::message::CallId;
-    use tidewell_model::{Json, Name, NodeId, wire};
+    use tidewell_model::{Json, Name, wire};
 
     use super::*;
     use crate::mailbox::Urgency;
 
     #[test]
-    fn calls_that_wait_fill_the_inbox_until_they_pass() {
+    fn calls_that_wait_take_half_of_the_inbox_and_further_ones_are_refused() {
         let (name, payload) = (Name::new("a").unwrap(), Json::from_compact("1".repeat(1 << 20)));
         let (program, stream) = (name.clone(), name.clone());
         let request = Request::Post { program, stream, payload, user: "u".into(), key: None, wait: 0 };
@@ -111,17 +127,16 @@ mod tests {
         let frame = bytes::Bytes::from(frame);
         let (inbox, mut gate, mut batch, mut inputs) = (Mailbox::default(), Gate::default(), vec![], vec![]);
         for poll in 1..3 {
-            let taken = (0..200).take_while(|_| {
+            let refusals = (0..200).flat_map(|_| {
                 let mail =
                     wire::split(frame.clone()).map(|it| Input::Mail(NodeId(1), Mail::Sealed(it.unwrap())));
-                let has_room = inbox.offer(mail, frame.len(), Urgency::Now);
+                assert!(inbox.offer(mail, frame.len(), Urgency::Now));
                 inbox.take(&mut batch, std::time::Duration::ZERO);
-                gate.admit(&inbox, &mut batch, &mut inputs, || poll);
-                has_room
+                gate.admit(&inbox, &mut batch, &mut inputs, || poll)
             });
-            assert_eq!((taken.count(), inputs.len()), (128, 0));
+            assert_eq!((refusals.count(), inputs.len()), (136, 0));
             gate.release(&inbox, &mut inputs, |_| true);
-            assert_eq!(std::mem::take(&mut inputs).len(), 128);
+            assert_eq!(std::mem::take(&mut inputs).len(), 64);
         }
     }
 }

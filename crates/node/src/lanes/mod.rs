@@ -70,7 +70,7 @@ fn drive(
         thread.inbox.take(&mut batch, lane.patience(clock.elapsed(), longest_sleep));
         let opened = clock.elapsed();
         let keeper = &switchboard.parts().timekeeper;
-        gate.admit(&thread.inbox, &mut batch, &mut inputs, || keeper.poll(switchboard));
+        let refusals = gate.admit(&thread.inbox, &mut batch, &mut inputs, || keeper.poll(switchboard));
         gate.release(&thread.inbox, &mut inputs, |poll| keeper.has_closed(poll));
         busy += clock.elapsed() - opened;
         let now = keeper.await_time(switchboard);
@@ -87,6 +87,7 @@ fn drive(
             store.report(work.reports);
             store.load(switchboard, work.loads, clock, &mut work.messages);
         }
+        work.messages.extend(refusals);
         switchboard.send_all(work.messages);
         work.addressees.iter().for_each(|node| switchboard.parts().transport.expect(node.0));
 

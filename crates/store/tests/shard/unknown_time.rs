@@ -85,6 +85,7 @@ fn a_space_takes_events_while_only_timers_without_a_key_have_a_date() {
         world.emit("a", vec![cancel()]);
         run_next(world, vec![]);
         find_the_time(world, HOUR);
+        world.pass(10);
         world.now.wall += 3 * HOUR;
         world.pass(10);
         assert_eq!(sent(world), ["1"]);
