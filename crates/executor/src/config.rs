@@ -1,6 +1,6 @@
 //! What the driver decides for one executor thread.
 
-use tidewell_model::{BootId, Millis};
+use tidewell_model::{BootId, Millis, limits};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -14,6 +14,8 @@ pub struct Config {
     pub loads_in_flight: usize,
     /// The derived values that one wave carries. The rest follow in later ones.
     pub derived_bytes: usize,
+    /// The store's limit for the `onChange` events of one commit.
+    pub trigger_bytes: usize,
     /// How long a space has nothing to do before its lease is given back.
     pub idle_after: Millis,
 }
@@ -26,6 +28,7 @@ impl Config {
             memory_budget: 256 << 20,
             loads_in_flight: 4096,
             derived_bytes: 4 << 20,
+            trigger_bytes: limits::TRIGGER_BYTES,
             idle_after: 30_000,
         }
     }

@@ -13,6 +13,7 @@ mod holdings;
 mod hops;
 mod indexes;
 mod language;
+mod large_values;
 mod loads;
 mod lost_commits;
 mod memory;

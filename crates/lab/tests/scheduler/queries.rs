@@ -14,7 +14,7 @@ use crate::world::{Setup, World};
 
 const PATIENCE: Millis = 5_000;
 
-fn query(world: &World, ops: Vec<Op>, unless: Option<[u8; 32]>) -> Selection {
+pub fn query(world: &World, ops: Vec<Op>, unless: Option<[u8; 32]>) -> Selection {
     let args = world.library.steps(ops);
     Selection::Query(Box::new(QueryCall {
         program: name("p"),

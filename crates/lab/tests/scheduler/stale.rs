@@ -107,20 +107,3 @@ fn no_handler_commits_on_a_value_that_is_too_large_for_its_triggers() {
         assert_eq!(world.error(&event), EventErrorCode::LimitExceeded);
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a handler has committed on a value that is refused in a later wave")]
-fn known_issue_a_handler_sees_a_large_value_that_follows_in_a_later_wave() {
-    let mut world = World::default();
-    (0..20).for_each(|n| _ = world.deploy_following(&format!("ear{n}"), &["@p/"], Vec::new()));
-    world.put("n", 1);
-    world.deploy("p", vec![("v", vec![get("n"), Op::Spin(100), Op::IfEven(vec![Op::Pad(1_000_000)])])]);
-    world.settle();
-    let event = world.post("p", vec![Op::Add(2), set("n"), get("@p/v")]);
-    let outcome = world.outcome(&event);
-    let value = world.read("@p/v").unwrap();
-    assert!(
-        outcome.is_ok() == value.is_ok(),
-        "known issue: a handler has committed on a value that is refused in a later wave"
-    );
-}

@@ -212,7 +212,7 @@ pub enum Verdict {
     Full,
     /// Beside its runs' triggers, there is room only for those of this many of its derived updates.
     TooManyValues { fitting: u32 },
-    /// The value of the derived update at this index is too large for the triggers that it fires.
+    /// No store gives this, but a header that 0.2.0 stored may hold it.
     ValueTooLarge { at: u32 },
     /// Its derived values, marks and logs make it too much for one commit. The executor must send fewer.
     TooMuchDerived,

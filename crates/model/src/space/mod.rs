@@ -8,3 +8,4 @@ pub mod index;
 pub mod leadership;
 pub mod outbox;
 pub mod program;
+pub mod triggers;

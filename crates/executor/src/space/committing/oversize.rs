@@ -1,21 +1,22 @@
-//! What to send after a wave that was too much for one commit.
+//! What is too much for one commit.
 //!
 //! Only the store knows what a write's `onChange` events weigh, since they hold the value that it replaces.
-//! It refuses such a wave whole, and the next is smaller, until one run or one derived value is left. That fails.
+//! It refuses such a wave whole, and the next is smaller, until one run is left. That fails.
+//!
+//! A derived value is judged as it is computed, by its own size and its triggers, so no one sees one that is too large.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewell_model::wave::{DerivedUpdate, DerivedValue, IdRange, Verdict, Wave};
-use tidewell_model::{DocId, EventError, EventErrorCode, limits, mark};
+use tidewell_model::{DocId, EventError, EventErrorCode, Seq, limits, mark};
 
-use crate::cache::Edge;
+use crate::cache::{CellIx, Edge};
 use crate::context::Context;
 use crate::space::Space;
 use crate::space::deriving::graph::Cause;
 
-/// A prefix that no derived value has, and that each deploy disturbs. As an input it is stored with a refused value, so
-/// that a later holder tries the value again too.
+/// A prefix that no derived value has, and that each deploy disturbs. As an input it is stored with a value that is too
+/// large, so that a later holder tries the value again too.
 const TRIGGERS: &str = "@/triggers";
 
 #[derive(Default)]
@@ -24,25 +25,16 @@ pub struct Oversize {
     fewer_values: Option<usize>,
     /// The same for all its updates and logs of derived values.
     fewer_items: Option<usize>,
-    /// The lengths at which derived values were refused, under the triggers that are installed.
-    refused: BTreeMap<DocId, usize>,
+    /// The greatest length of a value that has passed. It only spares most deploys from withdrawing runs.
+    longest: usize,
+    /// The last deploy that made that length too large for some value.
+    outgrown_at: Seq,
 }
 
 impl Oversize {
     pub fn on_committed(&mut self) {
         for fewer in [&mut self.fewer_values, &mut self.fewer_items] {
             *fewer = fewer.and_then(|count| count.checked_add(count / 8 + 1));
-        }
-    }
-
-    /// The value, or the error that stands for it, which also depends on the space's triggers.
-    pub fn check(&self, id: &DocId, value: DerivedValue, inputs: &mut Vec<Edge>) -> DerivedValue {
-        match (&value, self.refused.get(id)) {
-            (Ok(json), Some(&length)) if json.byte_len() >= length => {
-                inputs.push(Edge::Range(Arc::new(IdRange::under(TRIGGERS))));
-                Err(too_many_triggers("value"))
-            }
-            _ => value,
         }
     }
 }
@@ -77,31 +69,61 @@ impl Space {
                 self.oversize.fewer_values = Some(fitting.filter_map(DerivedUpdate::written).count());
             }
             Verdict::TooMuchDerived => self.oversize.fewer_items = Some(wave.derived_items() / 2),
-            Verdict::ValueTooLarge { at } => {
-                let Some((id, Some(Ok(value)), _)) = wave.derived[at as usize].written() else {
-                    unreachable!("only a value has a size")
-                };
-                self.oversize.refused.insert(id.clone(), value.byte_len());
-                self.recompute(id);
-                // Any of them may have read it, or made it for itself.
-                self.keep_first_runs(cx, 0);
-            }
             _ => {}
         }
+        if wave.seen < self.oversize.outgrown_at {
+            self.keep_first_runs(cx, 0);
+        }
+    }
+
+    /// The value, or the error that stands for it, which also depends on the space's triggers.
+    pub(in crate::space) fn judge(
+        &mut self,
+        cx: &Context,
+        ix: CellIx,
+        value: DerivedValue,
+        inputs: &mut Vec<Edge>,
+    ) -> DerivedValue {
+        let (id, length) = (&self.cache[ix].id, value.as_ref().map_err(Box::clone)?.byte_len());
+        if self.is_too_large(cx, id, length) {
+            inputs.push(Edge::Range(Arc::new(IdRange::under(TRIGGERS))));
+            return Err(too_many_triggers("value"));
+        }
+        self.oversize.longest = self.oversize.longest.max(length);
+        value
+    }
+
+    fn is_too_large(&self, cx: &Context, id: &DocId, length: usize) -> bool {
+        self.followers.audience(id).weight_of_value(&self.name, id, length) > cx.config.trigger_bytes
     }
 
     /// Triggers may have gone.
-    pub(in crate::space) fn retry_refused_values(&mut self) {
-        std::mem::take(&mut self.oversize.refused).keys().for_each(|id| self.recompute(id));
+    pub(in crate::space) fn retry_large_values(&mut self) {
         self.disturb(&DocId::new(TRIGGERS).expect("it is an id"), Cause::Client);
     }
 
-    fn recompute(&mut self, id: &DocId) {
-        if let Some(&ix) = self.graph.members.get(id) {
-            // The refused value must not go again meanwhile, as it would if the evaluation had to wait.
-            self.cache[ix].ledger.value_changed = false;
-            self.cache.set_pending(ix, Some(None));
-            self.make_dirty(ix);
+    /// A deploy has added triggers, for which a value that has yet to commit may be too large.
+    pub(in crate::space) fn judge_again(&mut self, cx: &mut Context, seq: Seq) {
+        let members = self.graph.members.iter();
+        let doubted = members.filter(|(id, _)| self.is_too_large(cx, id, self.oversize.longest));
+        let doubted = Vec::from_iter(doubted.map(|(_, ix)| *ix));
+        if doubted.is_empty() {
+            return;
         }
+        for ix in doubted {
+            let cell = &self.cache[ix];
+            if matches!(cell.pending(), Some(Some(Ok(value))) if self.is_too_large(cx, &cell.id, value.byte_len()))
+            {
+                self.make_dirty(ix);
+            }
+        }
+        // Any run may have read it, or made it for itself. Those in flight follow when their wave is refused.
+        let makers = self.jobs.iter().filter(|(_, job)| job.attempt.overlay.is_some());
+        for job in Vec::from_iter(makers.map(|(id, _)| *id)) {
+            self.lose(job, Cause::Client);
+        }
+        self.withdraw_queries(None);
+        self.keep_first_runs(cx, 0);
+        self.oversize.outgrown_at = seq;
     }
 }

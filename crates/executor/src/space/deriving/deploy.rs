@@ -22,7 +22,7 @@ impl Space {
         for job in affected.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.lose(job, Cause::Client);
         }
-        self.retry_refused_values();
+        self.retry_large_values();
         for (name, new) in programs {
             let old = self.install(name.clone(), new);
             let stays = old.zip(self.programs.get(&name));
@@ -83,7 +83,7 @@ impl Space {
     fn install(&mut self, name: Name, program: Option<Program>) -> Option<Program> {
         self.program_bytes += program.size();
         let had_followers = !self.followers.is_empty();
-        self.followers.replace(self.programs.get(&name), program.as_ref());
+        self.followers.replace(&name, self.programs.get(&name), program.as_ref());
         if !had_followers && !self.followers.is_empty() {
             self.cancel_rests();
         }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_model::program::Program;
+use tidewell_model::triggers::Audience;
 use tidewell_model::wave::{IdRange, Write};
-use tidewell_model::{DocId, Millis, Text};
+use tidewell_model::{DocId, Millis, Name, Text};
 
 use super::graph::downstream;
 use crate::cache::span::Span;
@@ -13,8 +14,8 @@ use crate::space::Space;
 
 #[derive(Default)]
 pub struct Followers {
-    /// How many programs follow each prefix of derived values.
-    prefixes: BTreeMap<Text, usize>,
+    /// The triggers on each prefix of derived values.
+    prefixes: BTreeMap<Text, Audience>,
     /// The store takes no writes until it hears that the followed values are current. But the commit that it waits to
     /// let in may be refused, so a wave asks again at this time.
     pub must_catch_up: Option<Millis>,
@@ -38,23 +39,41 @@ impl Followers {
         self.prefixes.is_empty()
     }
 
-    pub fn replace(&mut self, old: Option<&Program>, new: Option<&Program>) {
-        prefixes_of(new).for_each(|prefix| *self.prefixes.entry(prefix.clone()).or_default() += 1);
+    pub fn replace(&mut self, name: &Name, old: Option<&Program>, new: Option<&Program>) {
+        for prefix in prefixes_of(new) {
+            let all = self.prefixes.entry(prefix.clone()).or_default();
+            *all = [*all, Audience::one(prefix, name)].into_iter().sum();
+        }
         for prefix in prefixes_of(old) {
-            let count = self.prefixes.get_mut(prefix).expect("it was counted with its program");
-            *count -= 1;
-            if *count == 0 {
+            let all = self.prefixes.get_mut(prefix).expect("it was counted with its program");
+            all.triggers -= 1;
+            all.name_bytes -= Audience::one(prefix, name).name_bytes;
+            if all.triggers == 0 {
                 self.prefixes.remove(prefix);
             }
         }
     }
 
+    /// The triggers that follow the value.
+    pub fn audience(&self, id: &str) -> Audience {
+        let longest = if self.is_empty() { 0 } else { id.len() };
+        (1..=longest).filter_map(|length| self.prefixes.get(&id[..length])).copied().sum()
+    }
+
     pub fn follow(&self, id: &str) -> bool {
-        !self.is_empty() && (1..=id.len()).any(|length| self.prefixes.contains_key(&id[..length]))
+        self.audience(id).triggers > 0
     }
 }
 
 impl Space {
+    /// Whether the deploy of these programs would add a trigger on derived values.
+    pub(in crate::space) fn adds_followers(&self, programs: &[(Name, Option<Program>)]) -> bool {
+        programs.iter().any(|(name, new)| {
+            let old = BTreeSet::from_iter(prefixes_of(self.programs.get(name)));
+            prefixes_of(new.as_ref()).any(|prefix| !old.contains(prefix))
+        })
+    }
+
     /// Whether the wave that is being cut leaves nothing to tell triggers, but of values that cannot be computed.
     pub(in crate::space) fn followed_are_current(&self) -> bool {
         let is_told = |ix: CellIx| {

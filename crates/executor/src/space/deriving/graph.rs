@@ -192,10 +192,10 @@ impl Space {
         &mut self,
         ix: CellIx,
         value: DerivedValue,
-        mut inputs: Vec<Edge>,
+        inputs: Vec<Edge>,
         logs: Vec<LogLine>,
     ) {
-        let value = Some(self.oversize.check(&self.cache[ix].id, value, &mut inputs));
+        let value = Some(value);
         self.followers.has_a_value_to_catch |= self.node(ix).missed_waves > 0;
         self.set_inputs(ix, inputs);
         self.graph.unsent_bytes += logs.size();

@@ -157,7 +157,7 @@ impl Space {
         opening.changed_programs.iter().for_each(|name| self.match_nodes_to(name, true));
         opening.changed_docs.iter().for_each(|id| self.disturb(id, Cause::Client));
         if !opening.changed_programs.is_empty() {
-            self.retry_refused_values();
+            self.retry_large_values();
         }
         self.forget_stored_newborn();
         if opening.changes_lost || opening.all_stale {

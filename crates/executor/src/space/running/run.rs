@@ -355,7 +355,9 @@ impl Space {
             Task::Handle(_) => self.finish_handler(cx, id, output),
             Task::Derive(cell) => {
                 let mut job = self.remove_job(id);
-                self.set_derived(cell, output.outcome, std::mem::take(&mut job.attempt.reads), output.logs);
+                let mut inputs = std::mem::take(&mut job.attempt.reads);
+                let value = self.judge(cx, cell, output.outcome, &mut inputs);
+                self.set_derived(cell, value, inputs, output.logs);
                 self.note_cost(cell, &job, cx.now);
                 self.mark_clean(cell);
                 self.hand_over(*job);
@@ -363,7 +365,7 @@ impl Space {
             Task::Private { owner, cell } => {
                 let job = self.remove_job(id);
                 let mut inputs = Vec::new();
-                let value = self.oversize.check(&self.cache[cell].id, output.outcome, &mut inputs);
+                let value = self.judge(cx, cell, output.outcome, &mut inputs);
                 inputs.iter().for_each(|edge| _ = self.view(owner).try_record(edge));
                 self.job(owner).attempt.remember(cell, value);
                 self.wake_all(job.waiters);

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use tidewell_model::event::{Event, Source};
 use tidewell_model::hops::Hops;
+use tidewell_model::triggers::Audience;
 use tidewell_model::watch::{Target, TargetMap};
-use tidewell_model::wave::{DerivedUpdate, Verdict, Wave};
+use tidewell_model::wave::{DerivedUpdate, ReadSet, Verdict, Wave};
 use tidewell_model::{DocId, ErrorCode, EventError, EventErrorCode, Json, Name, Text};
 
 use super::muting::Spared;
@@ -17,9 +18,6 @@ use crate::format::rows::{PROGRAMS, values_of};
 use crate::problem::{Problem, Result, absent_if_malformed};
 use crate::rules::Edit;
 
-const EVENT_WEIGHT: usize = 128;
-/// A payload without its id and values.
-const PAYLOAD_FRAME: usize = r#"{"id":"","before":,"after":}"#.len();
 const ROWS_OF_A_FAILURE: usize = 3;
 const PREFIX_BYTES: usize = 64;
 
@@ -63,6 +61,10 @@ impl Triggers {
     }
 }
 
+fn audience<'a>(triggers: impl Iterator<Item = &'a (Text, Name)>) -> Audience {
+    triggers.map(|(prefix, program)| Audience::one(prefix, program)).sum()
+}
+
 /// The triggers that one change fires.
 struct Firing {
     /// Each prefix, and its program.
@@ -77,10 +79,7 @@ impl Firing {
     /// That of its events, if their payload had this length.
     fn weight(&self, space: &Name, payload_bytes: usize) -> usize {
         let rows = if self.failure.is_some() { ROWS_OF_A_FAILURE } else { 1 };
-        let weigh = |(prefix, program): &(Text, Name)| {
-            rows * (EVENT_WEIGHT + 2 * space.len() + program.len() + prefix.len()) + payload_bytes
-        };
-        self.triggers.iter().map(weigh).sum()
+        audience(self.triggers.iter()).weight(space, rows, payload_bytes)
     }
 }
 
@@ -137,22 +136,25 @@ impl Edit<'_> {
         };
         for (at, update) in (0..).zip(&wave.derived) {
             let Some((id, value, hops)) = update.written() else { continue };
-            if !self.follows_derived_values()? || muted.contains(id) {
+            if !self.follows_derived_values()? {
                 continue;
             }
             let after = value.and_then(|value| value.as_ref().ok());
+            if let Some(value) = after
+                && self.has_outgrown(wave, id, value)?
+            {
+                return Ok(Err(Verdict::Conflict));
+            }
+            if muted.contains(id) {
+                continue;
+            }
             let is_initial =
                 matches!(update, DerivedUpdate::Set { is_initial: true, .. }) || initial.contains(id);
             let Some(mut firing) = self.firing(id, after, hops.through_change(), is_initial)? else {
                 continue;
             };
-            let is_too_much = |bytes| firing.weight(self.space(), bytes) > self.setting.trigger_bytes;
-            // Nothing can refuse what replaces a derived value, so it leaves room for being the `before` of its like.
-            if after.is_some_and(|value| is_too_much(2 * (value.byte_len() + id.len()) + PAYLOAD_FRAME)) {
-                return Ok(Err(Verdict::ValueTooLarge { at }));
-            }
-            // So only triggers that were installed since it was stored can make its `before` too much.
-            if is_too_much(firing.payload.byte_len()) {
+            // Only triggers that were installed since it was stored can make its `before` too much.
+            if firing.weight(self.space(), firing.payload.byte_len()) > self.setting.trigger_bytes {
                 firing.payload = Json::of(&Payload { id, before: None, after });
                 firing.failure = Some("so many triggers follow this derived value that its old value does not fit in their events; a retry runs without `before`".into());
             }
@@ -162,6 +164,13 @@ impl Edit<'_> {
             }
         }
         Ok(Ok(firings))
+    }
+
+    /// The executor sends no value that is too large for the triggers that it knows, but a deploy may have added some.
+    fn has_outgrown(&mut self, wave: &Wave, id: &DocId, value: &Json) -> Result<bool> {
+        let audience = audience(self.triggers()?.matching(id));
+        Ok(audience.weight_of_value(self.space(), id, value.byte_len()) > self.setting.trigger_bytes
+            && self.conflicts(wave.seen, &ReadSet { all_programs: true, ..ReadSet::default() })?)
     }
 
     /// Adds a firing, and says whether all are still within the limit.
