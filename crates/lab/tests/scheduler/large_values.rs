@@ -127,3 +127,22 @@ fn a_deploy_that_adds_a_trigger_reaches_a_value_that_is_under_way() {
         "the deploys fall on both sides of the commit, but {failed} runs failed"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the handler has failed on a value that is no error")]
+fn known_issue_a_handler_gets_an_error_that_a_value_which_gained_triggers_never_held() {
+    let mut world = World::default();
+    let (zero, large) =
+        (vec![get("n"), Op::Spin(100), Op::Times(0)], vec![get("@p/zero"), Op::Pad(1_000_000)]);
+    world.deploy("p", vec![("zero", zero), ("v", large)]);
+    world.settle();
+    (0..20).for_each(|n| _ = world.deploy_following(&format!("ear{n}"), &["@p/v"], Vec::new()));
+    world.settle();
+    world.put("n", 1);
+    let event = world.post("p", vec![set("bill"), get("@p/v")]);
+    let outcome = world.outcome(&event);
+    assert!(
+        outcome.is_ok() == world.read("@p/v").unwrap().is_ok(),
+        "known issue: the handler has failed on a value that is no error"
+    );
+}

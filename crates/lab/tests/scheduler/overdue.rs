@@ -250,3 +250,39 @@ fn a_muted_cycle_that_fits_in_a_wave_stays_muted() {
 fn known_issue_a_muted_value_in_a_cycle_that_a_full_wave_splits_fires() {
     assert_eq!(told_of_a_muted_cycle(100), 0, "known issue: the import fires");
 }
+
+/// How often values fire for an import that comes once the lease has moved, and they cannot be computed.
+fn told_of_an_import_after_a_handover(mut world: World) -> usize {
+    world.fault("broken", LoadFault::Fail);
+    world.evict();
+    world.run_for(5_000);
+    let before = told(&world).len();
+    import(&mut world, "imported", 101).unwrap();
+    told_once_mended(world) - before
+}
+
+/// Returns once `@p/v` has told of a write. In small waves, what it reads is not all stored by then.
+fn told_of_a_write(derived_bytes: usize) -> World {
+    let mut world = with_small_waves(derived_bytes);
+    let names = Vec::from_iter((0..20).map(|n| format!("inner{n}")));
+    let reads = ["broken", "imported", "written"].map(get).to_vec();
+    world.deploy("q", names.iter().map(|name| (name.as_str(), reads.clone())).collect());
+    let sum = names.iter().map(|name| get(&format!("@q/{name}"))).chain([get("first")]);
+    world.deploy_following("p", &["@p/v"], vec![("v", sum.collect())]);
+    world.settle();
+    slow_down_waves(&mut world, 20);
+    world.put_all(["first", "written"].into_iter().map(|doc| (doc.into(), Json::of(&1))));
+    world.run_until("the write is told", |world| told(world) != NOTHING);
+    world
+}
+
+#[test]
+fn a_value_that_is_stored_with_its_inputs_does_not_fire_for_an_import_after_a_handover() {
+    assert_eq!(told_of_an_import_after_a_handover(told_of_a_write(4 << 20)), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import fires")]
+fn known_issue_a_value_that_is_stored_before_its_inputs_fires_for_a_later_import() {
+    assert_eq!(told_of_an_import_after_a_handover(told_of_a_write(1)), 0, "known issue: the import fires");
+}
