@@ -11,6 +11,7 @@ mod map;
 mod relaying;
 mod reporting;
 mod roll_call;
+mod surveying;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewell_model::cluster::{Answer, ClusterId, MapChange, NodeInfo, Question};
-use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, Name, NodeId};
+use tidewell_model::{ApiError, BootId, ErrorCode, Message, Millis, NodeId};
 
 use self::founding::Canvass;
 use self::joining::Greetings;
@@ -27,10 +28,10 @@ use self::relaying::Watch;
 use self::reporting::Uplink;
 use self::roll_call::RollCall;
 use self::whereabouts::Whereabouts;
-use crate::atlas::{Atlas, Delta};
+use crate::atlas::Atlas;
 use crate::badge::Badge;
 use crate::pace::SMALL_CLUSTER;
-use crate::protocol::{Activity, Holding, ToController, ToForeman, ToMember, Unmapped};
+use crate::protocol::{Activity, ToController, ToForeman, ToMember, Unmapped};
 use crate::salvage::{Remedy, Salvage, awaiting};
 use crate::tree;
 
@@ -178,76 +179,6 @@ impl Member {
         } else if let Some(controller) = self.controller {
             self.send(controller, ToController::Ask { number, question });
         }
-    }
-
-    /// A question that is asked again joins the survey under way, and repeats its requests.
-    fn survey(&mut self, new: Salvage, lost: &[Name]) {
-        let number = new.number;
-        if let Some(name) = lost.iter().find(|name| self.atlas.node(NodeId::of(name)).is_none()) {
-            let error = ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
-            return self.actions.push(MemberAction::Answer { number, answer: Err(error) });
-        }
-        let mut salvage = self.salvage.take().filter(|old| old.is_same(&new)).unwrap_or(new);
-        salvage.number = number;
-        let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
-        self.actions.extend(requests);
-        self.salvage = Some(salvage);
-    }
-
-    fn surveyed(&mut self, store: NodeId, holdings: Vec<Holding>) {
-        self.note_copies(store, &holdings);
-        let Some(salvage) = &mut self.salvage else { return };
-        let is_waiting = holdings.iter().any(|copy| copy.is_recovering);
-        let since = if self.info.role.stores() { self.atlas.version() } else { salvage.map.version() };
-        salvage.hear(store, holdings);
-        if is_waiting {
-            self.send(store, ToMember::ShowMap { since });
-        }
-    }
-
-    /// An executor's own map may be of a history that a restore has lost, so a survey keeps the stores' apart.
-    fn shown_map(&mut self, store: NodeId, news: Option<Delta>) {
-        if self.info.role.stores() {
-            let version = news.as_ref().map_or(0, Delta::version);
-            self.learn(news);
-            self.note_map(store, version);
-        } else if let Some((salvage, news)) = self.salvage.as_mut().zip(news) {
-            salvage.map.apply(news);
-        }
-    }
-
-    fn conclude_salvage(&mut self, now: Millis) {
-        let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
-        let (number, mut heirs, mut resuming) = (salvage.number, Vec::new(), BTreeMap::new());
-        let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
-        let groups = match salvage.remedy {
-            Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
-            Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
-        };
-        let earlier = Vec::from_iter(self.open_fences().map(|fence| fence.store.id()));
-        let ends_a_wait = groups
-            .as_ref()
-            .is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it, &earlier));
-        let mut fenced = Vec::new();
-        if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
-            fenced = self.fence(salvage.lost.iter().copied());
-            for store in salvage.control_copies() {
-                let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());
-                self.send(store, ToMember::Excuse { fences, stores });
-            }
-        }
-        for (store, boot) in resuming {
-            let without = Vec::from_iter(salvage.lost.iter().copied());
-            self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
-        }
-        for (store, group) in salvage.superseded_copies() {
-            self.send(store, ToForeman::Superseded(group));
-        }
-        for (store, bequest) in heirs {
-            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });
-        }
-        let answer = groups.map(|groups| Answer::Stranded { groups, fenced });
-        self.actions.push(MemberAction::Answer { number, answer });
     }
 
     pub fn tick(&mut self, now: Millis, activity: impl FnOnce() -> Activity) {

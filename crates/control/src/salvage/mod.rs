@@ -22,6 +22,8 @@ use crate::protocol::{Bequest, Holding};
 
 /// How long stores have to answer.
 const SURVEY_TIME: Millis = 2_000;
+/// How long after its end a survey may be acted on. No other can begin and end in less.
+const FRESH_FOR: Millis = SURVEY_TIME;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
@@ -31,8 +33,8 @@ pub(crate) enum Remedy {
 
 #[derive(Debug)]
 pub(crate) struct Salvage {
-    /// The number of the latest question, which is the one to answer.
-    pub number: u64,
+    /// Of all questions that have joined it. One that got no answer would be repeated, and begin another survey.
+    pub numbers: Vec<u64>,
     pub lost: BTreeSet<NodeId>,
     pub remedy: Remedy,
     /// Otherwise it only says what it would do.
@@ -47,7 +49,7 @@ impl Salvage {
     pub fn new(now: Millis, number: u64, lost: &[Name], remedy: Remedy, acts: bool) -> Self {
         let lost = lost.iter().map(NodeId::of).collect();
         Self {
-            number,
+            numbers: vec![number],
             lost,
             remedy,
             acts,
@@ -78,6 +80,15 @@ impl Salvage {
 
     pub fn is_over(&self, now: Millis) -> bool {
         now >= self.deadline
+    }
+
+    /// After a stall of this node, the recovery may have been done elsewhere, and the lost stores may be back.
+    pub fn check_is_fresh(&self, now: Millis) -> Result<(), ApiError> {
+        if now >= self.deadline + FRESH_FOR {
+            let message = "this node stalled while it asked the stores, and has changed nothing: ask again";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
     }
 
     fn check_the_lost_are_silent(&self, atlas: &Atlas) -> Result<(), ApiError> {
@@ -199,20 +210,22 @@ fn names(atlas: &Atlas, nodes: &[NodeId]) -> Vec<Name> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tidewell_model::cluster::{NodeInfo, Role};
     use tidewell_model::routing::Route;
 
     use super::*;
 
-    fn stores() -> [NodeInfo; 4] {
-        ["a", "b", "c", "d"].map(|name| {
-            let (name, machine) = (name.parse().unwrap(), name.into());
-            NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() }
-        })
+    pub fn store(name: &str) -> NodeInfo {
+        let (name, machine) = (name.parse().unwrap(), name.into());
+        NodeInfo { name, role: Role::Store, machine, zone: None, address: "".into(), url: "".into() }
     }
 
-    fn copy_of(route: &Route) -> Holding {
+    fn stores() -> [NodeInfo; 4] {
+        ["a", "b", "c", "d"].map(store)
+    }
+
+    pub fn copy_of(route: &Route) -> Holding {
         Holding {
             route: route.clone(),
             voters: route.replicas.clone(),

@@ -5,8 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use tidewell_control::Badge;
 use tidewell_model::cluster::{Answer, MapChange, NodeInfo, Question};
@@ -18,7 +16,23 @@ const INBOX_SLOTS: usize = 4_096;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const ASK_ATTEMPTS: usize = 8;
 
-pub(super) type Asker = oneshot::Sender<Result<Answer, ApiError>>;
+type Outcome = Result<Answer, ApiError>;
+
+/// Shared by a question and its repeats, so that an answer to one of them settles all.
+#[derive(Clone)]
+pub(super) struct Asker(Arc<Mutex<Option<oneshot::Sender<Outcome>>>>);
+
+impl Asker {
+    pub fn is_waiting(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|sender| !sender.is_closed())
+    }
+
+    pub fn answer(&self, outcome: Outcome) {
+        if let Some(sender) = self.0.lock().take() {
+            let _ = sender.send(outcome);
+        }
+    }
+}
 
 pub(super) enum Input {
     Message(NodeId, Bytes),
@@ -115,14 +129,15 @@ impl Membership {
         let _ = self.inbox.try_send(Input::Message(from, bytes));
     }
 
-    pub async fn ask(&self, question: Question) -> Result<Answer, ApiError> {
-        let mut answers = FuturesUnordered::new();
+    pub async fn ask(&self, question: Question) -> Outcome {
+        let (sender, mut answer) = oneshot::channel();
+        let asker = Asker(Arc::new(Mutex::new(Some(sender))));
         for _ in 0..ASK_ATTEMPTS {
-            let (asker, answer) = oneshot::channel();
-            answers.push(answer);
-            let _ = self.inbox.send(Input::Ask(question.clone(), asker)).await;
-            if let Ok(Some(Ok(answer))) = tokio::time::timeout(ASK_AGAIN_AFTER, answers.next()).await {
-                return answer;
+            if self.inbox.send(Input::Ask(question.clone(), asker.clone())).await.is_err() {
+                break;
+            }
+            if let Ok(Ok(outcome)) = tokio::time::timeout(ASK_AGAIN_AFTER, &mut answer).await {
+                return outcome;
             }
         }
         Err(ApiError::new(ErrorCode::Unavailable, "the control group does not answer"))

@@ -97,7 +97,7 @@ impl MembershipTask {
                 Some(Input::Contact(node)) => self.member.contacted_by(now, node),
                 Some(Input::Shown(node, badge)) => self.member.shown(node, &badge),
                 Some(Input::Ask(question, asker)) => self.ask(now, question, asker),
-                None => self.questions.retain(|_, asker| !asker.is_closed()),
+                None => self.questions.retain(|_, asker| asker.is_waiting()),
             }
             self.member
                 .tick(now, || Activity { strain: strain.at(now), ..switchboard.parts().duty.activity() });
@@ -105,6 +105,10 @@ impl MembershipTask {
     }
 
     fn ask(&mut self, now: Millis, question: Question, asker: Asker) {
+        // A repeat that has crossed its answer would run a recovery again, and fence stores that have come back.
+        if !asker.is_waiting() {
+            return;
+        }
         self.next_question += 1;
         self.questions.insert(self.next_question, asker);
         self.member.ask(now, self.next_question, question);
@@ -143,7 +147,7 @@ impl MembershipTask {
             }
             MemberAction::Answer { number, answer } => {
                 if let Some(asker) = self.questions.remove(&number) {
-                    let _ = asker.send(answer);
+                    asker.answer(answer);
                 }
             }
             MemberAction::Drain => switchboard.parts().duty.begin_stopping(),
@@ -185,5 +189,53 @@ impl MembershipTask {
 
     fn publish_fences(&self, switchboard: &Switchboard) {
         switchboard.parts().timekeeper.set_fenced(self.member.atlas().fenced_stores());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::ErrorCode;
+    use tidewell_model::cluster::Role;
+
+    use super::*;
+
+    /// A node without a map refuses each question at once, so its answers count those that reach the member.
+    fn answers_to(task: &mut MembershipTask, input: Option<Input>) -> usize {
+        let Some(Input::Ask(question, asker)) = input else { panic!("no question") };
+        task.ask(0, question, asker);
+        let mut count = 0;
+        for action in task.member.take_actions() {
+            if let MemberAction::Answer { number, answer } = action {
+                task.questions[&number].answer(answer);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    #[tokio::test]
+    async fn a_repeat_that_has_crossed_its_answer_or_outlived_its_request_is_not_asked() {
+        let (name, role) = ("a".parse().unwrap(), Role::Executor);
+        let info =
+            NodeInfo { name, role, machine: "m".into(), zone: None, address: "".into(), url: "".into() };
+        let (shared, mut task) = MembershipTask::new(info, 1, &[], None, false).unwrap();
+        let request = || {
+            let (shared, question) = (shared.clone(), Question::Recover { lost: vec![], accepts_loss: true });
+            tokio::spawn(async move { shared.ask(question).await })
+        };
+
+        let answered = request();
+        let (first, repeat) = (task.inbox.recv().await, task.inbox.recv().await);
+        assert_eq!(answers_to(&mut task, first), 1);
+        assert_eq!(answers_to(&mut task, repeat), 0);
+        let refusal = answered.await.unwrap().unwrap_err();
+        assert!(refusal.code == ErrorCode::Unavailable && refusal.message.contains("cluster"), "{refusal:?}");
+
+        while task.inbox.try_recv().is_ok() {}
+        let abandoned = request();
+        let first = task.inbox.recv().await;
+        abandoned.abort();
+        assert!(abandoned.await.is_err());
+        assert_eq!(answers_to(&mut task, first), 0);
     }
 }

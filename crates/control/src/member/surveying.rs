@@ -1,0 +1,184 @@
+//! Running the operator's remedies: the node that is asked surveys the stores, and acts once on what they said.
+
+use std::collections::BTreeMap;
+
+use tidewell_model::cluster::Answer;
+use tidewell_model::{ApiError, ErrorCode, Millis, Name, NodeId};
+
+use super::{Member, MemberAction};
+use crate::atlas::Delta;
+use crate::protocol::{Holding, ToForeman, ToMember};
+use crate::salvage::{Remedy, Salvage};
+
+impl Member {
+    /// A question that is asked again joins the survey under way, and repeats its requests.
+    pub(super) fn survey(&mut self, new: Salvage, lost: &[Name]) {
+        if let Some(name) = lost.iter().find(|name| self.atlas.node(NodeId::of(name)).is_none()) {
+            let error = ApiError::new(ErrorCode::NotFound, format!("the cluster has no node {name}"));
+            return self.answer_all(&new, &Err(error));
+        }
+        let salvage = match self.salvage.take().filter(|old| old.is_same(&new)) {
+            Some(mut old) => {
+                old.numbers.extend(new.numbers);
+                old
+            }
+            None => new,
+        };
+        let requests = salvage.to_ask(&self.atlas).map(|to| MemberAction::Send(to, ToForeman::Survey.into()));
+        self.actions.extend(requests);
+        self.salvage = Some(salvage);
+    }
+
+    pub(super) fn surveyed(&mut self, store: NodeId, holdings: Vec<Holding>) {
+        self.note_copies(store, &holdings);
+        let Some(salvage) = &mut self.salvage else { return };
+        let is_waiting = holdings.iter().any(|copy| copy.is_recovering);
+        let since = if self.info.role.stores() { self.atlas.version() } else { salvage.map.version() };
+        salvage.hear(store, holdings);
+        if is_waiting {
+            self.send(store, ToMember::ShowMap { since });
+        }
+    }
+
+    /// An executor's own map may be of a history that a restore has lost, so a survey keeps the stores' apart.
+    pub(super) fn shown_map(&mut self, store: NodeId, news: Option<Delta>) {
+        if self.info.role.stores() {
+            let version = news.as_ref().map_or(0, Delta::version);
+            self.learn(news);
+            self.note_map(store, version);
+        } else if let Some((salvage, news)) = self.salvage.as_mut().zip(news) {
+            salvage.map.apply(news);
+        }
+    }
+
+    pub(super) fn conclude_salvage(&mut self, now: Millis) {
+        let Some(salvage) = self.salvage.take_if(|salvage| salvage.is_over(now)) else { return };
+        if let Err(error) = salvage.check_is_fresh(now) {
+            return self.answer_all(&salvage, &Err(error));
+        }
+        let (mut heirs, mut resuming) = (Vec::new(), BTreeMap::new());
+        let map = if salvage.map.version() > 0 { &salvage.map } else { &self.atlas };
+        let groups = match salvage.remedy {
+            Remedy::TakeOver => salvage.plan_take_over(map, &mut heirs),
+            Remedy::Resume => salvage.plan_resumption(map, &mut resuming),
+        };
+        let earlier = Vec::from_iter(self.open_fences().map(|fence| fence.store.id()));
+        let ends_a_wait = groups
+            .as_ref()
+            .is_ok_and(|it| salvage.ends_roll_call() || salvage.leaves_a_group_lost(it, &earlier));
+        let mut fenced = Vec::new();
+        if !heirs.is_empty() || !resuming.is_empty() || ends_a_wait {
+            fenced = self.fence(salvage.lost.iter().copied());
+            for store in salvage.control_copies() {
+                let (fences, stores) = (self.atlas.fences.clone(), salvage.lost.clone());
+                self.send(store, ToMember::Excuse { fences, stores });
+            }
+        }
+        for (store, boot) in resuming {
+            let without = Vec::from_iter(salvage.lost.iter().copied());
+            self.send(store, ToMember::Resume { fences: self.atlas.fences.clone(), boot, without });
+        }
+        for (store, group) in salvage.superseded_copies() {
+            self.send(store, ToForeman::Superseded(group));
+        }
+        for (store, bequest) in heirs {
+            self.send(store, ToMember::TakeOver { fences: self.atlas.fences.clone(), bequest });
+        }
+        self.answer_all(&salvage, &groups.map(|groups| Answer::Stranded { groups, fenced }));
+    }
+
+    fn answer_all(&mut self, salvage: &Salvage, answer: &Result<Answer, ApiError>) {
+        let answers =
+            salvage.numbers.iter().map(|&number| MemberAction::Answer { number, answer: answer.clone() });
+        self.actions.extend(answers);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_model::Message;
+    use tidewell_model::cluster::{ClusterId, ClusterMessage, Question};
+
+    use super::*;
+    use crate::atlas::Atlas;
+    use crate::protocol::Activity;
+    use crate::salvage::tests::{copy_of, store};
+
+    const OVER: Millis = 2_000;
+
+    fn map() -> Atlas {
+        crate::genesis::lay_out(&["a", "b", "c"].map(store), Some(ClusterId::of_a_new_cluster(1)))
+    }
+
+    fn recover() -> Question {
+        Question::Recover { lost: vec![store("b").name, store("c").name], accepts_loss: true }
+    }
+
+    /// It has been asked to go on without the others, and has heard of its own copy of each shard.
+    fn surveying(boot: u64) -> Member {
+        let mut member = Member::new(store("a"), 0, map(), true, boot);
+        member.ask(0, 1, recover());
+        member.surveyed(store("a").id(), map().routes().map(copy_of).collect());
+        member.take_actions();
+        member
+    }
+
+    /// How many stores each answer names as fenced, and how many takeovers are ordered.
+    fn conclusion(member: &mut Member, now: Millis) -> (Vec<(u64, Result<usize, ErrorCode>)>, usize) {
+        member.tick(now, Activity::default);
+        let (mut answers, mut takeovers) = (Vec::new(), 0);
+        for action in member.take_actions() {
+            match action {
+                MemberAction::Answer { number, answer: Ok(Answer::Stranded { fenced, .. }) } => {
+                    answers.push((number, Ok(fenced.len())));
+                }
+                MemberAction::Answer { number, answer } => {
+                    answers.push((number, Err(answer.unwrap_err().code)))
+                }
+                MemberAction::Send(_, Message::Cluster(ClusterMessage::ToMember(bytes))) => {
+                    takeovers +=
+                        usize::from(matches!(postcard::from_bytes(&bytes), Ok(ToMember::TakeOver { .. })));
+                }
+                _ => {}
+            }
+        }
+        (answers, takeovers)
+    }
+
+    #[test]
+    fn every_request_that_has_joined_a_survey_gets_its_answer() {
+        let mut member = surveying(1);
+        member.ask(OVER - 1, 2, recover());
+        assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(2)), (2, Ok(2))], 6));
+        assert_eq!(member.atlas.fences.len(), 2);
+    }
+
+    #[test]
+    fn a_node_that_has_stalled_does_not_act_on_its_old_survey() {
+        assert_eq!(conclusion(&mut surveying(1), 2 * OVER - 1), (vec![(1, Ok(2))], 6));
+
+        let (mut member, refusal) = (surveying(1), Err(ErrorCode::Unavailable));
+        member.ask(2 * OVER, 2, recover());
+        assert_eq!(conclusion(&mut member, 2 * OVER), (vec![(1, refusal), (2, refusal)], 0));
+        assert_eq!(member.atlas.fences, []);
+    }
+
+    /// The first recovery's node is cut off before it has told anyone, so the operator runs another.
+    #[test]
+    #[should_panic(expected = "the emptied store is fenced again")]
+    fn known_issue_a_fence_that_spreads_late_stops_a_store_that_has_since_started_empty() {
+        let [cut_off, second] = [1, 2].map(|boot| {
+            let mut member = surveying(boot);
+            conclusion(&mut member, OVER);
+            member.badge()
+        });
+        let mut emptied = Member::new(store("b"), 0, Atlas::default(), false, 3);
+        emptied.shown(store("a").id(), &second);
+        emptied.learn(map().news_for(0));
+        emptied.shown(store("a").id(), &second);
+        assert!(emptied.has_map() && !emptied.is_fenced());
+
+        emptied.shown(NodeId(9), &cut_off);
+        assert!(!emptied.is_fenced(), "the emptied store is fenced again");
+    }
+}
