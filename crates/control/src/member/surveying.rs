@@ -163,6 +163,33 @@ mod tests {
         assert_eq!(member.atlas.fences, []);
     }
 
+    #[test]
+    fn a_recovery_that_takes_nothing_over_fences_the_last_member_of_a_lost_shard() {
+        let mut member = Member::new(store("a"), 0, map(), false, 1);
+        member.ask(0, 1, Question::Recover { lost: vec![store("c").name], accepts_loss: true });
+        ["a", "b"].into_iter().for_each(|name| member.surveyed(store(name).id(), Vec::new()));
+        assert_eq!(conclusion(&mut member, OVER), (vec![(1, Ok(1))], 0));
+    }
+
+    #[test]
+    fn only_a_recovery_tells_a_store_that_its_copy_is_superseded() {
+        let told = |question| {
+            let (mut member, copy) =
+                (Member::new(store("a"), 0, map(), true, 1), copy_of(map().route(1).unwrap()));
+            member.ask(0, 1, question);
+            member.surveyed(store("a").id(), vec![Holding { leads: true, ..copy.clone() }]);
+            member.surveyed(store("b").id(), vec![Holding { is_recovering: true, ..copy }]);
+            member.tick(OVER, Activity::default);
+            let word = Message::from(ToForeman::Superseded(1));
+            Vec::from_iter(member.take_actions().into_iter().filter_map(|action| match action {
+                MemberAction::Send(to, message) if message == word => Some(to),
+                _ => None,
+            }))
+        };
+        assert_eq!(told(Question::Recover { lost: Vec::new(), accepts_loss: true }), [store("b").id()]);
+        assert_eq!(told(Question::Resume { without: Vec::new(), is_attested: true }), []);
+    }
+
     /// The first recovery's node is cut off before it has told anyone, so the operator runs another.
     #[test]
     #[should_panic(expected = "the emptied store is fenced again")]
